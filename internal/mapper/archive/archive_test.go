@@ -33,14 +33,24 @@ func TestMissingRecordsAreNotFound(t *testing.T) {
 	}
 }
 
-func TestFirstObservationWins(t *testing.T) {
+func TestFirstObservationKeepsItsIDAndConflictingOnesGetOthers(t *testing.T) {
 	store, writer := startArchive(t)
 	first, second := newResult(1, 1, 1, 5).Observations[0], newResult(1, 1, 1, 9).Observations[0]
-	require.NoError(t, writer.SaveObservation(t.Context(), first))
-	require.NoError(t, writer.SaveObservation(t.Context(), second))
-	saved, err := store.GetObservation(t.Context(), second.ID())
-	require.NoError(t, err)
-	require.Equal(t, first, saved)
+	third := newResult(1, 1, 1, 2).Observations[0]
+	for range 2 { // a prober submits again if an acknowledgement is lost
+		require.NoError(t, writer.SaveObservation(t.Context(), first))
+		for index, conflicting := range []*measurement.Observation{second, third} {
+			require.ErrorIs(t, writer.SaveObservation(t.Context(), conflicting), ErrObservationConflict)
+			id, err := writer.SaveConflictingObservation(t.Context(), conflicting)
+			require.NoError(t, err)
+			require.EqualValues(t, []string{"1-1-p-0~2", "1-1-p-0~3"}[index], id)
+		}
+	}
+	for id, expected := range map[measurement.ObservationID]*measurement.Observation{"1-1-p-0": first, "1-1-p-0~2": second, "1-1-p-0~3": third} {
+		saved, err := store.GetObservation(t.Context(), id)
+		require.NoError(t, err)
+		require.Equal(t, expected, saved)
+	}
 }
 
 func TestConcurrentWritersGetDistinctNumbers(t *testing.T) {

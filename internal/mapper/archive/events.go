@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"time"
@@ -21,30 +20,6 @@ type eventRecord struct {
 	// Checksum covers the event with its observations. It is computed when the event
 	// is saved, so that publication does not read the observations again.
 	Checksum evidence.Checksum
-}
-
-// SaveObservation stores observation under its ID. If that ID is already saved,
-// it returns nil and keeps the first.
-func (w *Writer) SaveObservation(ctx context.Context, observation *measurement.Observation) error {
-	key, err := makeObservationKey(observation.ID())
-	if err != nil {
-		return err
-	}
-	err = w.commitRecord(ctx, new(replica.Transaction).Require(key, nil), key, observation)
-	if errors.Is(err, replica.ErrConflict) {
-		return nil
-	}
-	return annotateError(err, "save observation %q", observation.ID())
-}
-
-// GetObservation returns a saved observation.
-func (a *Archive) GetObservation(ctx context.Context, id measurement.ObservationID) (*measurement.Observation, error) {
-	key, err := makeObservationKey(id)
-	if err != nil {
-		return nil, err
-	}
-	observation, err := getImmutableRecord[*measurement.Observation](ctx, a, key)
-	return observation, annotateError(err, "observation %q", id)
 }
 
 // AppendEvent adds event to the log of a running sweep. Of a result it stores

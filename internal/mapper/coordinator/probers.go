@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"gossipmap/internal/mapper/archive"
 	"gossipmap/internal/mapper/control"
 	"gossipmap/internal/mapper/measurement"
 	"gossipmap/internal/security"
@@ -136,7 +137,17 @@ func (l *leader) openSession(connection *proberConnection, now time.Time) {
 
 // saveObservation acknowledges observation once a majority has synced it.
 func (l *leader) saveObservation(observation *measurement.Observation) error {
-	if err := l.writer.SaveObservation(l.ctx, observation); err != nil {
+	err := l.writer.SaveObservation(l.ctx, observation)
+	if errors.Is(err, archive.ErrObservationConflict) {
+		var savedID measurement.ObservationID
+		if savedID, err = l.writer.SaveConflictingObservation(l.ctx, observation); err == nil {
+			l.logger.Warn("observation ID is in use for different content", "observation_id", observation.ID(), "saved_as", savedID)
+		}
+		// Inference must not use content that differs from what its ID cites. The executor
+		// ignores this copy, because it lacks the incarnation that the check was sent to.
+		observation = &measurement.Observation{Sweep: observation.Sweep, Batch: observation.Batch, Prober: observation.Prober}
+	}
+	if err != nil {
 		return l.abortLeadership(fmt.Errorf("save observation %s: %w", observation.ID(), err))
 	}
 	l.metrics.observations.Inc()

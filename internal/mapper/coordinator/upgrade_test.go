@@ -135,27 +135,27 @@ func requireReleaseObservations(t *testing.T, store *archive.Archive) {
 	requireJSONFields(t, "observations.json", observations)
 }
 
-// requireSpoolSaved starts the release's probers on their spools.
-func requireSpoolSaved(t *testing.T, c *testCoordinator) {
-	for _, name := range []string{"p0", "p1", "p2", "p3"} {
-		config, id := newProberConfig(t, name, c), "2-13-"+name
-		fileName := id + ".v1.cbor"
-		spooled, path := readReleaseFile(t, "spool/"+fileName), filepath.Join(config.SpoolDirectory, fileName)
-		require.NoError(t, os.WriteFile(path, spooled, 0o600))
-		startProber(t, config)
-		awaitRemoval(t, path)
-		saved, err := c.archive.GetObservation(t.Context(), measurement.ObservationID(id))
-		require.NoError(t, err)
-		requireCBORFields(t, spooled, saved)
-	}
-}
-
-func awaitRemoval(t *testing.T, path string) {
-	t.Helper()
+// submitReleaseSpool starts prober name on its spool of the release, waits for the
+// acknowledgement and returns the spooled bytes.
+func submitReleaseSpool(t *testing.T, c *testCoordinator, name string) []byte {
+	config, fileName := newProberConfig(t, name, c), "2-13-"+name+".v1.cbor"
+	spooled, path := readReleaseFile(t, "spool/"+fileName), filepath.Join(config.SpoolDirectory, fileName)
+	require.NoError(t, os.WriteFile(path, spooled, 0o600))
+	startProber(t, config)
 	replicatest.WaitUntil(t, "the spool file is removed", func() bool {
 		_, err := os.Stat(path)
 		return os.IsNotExist(err)
 	})
+	return spooled
+}
+
+func requireSpoolSaved(t *testing.T, c *testCoordinator) {
+	for _, name := range []string{"p0", "p1", "p2", "p3"} {
+		spooled := submitReleaseSpool(t, c, name)
+		saved, err := c.archive.GetObservation(t.Context(), measurement.ObservationID("2-13-"+name))
+		require.NoError(t, err)
+		requireCBORFields(t, spooled, saved)
+	}
 }
 
 func TestStoreOfFirstReleaseOpensAndResumes(t *testing.T) {
