@@ -11,6 +11,7 @@ import (
 // The key space. A NUMBER has 20 decimal digits, so that keys sort numerically.
 const (
 	keyLeader         = "leader"       // leaderRecord
+	keyShortage       = "shortage"     // Shortage
 	prefixState       = "state/"       // NAME -> bytes
 	prefixSweep       = "sweep/"       // NUMBER -> measurement.Sweep
 	prefixManifest    = "manifest/"    // NUMBER -> snapshot.Manifest

@@ -44,9 +44,10 @@ type leaderRecord struct {
 	URL  string
 }
 
-// SetLeaderURL announces the base URL of the leader's API to all members.
+// SetLeaderURL announces the base URL of the leader's API to all members, and
+// withdraws any shortage.
 func (w *Writer) SetLeaderURL(ctx context.Context, url string) error {
-	return w.commitRecord(ctx, new(replica.Transaction), keyLeader, leaderRecord{Term: w.term, URL: url})
+	return w.commitRecord(ctx, new(replica.Transaction).Delete(keyShortage), keyLeader, leaderRecord{Term: w.term, URL: url})
 }
 
 // GetLeaderURL reads the local copy. It returns "" unless this member knows a

@@ -55,6 +55,7 @@ func (c *Coordinator) Run(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	background.Go(func() { c.acceptProbers(ctx, listener) })
+	background.Go(func() { c.watchShortages(ctx) })
 	for {
 		leadership, err := c.node.AwaitLeadership(ctx)
 		if err != nil {

@@ -39,6 +39,8 @@ type leader struct {
 	anchor   clock.Anchor
 	fleet    *execute.Fleet
 	sessions map[string]*proberConnection
+	// peerCount is the number of listed peers when this leader last prepared a sweep, or 0.
+	peerCount int
 	// run is nil unless a sweep is running.
 	run *sweepRun
 	// executorStoppedAt is when the last executor, of this or an earlier leader, stopped.
@@ -96,6 +98,7 @@ func (l *leader) start() error {
 		}
 	})
 	l.background.Go(func() { l.cancel(l.pruneArchive()) })
+	l.background.Go(func() { l.cancel(l.announceShortages()) })
 	if l.config.SweepInterval > 0 {
 		l.background.Go(func() { l.cancel(l.runSchedule()) })
 	}

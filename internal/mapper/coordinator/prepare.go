@@ -32,6 +32,7 @@ func (r *sweepRun) prepareSweep(ctx context.Context, directory *directoryReader)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
+	r.leader.setPeerCount(r.roster.CountListed())
 	if err := r.leader.waitForProbers(ctx, r.roster.CountListed(), capacityTimeout); err != nil {
 		return err
 	}
@@ -81,6 +82,7 @@ func (r *sweepRun) loadFirstRoster(ctx context.Context, directory *directoryRead
 	case len(listing.Peers) < 2:
 		return newRefusal("the directory lists %d peers, and a map needs at least 2", len(listing.Peers))
 	}
+	r.leader.setPeerCount(len(listing.Peers))
 	if err := r.leader.checkProberCount(len(listing.Peers)); err != nil {
 		return err
 	}

@@ -25,6 +25,12 @@ func newRefusal(format string, arguments ...any) error {
 	return refusalError(fmt.Sprintf(format, arguments...))
 }
 
+// countRequiredProbers returns the number of working probers that a sweep of peerCount
+// peers needs. Each peer has two connections.
+func (l *leader) countRequiredProbers(peerCount int) int {
+	return max(l.config.MinProbers, (2*peerCount-1)/l.config.MaxProberConnections+1)
+}
+
 // checkProberCount returns a refusal unless the working probers suffice for peerCount peers.
 func (l *leader) checkProberCount(peerCount int) error {
 	var workingCount int
@@ -32,7 +38,7 @@ func (l *leader) checkProberCount(peerCount int) error {
 	if workingCount < l.config.MinProbers {
 		return newRefusal("too few probers: %d are working, and min-probers is %d", workingCount, l.config.MinProbers)
 	}
-	if 2*peerCount > workingCount*l.config.MaxProberConnections {
+	if workingCount < l.countRequiredProbers(peerCount) {
 		return newRefusal("too few probers: %d are working, %d peers need %d connections, and max-prober-connections is %d",
 			workingCount, peerCount, 2*peerCount, l.config.MaxProberConnections)
 	}

@@ -12,7 +12,8 @@ var (
 	// ErrUnavailable means that this member cannot serve the request now. A write
 	// that fails with it may still take effect.
 	ErrUnavailable = errors.New("store unavailable")
-	// ErrNotLeader means that the term of a write has ended. It wraps ErrUnavailable.
+	// ErrNotLeader means that the term of a write has ended, or that the leadership
+	// is being transferred. It wraps ErrUnavailable.
 	ErrNotLeader = fmt.Errorf("%w: not the leader", ErrUnavailable)
 	// ErrClosed wraps ErrUnavailable.
 	ErrClosed = fmt.Errorf("%w: the member is closed", ErrUnavailable)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/mapper/replica/replicatest"
@@ -17,6 +18,22 @@ var seedCount = flag.Uint64("seed-count", 4, "number of seeds for TestRandomFaul
 const faultRoundCount = 8
 
 func TestRandomFaults(t *testing.T) {
+	runRandomFaults(t, func(*testing.T, *replicatest.Cluster) {})
+}
+
+func TestRandomFaultsDuringLeadershipTransfers(t *testing.T) {
+	runRandomFaults(t, func(t *testing.T, cluster *replicatest.Cluster) {
+		_, leadership := cluster.AwaitLeader()
+		replicatest.WaitUntil(t, "a transfer has ended the leadership", func() bool {
+			for _, member := range cluster.Members { // the requests race with each other and with the crashes
+				assert.NoError(t, member.GetNode().RequestLeadership(t.Context()))
+			}
+			return leadership.Context.Err() != nil
+		})
+	})
+}
+
+func runRandomFaults(t *testing.T, beforeCrash func(*testing.T, *replicatest.Cluster)) {
 	t.Parallel()
 	for seed := range *seedCount {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
@@ -24,7 +41,7 @@ func TestRandomFaults(t *testing.T) {
 			cluster := newCompactingCluster(t, 3+2*int(seed%2)).Start()
 			schedule := faultSchedule{
 				random: rand.New(rand.NewPCG(seed, 0)), cluster: cluster, load: startWorkload(t, cluster),
-				oldDisks: make(map[*replicatest.Member]*vfs.MemFS),
+				oldDisks: make(map[*replicatest.Member]*vfs.MemFS), beforeCrash: func() { beforeCrash(t, cluster) },
 			}
 			for range faultRoundCount {
 				schedule.runRound()
@@ -39,6 +56,8 @@ type faultSchedule struct {
 	cluster  *replicatest.Cluster
 	load     *workload
 	oldDisks map[*replicatest.Member]*vfs.MemFS
+	// beforeCrash runs in each round, while some members may be isolated.
+	beforeCrash func()
 }
 
 func (s *faultSchedule) chooseMembers(count int) (members []*replicatest.Member) {
@@ -65,6 +84,7 @@ func (s *faultSchedule) runRound() {
 	}
 	s.load.awaitWrites(1 + s.random.IntN(40))
 
+	s.beforeCrash()
 	crashed := s.chooseMembers(1 + s.random.IntN(memberCount))
 	for index, member := range crashed {
 		member.Crash()

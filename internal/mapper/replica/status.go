@@ -108,6 +108,19 @@ func (n *Node) AwaitLeadership(ctx context.Context) (*Leadership, error) {
 	}
 }
 
+// RequestLeadership asks the leader to transfer the leadership to this member. It does
+// not wait for the transfer, which may fail, and has no effect unless the member has
+// caught up. The election skips the pre-vote. The restart rule still holds, because a
+// majority stored the preceding term when it elected the current leader.
+func (n *Node) RequestLeadership(ctx context.Context) error {
+	return n.current.Load().postEvent(ctx, func(l *loop) error {
+		if l.isCaughtUp {
+			l.raft.TransferLeader(l.names.getID(l.config.Name))
+		}
+		return nil
+	})
+}
+
 func (l *loop) publishStatus(leaderID, term uint64) {
 	status := Status{
 		Name: l.config.Name, Leader: l.names.getName(leaderID), Term: term, CaughtUp: l.isCaughtUp,

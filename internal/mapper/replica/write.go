@@ -45,7 +45,8 @@ func (n *Node) Write(ctx context.Context, term uint64, transaction *Transaction)
 }
 
 func (l *loop) proposeCommand(term uint64, payload []byte) error {
-	if status := l.raft.BasicStatus(); status.RaftState != raft.StateLeader || status.GetTerm() != term {
+	status := l.raft.BasicStatus()
+	if status.RaftState != raft.StateLeader || status.GetTerm() != term || status.LeadTransferee != raft.None {
 		return fmt.Errorf("%w in term %d", ErrNotLeader, term)
 	}
 	if err := l.raft.Propose(payload); err != nil {
