@@ -12,5 +12,6 @@ import (
 
 func main() {
 	newDialer := func(name, region string) (protocol.Dialer, error) { return native.NewDialer(name, region), nil }
-	os.Exit(cli.Execute(cli.NewRootCommand(server.NewCoordinatorCommand(), server.NewProberCommand(newDialer))))
+	const peersExpireChannels = true
+	os.Exit(cli.Execute(cli.NewRootCommand(server.NewCoordinatorCommand(peersExpireChannels), server.NewProberCommand(newDialer))))
 }

@@ -78,7 +78,7 @@ func (p *poolPair) getStatuses(message gossip.Message) (emulated, actual txpool.
 // drawMessage returns a duplicate, a version within 1 of an earlier one's
 // replacement threshold, a version with the mapper's ranks, or one with any rank.
 func drawMessage(random *rand.Rand, firstChannel uint64, earlier []gossip.Message) gossip.Message {
-	message := measurement.NewVersion(getDefaultRules(), firstChannel+random.Uint64N(channelsPerSeed), 0,
+	message := measurement.Slot{Channel: firstChannel + random.Uint64N(channelsPerSeed)}.NewVersion(getDefaultRules(), 0,
 		measurement.PeerIndex(random.Int32()), measurement.Role(random.IntN(3)), uint8(random.IntN(256)))
 	message.Sequence = random.Uint32N(sequenceCount)
 	switch kind := random.IntN(8); {

@@ -78,10 +78,10 @@ func connectClient(t *testing.T, node *testnet.Node, dialer *Dialer) *client {
 func TestStageReleaseAndReplace(t *testing.T) {
 	const channel = 7<<32 | 1
 	rules, node := gossip.Rules{ReplaceBumpPercent: 10}, startNode(t)
-	release := measurement.NewRelease(channel)
-	decoy := measurement.NewVersion(rules, channel, 0, 0, measurement.RoleSink, 5)
-	lowerMarker := measurement.NewVersion(rules, channel, 0, 1, measurement.RoleSource, 4)
-	marker := measurement.NewVersion(rules, channel, 0, 2, measurement.RoleSource, 5)
+	release := measurement.Slot{Channel: channel}.NewRelease()
+	decoy := measurement.Slot{Channel: channel}.NewVersion(rules, 0, 0, measurement.RoleSink, 5)
+	lowerMarker := measurement.Slot{Channel: channel}.NewVersion(rules, 0, 1, measurement.RoleSource, 4)
+	marker := measurement.Slot{Channel: channel}.NewVersion(rules, 0, 2, measurement.RoleSource, 5)
 	// A node pushes to 3 of 6 connections, so the witnesses receive both kinds of echo.
 	clients := make([]*client, 6)
 	for index := range clients {
@@ -106,7 +106,7 @@ func TestStageReleaseAndReplace(t *testing.T) {
 
 func TestNewConnectionReportsNoEchoOfEarlierBatch(t *testing.T) {
 	node, dialer := startNode(t), NewDialer(generateChain(t, "a"))
-	earlier, later := []gossip.Message{measurement.NewRelease(1)}, []gossip.Message{measurement.NewRelease(2)}
+	earlier, later := []gossip.Message{measurement.Slot{Channel: 1}.NewRelease()}, []gossip.Message{measurement.Slot{Channel: 2}.NewRelease()}
 	require.NoError(t, dialer.IndexVersions(1, earlier))
 	owner, witness := connectClient(t, node, dialer), connectClient(t, node, dialer)
 	require.NoError(t, dialer.IndexVersions(2, later))
@@ -119,7 +119,7 @@ func TestNewConnectionReportsNoEchoOfEarlierBatch(t *testing.T) {
 
 func TestUnfundedBatchFails(t *testing.T) {
 	c := connectClient(t, startNode(t), NewDialer(generateChain(t, "a")))
-	release := measurement.NewRelease(accountCount + 1)
+	release := measurement.Slot{Channel: accountCount + 1}.NewRelease()
 	require.ErrorIs(t, c.dialer.IndexVersions(release.Channel, nil), chain.ErrAccountNotFunded)
 	require.ErrorIs(t, c.Send(protocol.Request{Messages: []gossip.Message{release}}), chain.ErrAccountNotFunded)
 }

@@ -10,7 +10,10 @@ import (
 )
 
 func main() {
-	root := cli.NewRootCommand(server.NewCoordinatorCommand(), newProberCommand(), newGenesisCommand())
+	// Exclusive channels would keep hidden relays out of the proofs (journal/hidden-relays.md),
+	// but they need expiry, and a pending transaction never expires.
+	const peersExpireChannels = false
+	root := cli.NewRootCommand(server.NewCoordinatorCommand(peersExpireChannels), newProberCommand(), newGenesisCommand())
 	root.Use = "gossipmap-geth"
 	os.Exit(cli.Execute(root))
 }

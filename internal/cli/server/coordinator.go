@@ -31,8 +31,9 @@ type coordinatorOptions struct {
 	publicRead                bool
 }
 
-// NewCoordinatorCommand returns the command that runs a coordinator.
-func NewCoordinatorCommand() *cobra.Command {
+// NewCoordinatorCommand returns the command that runs a coordinator. peersExpireChannels
+// describes the program's peer protocol, and is the default of --exclusive-channels.
+func NewCoordinatorCommand(peersExpireChannels bool) *cobra.Command {
 	var o coordinatorOptions
 	command := &cobra.Command{
 		Use:   "coordinator",
@@ -60,6 +61,8 @@ func NewCoordinatorCommand() *cobra.Command {
 	flags.IntVar(&settings.Budget, "budget", 0, "marked messages per second that a peer may get (default: --flood-limit)")
 	flags.DurationVar(&settings.MaxLinkDelay, "max-link-delay", 3*time.Second, "longest assumed link delay; a slower link may be missed")
 	flags.Float64Var(&settings.MaxFalseLinks, "max-false-links", 0.05, "refuse a map with a higher expected number of false links")
+	flags.BoolVar(&settings.ExclusiveChannels, "exclusive-channels", peersExpireChannels,
+		"prove links on channels that have expired at hidden relays; needs peers that expire channels after 60s")
 	flags.DurationVar(&settings.MaxWindow, "max-window", 6*time.Hour, "refuse a sweep that takes longer")
 	flags.StringVar(&settings.Planner, "planner", "", "planning strategy (default: adaptive)")
 	flags.StringVar(&settings.RelayModel, "relay-model", "", "how peers relay, for delay estimates (default: immediately)")

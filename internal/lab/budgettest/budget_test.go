@@ -5,6 +5,7 @@ import (
 	"flag"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 	"testing/synctest"
@@ -33,7 +34,11 @@ func TestBudgetHoldsOnRandomFaultSchedules(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runSchedule(t, seed) })
+			synctest.Test(t, func(t *testing.T) { runSchedule(t, seed, false) })
+		})
+		t.Run(strconv.FormatUint(seed, 10)+" exclusive", func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { runSchedule(t, seed, true) })
 		})
 	}
 }
@@ -54,7 +59,7 @@ func (p *testProber) restart(ctx context.Context, t *testing.T) {
 	go prober.Run(ctx)
 }
 
-func runSchedule(t *testing.T, seed uint64) {
+func runSchedule(t *testing.T, seed uint64, exclusiveChannels bool) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer time.Sleep(time.Hour) // lets delayed deliveries end
 	defer cancel()
@@ -67,7 +72,7 @@ func runSchedule(t *testing.T, seed uint64) {
 		roster.Joined = append(roster.Joined, gossip.DirectoryEntry{ID: strconv.Itoa(index), Region: "europe"})
 	}
 	leader := &testLeader{t: t, ctx: ctx, random: rand.New(rand.NewPCG(seed, 1)), config: execute.Config{
-		Sweep: measurement.Sweep{ID: 1, Settings: measurement.Settings{Rules: rules, Budget: limit, MaxLinkDelay: maxLinkDelay}},
+		Sweep: measurement.Sweep{ID: 1, Settings: measurement.Settings{Rules: rules, Budget: limit, MaxLinkDelay: maxLinkDelay, ExclusiveChannels: exclusiveChannels}},
 		State: map[string][]byte{}, RosterChanges: []measurement.RosterChange{roster},
 	}}
 	leader.changeLeader()
@@ -83,6 +88,13 @@ func runSchedule(t *testing.T, seed uint64) {
 		p.restart(ctx, t)
 	}
 
+	// Faults then hit both the wait for the first exclusive channel and its batches.
+	approachExpiry := func() {
+		if exclusiveChannels {
+			leader.runFor(drawDuration(random, 0, gossip.ChannelExpiry))
+		}
+	}
+	approachExpiry()
 	for range faultCount {
 		leader.runFor(drawDuration(random, 0, 10*time.Second))
 		p := &probers[random.IntN(proberCount)]
@@ -101,18 +113,24 @@ func runSchedule(t *testing.T, seed uint64) {
 			leader.changeLeader()
 		default:
 			leader.startSweep()
+			approachExpiry()
 		}
 	}
 	leader.runFor(90 * time.Second)
+	if exclusiveChannels { // a channel with all listed peers as members must become exclusive
+		leader.runFor(gossip.ChannelExpiry)
+	}
 	leader.results = nil
 	leader.runFor(40 * time.Second)
 
 	require.NotEmpty(t, leader.results, "batches must complete after the faults")
 	assert.Empty(t, leader.results[len(leader.results)-1].Batch.Unconfirmed)
+	assert.Equal(t, exclusiveChannels, slices.ContainsFunc(leader.results, func(result *measurement.Result) bool { return result.Batch.Members != nil }))
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
 	counters := network.meter.Counters
 	t.Logf("limit %d: %+v", limit, counters)
+	assert.Zero(t, network.unlistedExclusiveRelayCount)
 	assert.Zero(t, counters.FloodDrops)
 	assert.LessOrEqual(t, counters.PeakConnectionRate, limit)
 	assert.LessOrEqual(t, counters.PeakInjectionRate, limit)

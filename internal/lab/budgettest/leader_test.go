@@ -68,7 +68,7 @@ func (l *testLeader) step() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
-	if request, isDue := l.executor.GetPlanRequest(now); isDue {
+	if request, isDue := l.executor.GetPlanRequest(l.config.Sweep.Settings.ExclusiveChannels, now); isDue {
 		l.executor.AddPlan(request, l.drawPlan(request.Shape), now)
 	}
 	l.executor.Step(now)

@@ -81,6 +81,8 @@ type testNetwork struct {
 	mutex     sync.Mutex
 	meter     *peer.Meter
 	peers     []*testPeer
+	// unlistedExclusiveRelayCount counts the releases of exclusive batches that unlisted peers relayed.
+	unlistedExclusiveRelayCount int
 }
 
 // newTestNetwork returns a random graph in which a third of the links are slow.
@@ -118,6 +120,10 @@ func (n *testNetwork) receiveFrame(target *testPeer, connection int, limiter *pe
 	now := time.Since(n.startedAt)
 	acceptedCount, _ := n.meter.AdmitMessages(limiter, now, len(messages))
 	relay := target.pool.Receive(now, peer.ConnectionID(connection), messages[:acceptedCount])
+	isExclusiveRelease := func(message gossip.Message) bool { return message.Sequence > 0 && len(message.Tag.Bytes()) == 0 }
+	if slices.Contains(n.peers[listedPeerCount:], target) && slices.ContainsFunc(relay.Messages, isExclusiveRelease) {
+		n.unlistedExclusiveRelayCount++
+	}
 	for id, send := range target.connections {
 		if frame := relay.SelectMessages(peer.ConnectionID(id)); send != nil && len(frame) > 0 {
 			send(frame)

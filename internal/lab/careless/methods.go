@@ -44,7 +44,7 @@ func (m *Mapper) MapWithoutBudget() *snapshot.Snapshot {
 	const source = 0
 	for sink := 1; sink < len(m.connections); sink++ {
 		m.lastChannel++
-		marker := measurement.NewVersion(m.network.Rules, m.lastChannel, 0, source, measurement.RoleSource, 0)
+		marker := measurement.Slot{Channel: m.lastChannel}.NewVersion(m.network.Rules, 0, source, measurement.RoleSource, 0)
 		marker.Sequence = 0
 		m.sendMessages(sink, gossip.Message{Channel: m.lastChannel, Rank: measurement.RoleSink.Rank(m.network.Rules, 0)})
 		m.sendMessages(source, marker)
@@ -94,13 +94,13 @@ func (m *Mapper) runBatch(layers []roleAssignment) {
 	for peer := range m.connections {
 		var versions []gossip.Message
 		for index, getRole := range layers {
-			versions = append(versions, measurement.NewVersion(m.network.Rules, m.lastChannel, index, measurement.PeerIndex(peer), getRole(peer), 0))
+			versions = append(versions, measurement.Slot{Channel: m.lastChannel}.NewVersion(m.network.Rules, index, measurement.PeerIndex(peer), getRole(peer), 0))
 		}
 		m.sendMessages(peer, versions...)
 	}
 	m.network.Sleep(stagingTime)
 	for peer := range m.connections {
-		m.sendMessages(peer, measurement.NewRelease(m.lastChannel))
+		m.sendMessages(peer, measurement.Slot{Channel: m.lastChannel}.NewRelease())
 	}
 	m.network.Sleep(settleTime)
 }

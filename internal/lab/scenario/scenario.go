@@ -85,6 +85,8 @@ type Mapper struct {
 	Sweeps        int           `yaml:"sweeps"`
 	MaxLinkDelay  time.Duration `yaml:"max_link_delay"`
 	MaxFalseLinks float64       `yaml:"max_false_links"`
+	// ExclusiveChannels is the coordinator's --exclusive-channels.
+	ExclusiveChannels bool `yaml:"exclusive_channels"`
 	// Planner names the planning strategy. The empty string selects the default.
 	Planner string `yaml:"planner"`
 }
@@ -109,6 +111,6 @@ func NewDefault() *Scenario {
 			ReplaceBumpPercent: 10,
 			FloodLimit:         10,
 		},
-		Mapper: Mapper{Coordinators: 3, Probers: 60, Sweeps: 1, MaxLinkDelay: 3 * time.Second, MaxFalseLinks: 0.05},
+		Mapper: Mapper{Coordinators: 3, Probers: 60, Sweeps: 1, MaxLinkDelay: 3 * time.Second, MaxFalseLinks: 0.05, ExclusiveChannels: true},
 	}
 }

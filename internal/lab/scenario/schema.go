@@ -84,6 +84,7 @@ func describeType(target reflect.Type) string {
 		reflect.Map:     "a mapping",
 		reflect.Slice:   "a list",
 		reflect.String:  "a string",
+		reflect.Bool:    "true or false",
 		reflect.Int:     "an integer",
 		reflect.Uint64:  "a non-negative integer",
 		reflect.Float64: "a number",

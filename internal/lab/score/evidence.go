@@ -3,23 +3,17 @@ package score
 import (
 	"errors"
 
-	"gossipmap/internal/gossip"
-	"gossipmap/internal/mapper/measurement"
 	"gossipmap/internal/mapper/snapshot"
 )
 
 // evidenceChecker restates the independence rule without the mapper's inference
 // code, so that a defect there cannot hide itself.
 type evidenceChecker struct {
-	published   *snapshot.Snapshot
-	peerIndexes map[string]measurement.PeerIndex
+	published *snapshot.Snapshot
 }
 
 func (r *Report) checkEvidence(published *snapshot.Snapshot) {
-	checker := evidenceChecker{published, make(map[string]measurement.PeerIndex, len(published.Peers))}
-	for index, peer := range published.Peers {
-		checker.peerIndexes[peer.ID] = measurement.PeerIndex(index)
-	}
+	checker := evidenceChecker{published}
 	for index := range published.Links {
 		link := &published.Links[index]
 		if err := checker.checkLink(link); err != nil {
@@ -72,17 +66,8 @@ func (c *evidenceChecker) checkIndependence(first, second *snapshot.Evidence) er
 		return errors.New("both proofs are from the same batch")
 	case first.Prober == second.Prober:
 		return errors.New("the same prober observed both proofs")
-	case c.computeTag(first) == c.computeTag(second):
-		return errors.New("both proofs have the same tag")
 	case first.Kind != snapshot.ProofStrict && second.Kind != snapshot.ProofStrict:
 		return errors.New("neither proof is strict")
 	}
 	return nil
-}
-
-// computeTag returns the tag of the proof's marker. The batch ID stands for the
-// channel, which the snapshot does not record.
-func (c *evidenceChecker) computeTag(proof *snapshot.Evidence) gossip.Tag {
-	rules, source := c.published.Settings.Rules, c.peerIndexes[proof.Source]
-	return measurement.NewVersion(rules, uint64(proof.BatchID), proof.Layer, source, measurement.RoleSource, 0).Tag
 }

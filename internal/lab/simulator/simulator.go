@@ -125,5 +125,6 @@ func (s *simulation) buildSettings() measurement.Settings {
 		Rules: s.config.Network.GetRules(), Budget: s.config.Network.FloodLimit,
 		MaxLinkDelay: s.config.Mapper.MaxLinkDelay, MaxFalseLinks: s.config.Mapper.MaxFalseLinks,
 		MaxWindow: cmp.Or(s.options.MaxWindow, DefaultMaxWindow), Planner: s.config.Mapper.Planner,
+		ExclusiveChannels: s.config.Mapper.ExclusiveChannels,
 	}
 }

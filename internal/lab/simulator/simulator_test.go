@@ -50,6 +50,7 @@ func TestSweepsPassAllConditionsAndVerify(t *testing.T) {
 		"network.delay={jitter: 10ms, slow_link_fraction: 0.1, slow_link_max: 2s}",
 		"network.links=150", "network.links=0", "network={peers: 20, links: 190}",
 		"network.silent_fraction=0.05", "network.churn.peers_per_hour=1", "mapper.probers=2",
+		"network.unreachable_fraction=0.005", "network.unreachable_fraction=0.5", "mapper.exclusive_channels=false",
 	} {
 		t.Run(override, func(t *testing.T) {
 			t.Parallel()
@@ -79,11 +80,20 @@ func TestSmallestNetworkIsMapped(t *testing.T) {
 func TestHiddenRelaysAreReportedWithoutFalseLinks(t *testing.T) {
 	t.Parallel()
 	sweep := runScenario(t, Options{}, "network.unreachable_fraction=0.1", "network.links=1600").Sweeps[0]
-	if sweep.Outcome == measurement.OutcomePublished {
-		assert.Positive(t, sweep.Snapshot.Coverage.EstimatedHiddenRelays)
-	} else {
-		assert.Contains(t, sweep.Reason, "max_false_links")
-	}
+	requirePassingMap(t, sweep)
+	assert.Positive(t, sweep.Snapshot.Coverage.EstimatedHiddenRelays)
+}
+
+func TestOnlyTheFirstExclusiveBatchExcludesAControlPeer(t *testing.T) {
+	t.Parallel()
+	var excludedCounts []int
+	runScenario(t, Options{HandleEvent: func(event measurement.Event, _ *Sweep) {
+		if event.Result != nil && event.Result.Batch.Members != nil {
+			excludedCounts = append(excludedCounts, len(event.Result.Batch.Members.Excluded))
+		}
+	}})
+	require.Greater(t, len(excludedCounts), 2)
+	assert.Equal(t, []int{1, 0, 0}, excludedCounts[:3])
 }
 
 func TestWarmStartNeedsFewerLayersThanColdStart(t *testing.T) {

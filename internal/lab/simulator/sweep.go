@@ -155,7 +155,7 @@ func (r *sweepRun) runStep(step sweep.Step) {
 }
 
 func (r *sweepRun) planBatch() {
-	request, isDue := r.cluster.executor.GetPlanRequest(r.network.GetWallTime())
+	request, isDue := r.cluster.executor.GetPlanRequest(r.engine.NeedsExclusiveBatches(), r.network.GetWallTime())
 	if !isDue {
 		return
 	}
@@ -164,7 +164,7 @@ func (r *sweepRun) planBatch() {
 	}
 	var plan measurement.Plan
 	var hasWork bool
-	r.runEngineCall(planningTime, func() { plan, hasWork = r.engine.PlanBatch(request.Batch, request.Shape, request.Unavailable) })
+	r.runEngineCall(planningTime, func() { plan, hasWork = r.engine.PlanBatch(request.Constraints) })
 	if !hasWork {
 		r.nextPlanAt = r.network.GetTime() + coordinator.ReplanInterval
 		return

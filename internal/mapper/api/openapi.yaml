@@ -364,6 +364,7 @@ components:
         max_window_ns: {type: integer, format: int64}
         planner: {type: string}
         relay_model: {type: string}
+        exclusive_channels: {type: boolean, description: Each second proof is from a batch that no hidden relay could relay.}
     Sweep:
       type: object
       properties:

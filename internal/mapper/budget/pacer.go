@@ -84,7 +84,7 @@ func (p *Pacer) AddRelease(batch measurement.BatchID, shape measurement.Shape, n
 		p.activeTime += (sample.getLastRelayTime().Sub(sample.ReleasedAt) - p.activeTime) / 4
 	}
 	p.releases = slices.DeleteFunc(p.releases, func(release *Release) bool {
-		return now.Sub(p.getSettleTime(release)) > gossip.ChannelExpiry
+		return now.Sub(p.GetSettleTime(release)) > gossip.ChannelExpiry
 	})
 	release := &Release{Batch: batch, Shape: shape, ReleasedAt: now, LastEchoAt: now, LastHitAt: now}
 	p.releases = append(p.releases, release)
@@ -127,7 +127,7 @@ func (p *Pacer) computeEarliestTime(shape measurement.Shape) time.Time {
 	headroom := p.getHeadroom(shape)
 	for _, release := range latestFirst {
 		if headroom -= release.Shape.SinkRoleLimit; headroom < 0 {
-			return clock.GetLater(earliest, p.getSettleTime(release).Add(spacing))
+			return clock.GetLater(earliest, p.GetSettleTime(release).Add(spacing))
 		}
 	}
 	return earliest
@@ -135,11 +135,11 @@ func (p *Pacer) computeEarliestTime(shape measurement.Shape) time.Time {
 
 // IsSettled reports whether release has stopped constraining later releases.
 func (p *Pacer) IsSettled(release *Release, now time.Time) bool {
-	return release.Spread && now.After(p.getSettleTime(release).Add(spacing))
+	return release.Spread && now.After(p.GetSettleTime(release).Add(spacing))
 }
 
-// getSettleTime returns the time after which no marker of release is in flight.
-func (p *Pacer) getSettleTime(release *Release) time.Time {
+// GetSettleTime returns the time after which no marker of release is in flight.
+func (p *Pacer) GetSettleTime(release *Release) time.Time {
 	return release.getLastRelayTime().Add(p.maxLinkDelay)
 }
 

@@ -53,9 +53,9 @@ type Shard struct {
 
 // Watch makes the prober record the echoes of a batch on all its connections.
 type Watch struct {
-	Batch   measurement.BatchID
-	Channel uint64
-	Layers  []LayerRoles
+	measurement.Slot
+	Batch  measurement.BatchID
+	Layers []LayerRoles
 }
 
 // LayerRoles holds the roles of one layer as sets of peer indexes.
@@ -66,8 +66,8 @@ type LayerRoles struct {
 }
 
 // NewWatch encodes the roles of batch.
-func NewWatch(batch *measurement.Batch, channel uint64) *Watch {
-	watch := &Watch{Batch: batch.ID, Channel: channel}
+func NewWatch(batch *measurement.Batch, slot measurement.Slot) *Watch {
+	watch := &Watch{Batch: batch.ID, Slot: slot}
 	for _, layer := range batch.Layers {
 		watch.Layers = append(watch.Layers, LayerRoles{
 			Sources: newPeerSet(layer.Sources), Sinks: newPeerSet(layer.Sinks), Levels: layer.GetLevels(batch.PeerCount),

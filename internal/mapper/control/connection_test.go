@@ -13,7 +13,7 @@ func TestWatchKeepsRolesAcrossAConnection(t *testing.T) {
 	near, far := net.Pipe()
 	layer := measurement.Layer{Sources: []measurement.PeerIndex{70}, Sinks: []measurement.PeerIndex{3}, SinkLevels: []uint8{9}}
 	batch := &measurement.Batch{Plan: measurement.Plan{Layers: []measurement.Layer{layer}}, PeerCount: 80}
-	NewConnection(t.Context(), near).Send(Command{Watches: []*Watch{NewWatch(batch, 2)}})
+	NewConnection(t.Context(), near).Send(Command{Watches: []*Watch{NewWatch(batch, measurement.Slot{Channel: 2, ReleaseSequence: 7})}})
 	var command Command
 	require.NoError(t, NewConnection(t.Context(), far).Receive(&command))
 	require.Equal(t, measurement.RoleSource, command.Watches[0].GetRole(0, 70))

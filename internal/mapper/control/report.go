@@ -12,7 +12,7 @@ import (
 )
 
 // ProtocolVersion is the version of the messages in this package.
-const ProtocolVersion = 1
+const ProtocolVersion = 2
 
 // namePattern keeps names usable in observation IDs, URLs and file names.
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)

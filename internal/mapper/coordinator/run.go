@@ -82,9 +82,10 @@ func (r *sweepRun) advanceEngine(ctx context.Context) (result *snapshot.Snapshot
 func (r *sweepRun) planBatch() {
 	var request execute.PlanRequest
 	var isDue bool
+	preferExclusive := r.engine.NeedsExclusiveBatches()
 	r.leader.runLocked(func(now time.Time) {
 		if now.After(r.nextPlanAt) {
-			request, isDue = r.executor.GetPlanRequest(now)
+			request, isDue = r.executor.GetPlanRequest(preferExclusive, now)
 		}
 	})
 	if !isDue {
@@ -94,13 +95,13 @@ func (r *sweepRun) planBatch() {
 	for batch, hits := range request.EarlyHits {
 		r.engine.AddEarlyHits(batch, hits)
 	}
-	plan, hasWork := r.engine.PlanBatch(request.Batch, request.Shape, request.Unavailable)
+	plan, hasWork := r.engine.PlanBatch(request.Constraints)
 	if !hasWork {
 		r.nextPlanAt = startedAt.Add(ReplanInterval)
 		return
 	}
 	r.leader.runLocked(func(now time.Time) { r.executor.AddPlan(request, plan, now) })
-	r.leader.logger.Info("batch planned", "batch", request.Batch, "layer_count", len(plan.Layers),
+	r.leader.logger.Info("batch planned", "batch", request.Batch, "layer_count", len(plan.Layers), "exclusive", request.IsExclusive,
 		"unavailable_count", len(request.Unavailable), "planning_ms", time.Since(startedAt).Milliseconds())
 }
 

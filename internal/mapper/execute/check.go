@@ -38,14 +38,14 @@ func (e *Executor) startCheck(f *flight, now time.Time) {
 func (e *Executor) isNearRelease(now time.Time) bool {
 	return slices.ContainsFunc(e.flights, func(f *flight) bool {
 		if f.release == nil {
-			return !f.finished && e.pacer.EstimateReleaseTime(f.shape).Sub(now) < releaseClearance
+			return !f.finished && !f.IsRenewal && e.pacer.EstimateReleaseTime(f.shape).Sub(now) < releaseClearance
 		}
 		return f.checkAt.IsZero() || now.Sub(f.release.LastEchoAt) < releaseClearance
 	})
 }
 
-// ListExpectedObservations returns the IDs of the observations that the open
-// batches have requested. A new leader passes the saved ones to AddObservation.
+// ListExpectedObservations returns the IDs of the observations that batches without
+// a result have requested. A new leader passes the saved ones to AddObservation.
 func (e *Executor) ListExpectedObservations() []measurement.ObservationID {
 	var ids []measurement.ObservationID
 	for _, f := range e.flights {
@@ -73,7 +73,7 @@ func (e *Executor) AddObservation(observation *measurement.Observation) {
 // closeFlights emits the results of the oldest flights that wait for no observation.
 func (e *Executor) closeFlights(now time.Time) {
 	for _, f := range e.flights {
-		if f.closed || f.finished {
+		if f.closed || f.finished || f.IsRenewal {
 			continue
 		}
 		if !f.isChecked() || (now.Sub(f.checkAt) < observationTimeout && e.expectsObservation(f, now)) {

@@ -37,7 +37,8 @@ type Executor struct {
 	// quietUntil, so that a successor that starts before then waits too.
 	obsoleteKeys []string
 	placement    placement
-	// flights is ordered by batch ID. Only the last one can be unreleased.
+	// flights holds renewals and batches. The batches are ordered by ID, and only the
+	// last one can be unreleased.
 	flights      []*flight
 	scopeChanged bool
 	// stragglerCounts holds, for each peer, the number of consecutive releases
@@ -45,6 +46,9 @@ type Executor struct {
 	stragglerCounts []int
 	// preparationTime is a decaying maximum of the time from a plan request to complete staging.
 	preparationTime time.Duration
+	// channels is the pool of exclusive channels, oldest first.
+	channels                       []*channel
+	channelsSavedAt, lastRenewalAt time.Time
 
 	counters     counters
 	stateChanges map[string]any
@@ -59,14 +63,13 @@ type Outcome struct {
 
 // PlanRequest holds the constraints of the next batch.
 type PlanRequest struct {
-	Batch measurement.BatchID
-	Shape measurement.Shape
-	// Unavailable lists the listed peers that cannot be staged now.
-	Unavailable []measurement.PeerIndex
-	// EarlyHits holds the hits that open batches reported since the last request.
+	measurement.Constraints
+	// EarlyHits holds the hits that batches without a result reported since the last request.
 	// They are not saved, so they may guide planning but are never evidence.
 	EarlyHits   map[measurement.BatchID][]measurement.Probe
 	requestedAt time.Time
+	// channel is nil for an open batch.
+	channel *channel
 }
 
 // ApplyRosterChange adds and removes peers. The change must be saved already.
@@ -80,7 +83,8 @@ func (e *Executor) ApplyRosterChange(change measurement.RosterChange, now time.T
 
 // GetPlanRequest returns false unless the next batch should be planned now. That
 // is as late as its release allows, because the plan gains from more early hits.
-func (e *Executor) GetPlanRequest(now time.Time) (PlanRequest, bool) {
+// With preferExclusive the batch is exclusive whenever that is possible.
+func (e *Executor) GetPlanRequest(preferExclusive bool, now time.Time) (PlanRequest, bool) {
 	if e.getUnreleasedFlight() != nil || !e.placement.isStable(now) || now.Before(e.quietUntil) {
 		return PlanRequest{}, false
 	}
@@ -88,7 +92,13 @@ func (e *Executor) GetPlanRequest(now time.Time) (PlanRequest, bool) {
 	if e.pacer.EstimateReleaseTime(shape).Sub(now) > e.preparationTime {
 		return PlanRequest{}, false
 	}
-	request := PlanRequest{Batch: e.counters.LastBatch + 1, Shape: shape, EarlyHits: map[measurement.BatchID][]measurement.Probe{}, requestedAt: now}
+	request := PlanRequest{EarlyHits: map[measurement.BatchID][]measurement.Probe{}, requestedAt: now}
+	if preferExclusive {
+		if request.channel = e.chooseChannel(now); request.channel == nil && e.isChannelImminent(now) {
+			return PlanRequest{}, false
+		}
+	}
+	request.Batch, request.Shape, request.IsExclusive = e.counters.LastBatch+1, shape, request.channel != nil
 	for _, f := range e.flights {
 		if !f.closed {
 			request.EarlyHits[f.Batch.ID] = f.earlyHits
@@ -96,7 +106,7 @@ func (e *Executor) GetPlanRequest(now time.Time) (PlanRequest, bool) {
 		f.earlyHits = nil
 	}
 	for peer, listed := range e.placement.roster.Listed {
-		if listed && !e.placement.canStage(peer, request.Shape.LayerCount) {
+		if listed && (!e.placement.canStage(peer, shape.LayerCount) || request.IsExclusive && !request.channel.isUsableAt(peer)) {
 			request.Unavailable = append(request.Unavailable, measurement.PeerIndex(peer))
 		}
 	}
@@ -106,9 +116,14 @@ func (e *Executor) GetPlanRequest(now time.Time) (PlanRequest, bool) {
 // AddPlan starts to stage plan, which answers request.
 func (e *Executor) AddPlan(request PlanRequest, plan measurement.Plan, now time.Time) {
 	e.counters.LastBatch = request.Batch
-	batch := measurement.Batch{Plan: plan, ID: request.Batch, Sweep: e.sweep.ID, PeerCount: len(e.placement.roster.Peers)}
-	f := e.addFlight(flightRecord{Batch: batch}, now)
-	f.requestedAt = request.requestedAt
+	record := flightRecord{Batch: measurement.Batch{Plan: plan, ID: request.Batch, Sweep: e.sweep.ID, PeerCount: len(e.placement.roster.Peers)}}
+	var earliestReleaseAt time.Time
+	if c := request.channel; c != nil {
+		record.Batch.Members, record.Slot = c.Members, e.takeSlot(c, len(plan.Layers), now)
+		c.renewedAt, earliestReleaseAt = now, c.exclusiveAt
+	}
+	f := e.addFlight(record, now)
+	f.requestedAt, f.earliestReleaseAt = request.requestedAt, earliestReleaseAt
 	e.saveFlight(f)
 }
 
@@ -142,6 +157,8 @@ func (e *Executor) Step(now time.Time) {
 		if f := e.getUnreleasedFlight(); f != nil {
 			e.stageAndRelease(f, now)
 		}
+		e.stepRenewals(now)
+		e.saveRemainingWaits(now)
 	}
 	e.removeFinishedFlights(now)
 	e.sendState()
@@ -160,12 +177,13 @@ func (e *Executor) MarkSaved(batch measurement.BatchID) { e.findFlight(batch).fi
 
 // IsIdle reports whether every planned batch has been abandoned or saved.
 func (e *Executor) IsIdle() bool {
-	return len(e.outcomes) == 0 && !slices.ContainsFunc(e.flights, func(f *flight) bool { return !f.finished })
+	return len(e.outcomes) == 0 && !slices.ContainsFunc(e.flights, func(f *flight) bool { return !f.finished && !f.IsRenewal })
 }
 
 // Stop ends all batches without a result. Later steps only complete their
 // releases. It reports whether those, and all grants but stalled ones, have settled.
 func (e *Executor) Stop(now time.Time) bool {
+	e.sweep.Settings.ExclusiveChannels, e.channels = false, nil
 	isSettled := true
 	for _, f := range e.flights {
 		f.closed, f.finished = true, true
@@ -258,10 +276,12 @@ func (e *Executor) sendState() {
 }
 
 func (e *Executor) addFlight(record flightRecord, now time.Time) *flight {
-	// The start time keeps channels unique after a restore from backup resets the batch IDs.
-	channel := uint64(e.sweep.StartedAt.Unix())<<32 | uint64(uint32(record.Batch.ID))
+	if record.Batch.Members == nil {
+		// The start time keeps channels unique after a restore from backup resets the batch IDs.
+		record.Slot.Channel = uint64(e.sweep.StartedAt.Unix())<<32 | uint64(uint32(record.Batch.ID))
+	}
 	f := &flight{
-		flightRecord: record, watch: control.NewWatch(&record.Batch, channel),
+		flightRecord: record, watch: control.NewWatch(&record.Batch, record.Slot),
 		peers: make([]peerProgress, len(e.placement.roster.Peers)), grants: map[budget.GrantID]*grant{},
 		plannedAt: now, progressAt: now,
 	}
@@ -280,6 +300,7 @@ func (e *Executor) removeFinishedFlights(now time.Time) {
 		if !f.finished || len(f.grants) > 0 || !isSettled {
 			return false
 		}
+		e.retainChannel(f, now)
 		e.stateChanges[getFlightKey(f.Batch.ID)], e.scopeChanged = nil, true
 		return true
 	})

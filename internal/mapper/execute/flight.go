@@ -9,7 +9,7 @@ import (
 )
 
 // flight is a batch in execution. It is staged, released, checked, closed and
-// finished, in that order. An abandoned flight goes from staging to finished.
+// finished, in that order. An abandoned flight or a renewal goes from staging to finished.
 type flight struct {
 	flightRecord
 	watch *control.Watch
@@ -23,6 +23,10 @@ type flight struct {
 	requestedAt time.Time
 	// progressAt is when a peer last confirmed a write or the release.
 	plannedAt, progressAt time.Time
+	// earliestReleaseAt is when the channel of an exclusive batch becomes exclusive.
+	earliestReleaseAt time.Time
+	// lastWriteEndAt is the latest time at which a closed write can have arrived.
+	lastWriteEndAt time.Time
 	// checkAt is when the check is due, or started. It is zero until the release has spread.
 	checkAt time.Time
 	// restored is true if an earlier leader released the flight.
@@ -34,8 +38,11 @@ type flight struct {
 
 // flightRecord is the saved part of a flight.
 type flightRecord struct {
-	Batch measurement.Batch
-	// Unstaged lists the peers that had not confirmed staging at the release.
+	Batch     measurement.Batch
+	Slot      measurement.Slot
+	IsRenewal bool
+	// Unstaged lists the peers that had not confirmed staging at the release, or the
+	// previous release on the channel. The release is never injected at them.
 	Unstaged []measurement.PeerIndex
 	// Checks holds the check that each prober was sent, by prober name.
 	Checks map[string]checkRecord
@@ -60,6 +67,10 @@ type peerProgress struct {
 }
 
 func (f *flight) isChecked() bool { return !f.Batch.CheckedAt.IsZero() }
+
+func (f *flight) getAllLayers() measurement.LayerMask {
+	return measurement.LayerMask(uint64(1)<<len(f.Batch.Layers) - 1)
+}
 
 // measureShape returns the shape that the plan really has. The budget rests on
 // it, and not on the planner's compliance with the requested shape.

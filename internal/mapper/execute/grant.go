@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"gossipmap/internal/mapper/budget"
+	"gossipmap/internal/mapper/clock"
 	"gossipmap/internal/mapper/control"
 	"gossipmap/internal/mapper/measurement"
 )
@@ -86,7 +87,7 @@ func (e *Executor) settleWrite(f *flight, m *member, update timedUpdate, peer me
 		return
 	}
 	e.ledger.Confirm(g.ID, peer, update.latestAt)
-	e.closeWrite(f, g, peer)
+	e.closeWrite(f, g, peer, update.latestAt)
 	if update.Kind != control.UpdateAnswered {
 		return
 	}
@@ -100,7 +101,8 @@ func (e *Executor) settleWrite(f *flight, m *member, update timedUpdate, peer me
 	}
 }
 
-func (e *Executor) closeWrite(f *flight, g *grant, peer measurement.PeerIndex) {
+func (e *Executor) closeWrite(f *flight, g *grant, peer measurement.PeerIndex, endAt time.Time) {
+	f.lastWriteEndAt = clock.GetLater(f.lastWriteEndAt, endAt)
 	if f.peers[peer].pending == g {
 		f.peers[peer].pending = nil
 	}
@@ -121,7 +123,7 @@ func (e *Executor) updateGrants(now time.Time) map[measurement.PeerIndex]int {
 			}
 			for peer, write := range g.open {
 				if age > budget.ReservationLifetime {
-					e.closeWrite(f, g, peer)
+					e.closeWrite(f, g, peer, now)
 				} else {
 					stalledCredits[peer] += write.CountMessages()
 				}

@@ -22,11 +22,15 @@ const (
 
 // releaseIfDue injects the release at the origins once the pacer allows it.
 func (e *Executor) releaseIfDue(f *flight, now time.Time) {
-	if releaseTime, ok := e.pacer.GetReleaseTime(f.shape); !ok || now.Before(releaseTime) {
+	if releaseTime, ok := e.pacer.GetReleaseTime(f.shape); !ok || now.Before(releaseTime) || now.Before(f.earliestReleaseAt) {
 		return
 	}
-	origins := slices.Clone(f.Batch.Origins)
-	for index, progress := range f.peers {
+	e.recordLapses(f, now)
+	origins, previous := slices.Clone(f.Batch.Origins), e.findLatestRelease(f.Slot.Channel)
+	for index := range f.peers {
+		// A peer that got this release before the previous one would relay both at once.
+		progress := &f.peers[index]
+		progress.staged = progress.staged && (previous == nil || previous.peers[index].released)
 		if !progress.staged {
 			f.Unstaged = append(f.Unstaged, measurement.PeerIndex(index))
 		} else if e.stragglerCounts[index] >= permanentOriginCount {
@@ -43,6 +47,16 @@ func (e *Executor) releaseIfDue(f *flight, now time.Time) {
 		}
 	}
 	e.saveFlight(f)
+}
+
+// findLatestRelease returns the latest released flight on the given channel, or nil.
+func (e *Executor) findLatestRelease(channelID uint64) *flight {
+	for _, f := range slices.Backward(e.flights) {
+		if f.release != nil && f.Slot.Channel == channelID {
+			return f
+		}
+	}
+	return nil
 }
 
 // injectRelease reports whether a prober and a credit were available for peer.
@@ -83,12 +97,12 @@ func (e *Executor) completeRelease(f *flight, now time.Time) {
 	}
 	f.release.Spread = isComplete && (!f.checkAt.IsZero() || e.placement.isStable(now))
 	if f.release.Spread && f.checkAt.IsZero() {
-		e.scheduleCheck(f)
+		e.scheduleCheck(f, now)
 	}
 }
 
 // scheduleCheck runs once, when the release has spread.
-func (e *Executor) scheduleCheck(f *flight) {
+func (e *Executor) scheduleCheck(f *flight, now time.Time) {
 	f.checkAt = f.release.LastEchoAt.Add(e.sweep.Settings.MaxLinkDelay)
 	unconfirmed := slices.Clone(f.Unstaged)
 	for index, progress := range f.peers[:f.Batch.PeerCount] {
@@ -100,6 +114,10 @@ func (e *Executor) scheduleCheck(f *flight) {
 		case e.stragglerCounts[index] < permanentOriginCount:
 			e.stragglerCounts[index] = 0
 		}
+	}
+	releasedCount := f.Batch.PeerCount - (len(unconfirmed) - len(f.Unstaged))
+	if c := e.findChannel(f.Slot.Channel); c != nil && !c.isMajority(releasedCount) {
+		e.removeChannel(f.Slot.Channel, now) // most members may have a gap
 	}
 	slices.Sort(unconfirmed)
 	f.Batch.Unconfirmed = slices.Compact(unconfirmed)

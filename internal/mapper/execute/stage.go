@@ -23,6 +23,7 @@ const (
 func (e *Executor) stageAndRelease(f *flight, now time.Time) {
 	if now.Sub(f.plannedAt) > maxStagedTime {
 		f.finished = true
+		e.removeChannel(f.Slot.Channel, now) // its release leaves a gap
 		e.outcomes = append(e.outcomes, Outcome{Batch: f.Batch.ID})
 		return
 	}
@@ -42,12 +43,11 @@ func (e *Executor) stageAndRelease(f *flight, now time.Time) {
 
 // stagePeers grants the versions that peers lack, and reports whether none does.
 func (e *Executor) stagePeers(f *flight, now time.Time) bool {
-	layerCount := len(f.Batch.Layers)
-	allLayers := measurement.LayerMask(uint64(1)<<layerCount - 1)
+	layerCount, allLayers := len(f.Batch.Layers), f.getAllLayers()
 	grants, isStaged := grantSet{}, true
 	for index := range f.peers {
-		missing := allLayers &^ f.peers[index].delivered
-		if f.peers[index].staged || missing == 0 || !e.placement.isAvailable(index) {
+		peer, missing := measurement.PeerIndex(index), allLayers&^f.peers[index].delivered
+		if f.peers[index].staged || missing == 0 || !e.placement.isAvailable(index) || !f.Batch.Members.Contains(peer) {
 			continue
 		}
 		isStaged = isStaged && !e.placement.canStage(index, layerCount)
@@ -56,7 +56,6 @@ func (e *Executor) stagePeers(f *flight, now time.Time) bool {
 			continue
 		}
 		// The versions go in one write, unless unconfirmed credits leave too few.
-		peer := measurement.PeerIndex(index)
 		balance := e.ledger.GetBalance(peer, now)
 		count := min(bits.OnesCount32(uint32(missing)), e.sweep.Settings.Budget-balance.Unconfirmed)
 		if count > 0 && count <= balance.Available {

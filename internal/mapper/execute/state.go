@@ -16,6 +16,7 @@ import (
 
 // Keys of the saved state. The prefix versions its format.
 const (
+	channelsKey     = "execute/v1/channels"
 	countersKey     = "execute/v1/counters"
 	flightKeyPrefix = "execute/v1/flight/"
 	grantKeyPrefix  = "execute/v1/grant/"
@@ -27,6 +28,7 @@ func getGrantKey(id budget.GrantID) string       { return fmt.Sprintf("%s%020d",
 // counters increase over all sweeps and leaders.
 type counters struct {
 	LastBatch    measurement.BatchID
+	LastRenewal  measurement.BatchID
 	LastGrant    budget.GrantID
 	RestoreCount uint64
 }
@@ -68,7 +70,7 @@ func New(config Config, now time.Time) (*Executor, error) {
 	}
 	// Settled grants are not saved, and their credits are in use for one more window.
 	quietTime := gossip.FloodWindow
-	for _, key := range slices.Sorted(maps.Keys(config.State)) { // flights sort before grants
+	for _, key := range slices.Sorted(maps.Keys(config.State)) { // channels, then flights, then grants
 		remainingTime, err := e.restoreEntry(key, config, now)
 		if err != nil {
 			return nil, fmt.Errorf("restore executor state %q: %w", key, err)
@@ -80,6 +82,8 @@ func New(config Config, now time.Time) (*Executor, error) {
 		// in the upper bits keeps new IDs distinct from those, also after a second restore.
 		restoredID := measurement.BatchID(e.anchor.Cluster.Unix())<<32 | measurement.BatchID(uint32(e.counters.LastBatch))
 		e.counters.LastBatch, e.counters.RestoreCount = max(e.counters.LastBatch, restoredID), config.RestoreCount
+		e.channels = nil // their next slots may have been used since the backup
+		e.saveChannels(now)
 	}
 	e.quietUntil = config.PredecessorStoppedAt.Add(quietTime)
 	return e, nil
@@ -115,6 +119,12 @@ func (e *Executor) saveFlight(f *flight) { e.stateChanges[getFlightKey(f.Batch.I
 func (e *Executor) restoreEntry(key string, config Config, now time.Time) (time.Duration, error) {
 	settleTime := e.sweep.Settings.MaxLinkDelay + gossip.FloodWindow
 	switch data := config.State[key]; {
+	case key == channelsKey:
+		var records []channelRecord
+		if err := codec.Unmarshal(data, &records); err != nil {
+			return 0, err
+		}
+		e.restoreChannels(records, config.PredecessorStoppedAt)
 	case key == countersKey:
 		return 0, codec.Unmarshal(data, &e.counters)
 	case strings.HasPrefix(key, flightKeyPrefix):
@@ -155,6 +165,9 @@ func (e *Executor) restoreFlight(record flightRecord, lastResult measurement.Bat
 	f := e.addFlight(record, now)
 	f.restored, f.closed = true, f.Batch.ID <= lastResult
 	if f.finished = f.closed || f.Batch.ReleasedAt.IsZero(); f.Batch.ReleasedAt.IsZero() {
+		if !f.IsRenewal {
+			e.removeChannel(f.Slot.Channel, now) // its release leaves a gap
+		}
 		return
 	}
 	// The times of the release are bounded again from what the probers report.

@@ -30,8 +30,6 @@ type History struct {
 	current      run
 	// failedRuns holds the earlier runs that had a pass.
 	failedRuns []run
-	// secondHops holds the onward hops of markers that crossed this pair.
-	secondHops []SecondHop
 	// status is the result of GetProofStatus at State.generation statusGeneration.
 	status           ProofStatus
 	statusGeneration int32
@@ -44,8 +42,6 @@ type run struct {
 	// share one release, so they are not independent tests of a hidden relay.
 	passCount     int
 	lastPassBatch *batch
-	// timedTowardsA and timedTowardsB count the direct trials with a transit time.
-	timedTowardsA, timedTowardsB int32
 	// isReopened is true if an absence verdict precedes the run.
 	isReopened bool
 	// isResumed is true if the pair had another trial within ClosedAbsenceCount verdicts.
@@ -93,6 +89,12 @@ func (h *History) IsReopened() bool { return h.current.isReopened }
 // which one end took the other's marker, and not from another observed holder.
 func (h *History) GetPassCount() int { return h.current.passCount }
 
+// GetReversedProbe returns the opposite direction of an open pair's latest trial.
+func (h *History) GetReversedProbe() measurement.Probe {
+	sink := h.current.trials[len(h.current.trials)-1].sink
+	return measurement.Probe{Source: sink, Sink: h.A + h.B - sink}
+}
+
 // GetLongestFailedRun returns the highest pass count that an absence verdict ended. A run
 // that can be the lifetime of a real link counts as one pass.
 func (h *History) GetLongestFailedRun() int {
@@ -125,40 +127,6 @@ func (s *State) Histories() iter.Seq[*History] {
 			}
 		}
 	}
-}
-
-// IsIntermittent reports whether the pair passed and failed in an order that neither
-// the opening or closing of its link nor an unaccounted peer explains. With strictOnly
-// a pass counts only if the sink was the sole holder, which also rules out a new link
-// between two holders.
-func (s *State) IsIntermittent(history *History, strictOnly bool) bool {
-	runCount := 0
-	for index := range history.failedRuns {
-		if failed := &history.failedRuns[index]; s.hasUnexplainedPass(failed, strictOnly) {
-			if runCount++; runCount == 2 || failed.isBrief() {
-				return true
-			}
-		}
-	}
-	return runCount == 1 && history.failedRuns[0].isResumed && s.hasUnexplainedPass(&history.current, strictOnly)
-}
-
-func (s *State) hasUnexplainedPass(passes *run, strictOnly bool) bool {
-	for index := range passes.trials {
-		pass := &passes.trials[index]
-		if pass.isDirect && pass.sightingCount > 0 && (!strictOnly || pass.isSoleHolder) && s.isCleared(pass) {
-			return true
-		}
-	}
-	return false
-}
-
-// WasOpenAtInstant reports whether the pair passed before the instant and was first
-// shown absent after it. Its state at the instant is then unknown.
-func (s *State) WasOpenAtInstant(history *History) bool {
-	return slices.ContainsFunc(history.failedRuns, func(failed run) bool {
-		return failed.getFirstBatch().releasedAt.Before(s.instant) && failed.refutedBy.checkedAt.After(s.instant)
-	})
 }
 
 func (s *State) isOpen(a, b measurement.PeerIndex) bool {
@@ -208,9 +176,6 @@ func (s *State) addTrial(sink measurement.PeerIndex, held *holding, isDirect, is
 		holding: *held, layer: held.marker.layer, isSoleHolder: len(held.marker.holders) == 1, sink: sink, isDirect: isDirect,
 		isIncidental: !isEarliest && !held.isTarget && !history.IsOpen(),
 	})
-	if current.trials[len(current.trials)-1].isTimed() {
-		*history.getTimedCount(sink)++
-	}
 	if applied := held.marker.layer.batch; isDirect && current.lastPassBatch != applied {
 		current.passCount++
 		current.lastPassBatch = applied
@@ -228,7 +193,7 @@ func (s *State) refuteCandidate(a, b measurement.PeerIndex) {
 		ended.refutedBy = s.batches[len(s.batches)-1]
 		history.failedRuns = append(history.failedRuns, ended)
 	}
-	history.current, history.secondHops, history.status = run{}, nil, Unproved
+	history.current, history.status = run{}, Unproved
 	if len(history.failedRuns) == 0 {
 		s.setHistory(a, b, nil)
 	}

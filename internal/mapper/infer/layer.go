@@ -14,7 +14,11 @@ type batch struct {
 	releasedAt, checkedAt time.Time
 	observers             []observer
 	layers                []*layer
+	// members is nil for an open batch.
+	members *measurement.Membership
 }
+
+func (b *batch) isExclusive() bool { return b.members != nil }
 
 type observer struct {
 	observationID measurement.ObservationID

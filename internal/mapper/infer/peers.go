@@ -92,6 +92,9 @@ func (s *State) IsEchoOverdue(peer measurement.PeerIndex) bool {
 	return s.peers[peer].echolessCount > 0
 }
 
+// IsMember reports whether the latest exclusive batch, if there is one, included peer.
+func (s *State) IsMember(peer measurement.PeerIndex) bool { return s.members.Contains(peer) }
+
 // WasUnreachable reports whether any batch treated peer as a hidden relay.
 func (s *State) WasUnreachable(peer measurement.PeerIndex) bool { return s.peers[peer].wasExempt }
 
@@ -133,6 +136,9 @@ func (s *State) markUnaccountedSince(peer measurement.PeerIndex, since time.Time
 		if applied.checkedAt.Before(since) {
 			return
 		}
+		if !applied.members.Contains(peer) {
+			continue
+		}
 		for _, layer := range applied.layers {
 			layer.addUnaccounted(peer)
 		}
@@ -143,13 +149,18 @@ func (s *State) markUnaccountedSince(peer measurement.PeerIndex, since time.Time
 func (s *State) updateConditions(record *measurement.Batch, responses []response) {
 	for peer := range min(record.PeerCount, len(s.peers)) {
 		state, response := &s.peers[peer], &responses[peer]
+		if response.hasEchoed && s.exclusionError == nil && !record.Members.Contains(measurement.PeerIndex(peer)) {
+			s.exclusionError = fmt.Errorf("peer %q relayed batch %d on a channel that should have expired there", s.roster.Peers[peer].ID, record.ID)
+		}
+		// A healthy peer ignores an exclusive batch if the channel has expired there.
+		hasIgnored := record.Members != nil && response.answerCount > 0 && response.held == 0
 		switch {
 		case response.hasEchoed:
 			state.hasEchoed, state.echolessCount = true, 0
-		case response.answerCount >= 2:
+		case response.answerCount >= 2 && !hasIgnored:
 			state.echolessCount++
 		}
-		if response.hasEchoed || response.held != 0 || !s.roster.Listed[peer] {
+		if response.hasEchoed || response.held != 0 || hasIgnored || !s.roster.Listed[peer] {
 			state.missedCount, state.unreachable = 0, false
 			continue
 		}
@@ -169,6 +180,10 @@ func (s *State) selectPresentPeers(record *measurement.Batch) pairs.Set {
 	return s.SelectPeers(func(peer measurement.PeerIndex) bool {
 		state := &s.peers[peer]
 		hasJoined := int(peer) < record.PeerCount || !state.joinedAt.After(latestJoin)
-		return hasJoined && !state.unreachable && (s.roster.Listed[peer] || state.leftAt.After(record.ReleasedAt))
+		isExempt := state.unreachable
+		if record.Members != nil {
+			isExempt = !record.Members.Contains(peer)
+		}
+		return hasJoined && !isExempt && (s.roster.Listed[peer] || state.leftAt.After(record.ReleasedAt))
 	})
 }

@@ -1,6 +1,7 @@
 package infer
 
 import (
+	"slices"
 	"time"
 
 	"gossipmap/internal/mapper/measurement"
@@ -17,6 +18,9 @@ type Proof struct {
 
 // IsStrict reports whether the sink was the only holder. Otherwise the proof is a star.
 func (p Proof) IsStrict() bool { return p.trial.isSoleHolder }
+
+// IsExclusive reports whether the proof's batch was exclusive, so that no hidden relay took part.
+func (p Proof) IsExclusive() bool { return p.getBatch().isExclusive() }
 
 // GetLayer returns the batch and the layer index of the proof.
 func (p Proof) GetLayer() (measurement.BatchID, int) {
@@ -38,6 +42,8 @@ type ProofStatus uint8
 const (
 	Unproved ProofStatus = iota
 	ProvedOnce
+	// ProvedExclusively means that one of the proofs is exclusive.
+	ProvedExclusively
 	// ProvedTwice means that SelectIndependent succeeds.
 	ProvedTwice
 )
@@ -45,19 +51,32 @@ const (
 // GetProofStatus returns the status of the pair's proofs. It takes constant time once
 // the status is the strongest that the phase permits.
 func (s *State) GetProofStatus(history *History) ProofStatus {
-	isFinal := history.status == ProvedTwice || history.status == ProvedOnce && !s.HasInstant()
-	if !isFinal || history.statusGeneration != s.generation {
+	finalStatus := ProvedOnce
+	if s.HasInstant() {
+		finalStatus = ProvedTwice
+	} else if s.exclusiveBatchCount > 0 {
+		finalStatus = ProvedExclusively
+	}
+	if history.status != finalStatus || history.statusGeneration != s.generation {
 		s.proofBuffer = s.AppendProofs(s.proofBuffer[:0], history)
 		history.status, history.statusGeneration = s.SummarizeProofs(s.proofBuffer), s.generation
 	}
 	return history.status
 }
 
+// HasExclusiveFirstProof reports whether the pair has an exclusive proof before the instant.
+func (s *State) HasExclusiveFirstProof(history *History) bool {
+	s.proofBuffer = s.AppendProofs(s.proofBuffer[:0], history)
+	return slices.ContainsFunc(s.proofBuffer, func(proof Proof) bool { return proof.IsExclusive() && proof.IsBefore(s.instant) })
+}
+
 // SummarizeProofs returns the status that the proofs of one pair amount to.
 func (s *State) SummarizeProofs(proofs []Proof) ProofStatus {
-	switch _, found := SelectIndependent(proofs, s.instant); {
+	switch _, found := s.SelectIndependent(proofs); {
 	case found:
 		return ProvedTwice
+	case slices.ContainsFunc(proofs, Proof.IsExclusive):
+		return ProvedExclusively
 	case len(proofs) > 0:
 		return ProvedOnce
 	default:
@@ -111,19 +130,20 @@ type Citation struct {
 
 func (c Citation) getObserver() *observer { return &c.getBatch().observers[c.sighting.observerIndex] }
 
-// SelectIndependent returns a proof before instant and a strict one after it, as seen by
+// SelectIndependent returns a proof before the instant and a strict one after it, as seen by
 // two different probers. It prefers the latest first proof and the earliest second one.
+// With RequiresExclusiveProof, the second is exclusive.
 //
 // A star cannot be second: every link that closed before instant gets a second probe,
 // and a new link from its sink to any other holder would make that probe pass.
-func SelectIndependent(proofs []Proof, instant time.Time) (citations [2]Citation, found bool) {
+func (s *State) SelectIndependent(proofs []Proof) (citations [2]Citation, found bool) {
 	for firstIndex := len(proofs) - 2; firstIndex >= 0; firstIndex-- {
 		first := proofs[firstIndex]
-		if !first.IsBefore(instant) {
+		if !first.IsBefore(s.instant) {
 			continue
 		}
 		for _, second := range proofs[firstIndex+1:] {
-			if !second.IsAfter(instant) || !second.IsStrict() {
+			if !second.IsAfter(s.instant) || !second.IsStrict() || s.RequiresExclusiveProof && !second.IsExclusive() {
 				continue
 			}
 			if citations, found = selectProbers(first, second); found {

@@ -168,7 +168,7 @@ func TestEvidenceTimeStaysBetweenReleaseAndCheck(t *testing.T) {
 	f.commitInstant()
 	f.passProbe(1, 0, shiftClocks(time.Minute))
 
-	citations, found := infer.SelectIndependent(f.AppendProofs(nil, f.GetHistory(0, 1)), f.GetInstant())
+	citations, found := f.SelectIndependent(f.AppendProofs(nil, f.GetHistory(0, 1)))
 	require.True(t, found)
 	assert.Equal(t, snapshot.Evidence{
 		ObservationID: "0-1-p0", BatchID: 1, Prober: "p0", ReleasedAt: start, ObservedAt: start, Source: "0", Kind: snapshot.ProofStrict,

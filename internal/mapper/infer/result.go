@@ -74,7 +74,11 @@ func (s *State) checkResult(result *measurement.Result) error {
 
 func (s *State) addBatch(result *measurement.Result) *batch {
 	record := result.Batch
-	applied := &batch{id: record.ID, number: len(s.batches), releasedAt: record.ReleasedAt, checkedAt: record.CheckedAt}
+	applied := &batch{id: record.ID, number: len(s.batches), releasedAt: record.ReleasedAt, checkedAt: record.CheckedAt, members: record.Members}
+	if applied.isExclusive() {
+		s.members = record.Members
+		s.exclusiveBatchCount++
+	}
 	for _, observation := range result.Observations {
 		applied.observers = append(applied.observers, observer{observationID: observation.ID(), prober: observation.Prober})
 	}
@@ -148,10 +152,6 @@ func (s *State) applyMarker(outcome *layerOutcome, held *marker) {
 			}
 		case holder == order.first && (adjacentCount == 0 || order.possibleCount == 0):
 			s.addTrial(holder, holding, adjacentCount == 0, holder == order.first)
-		case adjacentCount == 1 && order.possibleCount == 1:
-			if via := outcome.getHolding(order.firstPossible); via.isTarget && max(via.witnessedAt, holding.witnessedAt) != noTime {
-				s.addSecondHop(held.source, order.firstPossible, holder, holding.witnessedAt-via.witnessedAt)
-			}
 		}
 	}
 }

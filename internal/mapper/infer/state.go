@@ -18,14 +18,21 @@ import (
 // State is what a sweep has learned. The zero value is the state before the first
 // event. Queries update caches, so no method is safe for concurrent use.
 type State struct {
+	// RequiresExclusiveProof is Settings.ExclusiveChannels. It is set before the first event.
+	RequiresExclusiveProof bool
+
 	roster measurement.Roster
 	peers  []peerState
 	table  pairs.Table
 	// batches holds the applied results. A position in it is a batch number.
-	batches  []*batch
-	passages []Passage
-	instant  time.Time
-	now      time.Time
+	batches             []*batch
+	exclusiveBatchCount int
+	// members is that of the latest exclusive batch, or nil.
+	members *measurement.Membership
+	// exclusionError describes the first relay of an exclusive batch by a peer that is no member.
+	exclusionError error
+	instant        time.Time
+	now            time.Time
 	// generation counts the events that could void earlier proofs.
 	generation  int32
 	proofBuffer []Proof
@@ -79,6 +86,13 @@ func (s *State) GetPeerCount() int { return len(s.peers) }
 
 // GetBatchCount returns the number of applied results.
 func (s *State) GetBatchCount() int { return len(s.batches) }
+
+// GetExclusiveBatchCount returns the number of applied results of exclusive batches.
+func (s *State) GetExclusiveBatchCount() int { return s.exclusiveBatchCount }
+
+// CheckExclusion returns an error if a peer that is no member has relayed an exclusive
+// batch. Hidden relays may then have done so too.
+func (s *State) CheckExclusion() error { return s.exclusionError }
 
 // HasInstant reports whether the instant is committed.
 func (s *State) HasInstant() bool { return !s.instant.IsZero() }

@@ -5,13 +5,16 @@
 // (toarray), so renaming or reordering one changes the stored format.
 package measurement
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // MaxLayerCount is the largest number of layers in a batch.
 const MaxLayerCount = 32
 
 // LayerMask is a set of layers of one batch. Bit i is Plan.Layers[i], which is
-// staged at sequence i+1.
+// staged i+1 sequences after the release.
 type LayerMask uint32
 
 // Contains reports whether the mask includes layerIndex.
@@ -55,6 +58,16 @@ type Shape struct {
 	SinkRoleLimit int
 }
 
+// Constraints describe the batch that is to be planned.
+type Constraints struct {
+	Batch BatchID
+	Shape Shape
+	// IsExclusive is true if the batch will have Batch.Members.
+	IsExclusive bool
+	// Unavailable lists the listed peers that cannot be staged, and so get no role.
+	Unavailable []PeerIndex
+}
+
 // Plan is the planner's part of a batch.
 type Plan struct {
 	Layers []Layer
@@ -78,6 +91,9 @@ type Batch struct {
 	// not confirmed staging before ReleasedAt, or had not confirmed the release
 	// Settings.MaxLinkDelay before CheckedAt. Their markers show no absence.
 	Unconfirmed []PeerIndex
+	// Members is nil for an open batch, whose messages every peer relays. Otherwise the
+	// batch is exclusive: its channel has expired at all peers but these.
+	Members *Membership `cbor:",omitempty"`
 	// ReleasedAt precedes every injection of the release.
 	ReleasedAt time.Time
 	// CheckedAt follows every Hit with BeforeCheck and precedes every query
@@ -85,6 +101,23 @@ type Batch struct {
 	CheckedAt time.Time
 	// Observations are the saved observations with which the batch was closed.
 	Observations []ObservationID
+}
+
+// Membership is the set of peers that can relay on an exclusive channel.
+type Membership struct {
+	// PeerCount exceeds the index of every member.
+	PeerCount int
+	// Excluded lists, in ascending order, the peers below PeerCount that are not members.
+	Excluded []PeerIndex
+}
+
+// Contains reports whether peer is a member. A nil Membership contains every peer.
+func (m *Membership) Contains(peer PeerIndex) bool {
+	if m == nil {
+		return true
+	}
+	_, isExcluded := slices.BinarySearch(m.Excluded, peer)
+	return int(peer) < m.PeerCount && !isExcluded
 }
 
 // Result is a closed batch with the observations that it lists, in that order.

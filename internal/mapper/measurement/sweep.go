@@ -36,6 +36,9 @@ type Settings struct {
 	// RelayModel names the relation between a link's delay and a marker's transit
 	// time. The empty string selects immediate relay.
 	RelayModel string `json:"relay_model,omitempty"`
+	// ExclusiveChannels requires each second proof to come from an exclusive batch.
+	// It needs peers that expire a channel after gossip.ChannelExpiry.
+	ExclusiveChannels bool `json:"exclusive_channels,omitempty"`
 }
 
 // Sweep is the stored record of one attempt to map the network.

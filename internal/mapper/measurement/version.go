@@ -21,8 +21,8 @@ const (
 	// baseRank is the rank of a decoy at level 0. All levels together span half of
 	// the replacement bump, and adjacent ones differ even at a bump of 1%.
 	baseRank = 2 * 100 * levelCount
-	// tagLength holds the peer index, the channel and the layer index.
-	tagLength = 4 + 8 + 1
+	// tagLength holds the peer index, the channel and the sequence.
+	tagLength = 4 + 8 + 4
 )
 
 // Rank returns the rank of the role's version. A marker replaces a decoy of the
@@ -40,19 +40,27 @@ func (r Role) Rank(rules gossip.Rules, level uint8) uint32 {
 	}
 }
 
-// NewRelease returns the message that makes peers relay what is staged on channel.
-func NewRelease(channel uint64) gossip.Message {
-	return gossip.Message{Channel: channel, Rank: baseRank}
+// Slot locates the conflict keys of a batch: its release, and then one for each layer.
+type Slot struct {
+	Channel uint64
+	// ReleaseSequence is 0 for an open batch, which is the first on its channel.
+	ReleaseSequence uint32
+}
+
+// NewRelease returns the message that makes peers relay what is staged in the slot.
+func (s Slot) NewRelease() gossip.Message {
+	return gossip.Message{Channel: s.Channel, Sequence: s.ReleaseSequence, Rank: baseRank}
 }
 
 // NewVersion returns the version that peer holds in one layer. No other version has its tag.
-func NewVersion(rules gossip.Rules, channel uint64, layerIndex int, peer PeerIndex, role Role, level uint8) gossip.Message {
+func (s Slot) NewVersion(rules gossip.Rules, layerIndex int, peer PeerIndex, role Role, level uint8) gossip.Message {
+	sequence := s.ReleaseSequence + 1 + uint32(layerIndex)
 	var data [tagLength]byte
 	binary.BigEndian.PutUint32(data[:], uint32(peer))
-	binary.BigEndian.PutUint64(data[4:], channel)
-	data[tagLength-1] = uint8(layerIndex)
+	binary.BigEndian.PutUint64(data[4:], s.Channel)
+	binary.BigEndian.PutUint32(data[4+8:], sequence)
 	tag, _ := gossip.NewTag(data[:]) // tagLength is within MaxTagLength
-	return gossip.Message{Channel: channel, Sequence: uint32(layerIndex) + 1, Rank: role.Rank(rules, level), Tag: tag}
+	return gossip.Message{Channel: s.Channel, Sequence: sequence, Rank: role.Rank(rules, level), Tag: tag}
 }
 
 // ParseVersionOwner returns the peer for which NewVersion created message.

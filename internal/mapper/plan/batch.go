@@ -36,9 +36,6 @@ func newBatch(request *Request, random *rand.Rand) *batch {
 	for peer := range b.usable.All() {
 		b.sinkRoles[peer] = request.Shape.SinkRoleLimit
 	}
-	for _, layer := range request.Reserved {
-		b.consumeSinkRoles(layer.Sinks)
-	}
 	b.findPresumedLinks()
 	b.buildAdjacency()
 	return b

@@ -36,9 +36,6 @@ type Request struct {
 	Shape measurement.Shape
 	// Blocked holds the peers that must be blockers in every layer. It may be nil.
 	Blocked pairs.Set
-	// Reserved holds further layers of the same batch. They count against
-	// Shape.SinkRoleLimit, but not against Shape.LayerCount.
-	Reserved []measurement.Layer
 	// InFlight holds the plans whose results are not yet in Table, oldest first.
 	InFlight []measurement.Plan
 	// EarlyHits is parallel to InFlight, or shorter. It holds the markers that sinks

@@ -40,10 +40,10 @@ func NewBatchRecorder(watch *control.Watch, rules gossip.Rules, now time.Duratio
 
 // ListVersions returns the release and then the version of peer in each layer.
 func (b *BatchRecorder) ListVersions(peer measurement.PeerIndex) []gossip.Message {
-	versions := append(make([]gossip.Message, 0, 1+len(b.Layers)), measurement.NewRelease(b.Channel))
+	versions := append(make([]gossip.Message, 0, 1+len(b.Layers)), b.NewRelease())
 	for layerIndex := range b.Layers {
 		role, level := b.GetRole(layerIndex, peer), b.GetLevel(layerIndex, peer)
-		versions = append(versions, measurement.NewVersion(b.rules, b.Channel, layerIndex, peer, role, level))
+		versions = append(versions, b.NewVersion(b.rules, layerIndex, peer, role, level))
 	}
 	return versions
 }
@@ -82,11 +82,12 @@ func (b *BatchRecorder) recordEcho(peer measurement.PeerIndex, connection uint32
 	offset := max(1, measurement.Microseconds((at - b.epoch).Microseconds()))
 	for index := range messages {
 		message := &messages[index]
-		if message.Channel != b.Channel || message.Sequence > uint32(len(b.Layers)) {
+		layerIndex := int(message.Sequence) - int(b.ReleaseSequence) - 1 // -1 is the release
+		if message.Channel != b.Channel || layerIndex < -1 || layerIndex >= len(b.Layers) {
 			continue
 		}
 		trace := b.getTrace(peer, connection)
-		if layerIndex := int(message.Sequence) - 1; layerIndex >= 0 {
+		if layerIndex >= 0 {
 			owner, ok := measurement.ParseVersionOwner(message)
 			if !ok {
 				continue

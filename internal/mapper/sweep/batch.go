@@ -4,37 +4,40 @@ import (
 	"slices"
 
 	"gossipmap/internal/mapper/infer"
-	"gossipmap/internal/mapper/infer/hidden"
 	"gossipmap/internal/mapper/measurement"
 	"gossipmap/internal/mapper/pairs"
 	"gossipmap/internal/mapper/plan"
 )
 
-// PlanBatch plans the next batch, or returns false if no batch is useful now. The peers
-// of unavailable have no healthy prober connection and get no role.
-func (e *Engine) PlanBatch(id measurement.BatchID, shape measurement.Shape, unavailable []measurement.PeerIndex) (measurement.Plan, bool) {
+// NeedsExclusiveBatches reports whether the current phase needs exclusive proofs.
+func (e *Engine) NeedsExclusiveBatches() bool {
+	return e.state.RequiresExclusiveProof && (e.state.HasInstant() || e.getWork().assessment.IsDetected())
+}
+
+// PlanBatch plans the next batch, or returns false if no batch is useful now.
+func (e *Engine) PlanBatch(constraints measurement.Constraints) (measurement.Plan, bool) {
 	if e.GetStep() != StepProbe {
 		return measurement.Plan{}, false
 	}
 	usable := e.state.SelectPeers(e.canTakeRole)
-	for _, peer := range unavailable {
+	for _, peer := range constraints.Unavailable {
 		if usable.Contains(peer) {
 			usable.Remove(peer)
 		}
 	}
 	blocked := pairs.NewFullSet(e.state.GetPeerCount())
 	blocked.Subtract(usable)
-	layers, screen := e.planLayers(shape, blocked)
+	layers := e.planLayers(constraints, blocked)
 	if len(layers) == 0 {
-		if len(e.inFlight) > 0 {
+		if slices.ContainsFunc(e.inFlight, func(planned plannedBatch) bool { return planned.isExclusive == constraints.IsExclusive }) {
 			return measurement.Plan{}, false
 		}
-		// A layer of blockers shows which peers respond, and advances the time.
+		// A layer of blockers shows which peers respond, and advances the time. In an open
+		// batch it also provides a channel that can become exclusive.
 		layers = make([]measurement.Layer, 1)
 	}
 	planned := measurement.Plan{Layers: layers, Origins: e.getWork().assessment.ChooseOrigins(slices.Collect(usable.All()), e.random)}
-	e.inFlight = append(e.inFlight, plannedBatch{id: id, plan: planned, screen: screen})
-	e.screenLayerCount += screen.layerCount
+	e.inFlight = append(e.inFlight, plannedBatch{id: constraints.Batch, plan: planned, isExclusive: constraints.IsExclusive})
 	return planned, true
 }
 
@@ -43,47 +46,32 @@ func (e *Engine) canTakeRole(peer measurement.PeerIndex) bool {
 	return e.state.GetCondition(peer) == infer.Responsive && !e.state.IsEchoOverdue(peer)
 }
 
-func (e *Engine) planLayers(shape measurement.Shape, blocked pairs.Set) ([]measurement.Layer, screenPlan) {
-	current, targetCounts := e.getWork(), e.countTargetsInFlight()
-	isPlannable := func(probe measurement.Probe, probeCount int) bool {
-		inFlightCount := targetCounts[normalizeProbe(probe)]
-		return inFlightCount < probeCount && !blocked.Contains(probe.Source) && !blocked.Contains(probe.Sink)
-	}
-	request := plan.Request{Table: e.state.GetTable(), Shape: shape, Blocked: blocked, Discover: true}
+func (e *Engine) planLayers(constraints measurement.Constraints, blocked pairs.Set) []measurement.Layer {
+	request := plan.Request{Table: e.state.GetTable(), Shape: constraints.Shape, Blocked: blocked, Discover: true}
 	for _, planned := range e.inFlight {
 		request.InFlight = append(request.InFlight, planned.plan)
 		request.EarlyHits = append(request.EarlyHits, planned.earlyHits)
 	}
-	for _, outstanding := range current.requests {
-		if isPlannable(outstanding.Probe, outstanding.probeCount) {
+	targetCounts := e.countTargetsInFlight(constraints.IsExclusive)
+	for _, outstanding := range e.getWork().requests {
+		if (constraints.IsExclusive || !outstanding.needsExclusiveBatch) && targetCounts[normalizeProbe(outstanding.Probe)] < outstanding.probeCount &&
+			!blocked.Contains(outstanding.Source) && !blocked.Contains(outstanding.Sink) {
 			request.Proofs = append(request.Proofs, outstanding.Proof)
 		}
 	}
-	if !current.assessment.IsDetected() {
-		return e.planScreenedLayers(&request)
-	}
-	tests := slices.DeleteFunc(slices.Clone(current.shortcutTests), func(test hidden.ShortcutTest) bool {
-		return !isPlannable(test.Probe, 1)
-	})
-	// Shortcut tests take whole batches, in proportion to their share of the work.
-	if len(tests) > 0 && e.random.IntN(len(tests)+len(request.Proofs)) < len(tests) {
-		if layers := current.assessment.PlanShortcutLayers(tests, shape, blocked, e.random); len(layers) > 0 {
-			return layers, screenPlan{}
-		}
-	}
-	return e.planner.PlanLayers(&request), screenPlan{}
+	return e.planner.PlanLayers(&request)
 }
 
-func (e *Engine) countTargetsInFlight() map[[2]measurement.PeerIndex]int {
+func (e *Engine) countTargetsInFlight(exclusiveOnly bool) map[[2]measurement.PeerIndex]int {
 	counts := make(map[[2]measurement.PeerIndex]int)
 	for _, planned := range e.inFlight {
+		if exclusiveOnly && !planned.isExclusive {
+			continue
+		}
 		for _, layer := range planned.plan.Layers {
 			for _, target := range layer.Targets {
 				counts[normalizeProbe(target)]++
 			}
-		}
-		for _, test := range planned.screen.tests {
-			counts[normalizeProbe(test.Probe)]-- // it serves no request
 		}
 	}
 	return counts

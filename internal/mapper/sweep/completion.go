@@ -1,6 +1,10 @@
 package sweep
 
-import "time"
+import (
+	"time"
+
+	"gossipmap/internal/mapper/infer"
+)
 
 // These thresholds decide when a phase ends. They trade time against recall, and cannot
 // cause a false link or a false absence: unfinished work is published as undecided.
@@ -9,16 +13,16 @@ const (
 	// a phase ends. Each further attempt costs a pipeline drain, and link churn always
 	// leaves some work. It rounds to zero on small networks.
 	leftoverShare = 0.0003
-	// retestLeftoverShare replaces it once hidden relays are detected.
+	// retestLeftoverShare replaces it if links need repeated passes.
 	retestLeftoverShare = 0.001
 	// A phase also ends after stallTimeout and stallBatchCount batches without progress.
 	// The timeout exceeds the one after which a missing peer is unreachable.
 	stallTimeout    = 90 * time.Second
 	stallBatchCount = 20
 	// A link that passed and then failed has either closed or run through a hidden relay.
-	// A large network always has some that closed, so the sweep waits for the follow-up
-	// only on a small network, or if a peer has lost two links and more than
-	// one in clusterDegreeRatio.
+	// A large network always has some that closed, so a sweep without exclusive channels
+	// waits for the follow-up only on a small network, or if a peer has lost two links and
+	// more than one in clusterDegreeRatio.
 	clusterDegreeRatio = 5
 	// lateJoinerShare is the growth of the roster that the sweep does not wait for.
 	lateJoinerShare = 0.05
@@ -36,18 +40,21 @@ func (e *Engine) extendCore() {
 }
 
 func (e *Engine) isPhaseComplete() bool {
-	if e.eventError != nil {
+	if e.eventError != nil || e.state.CheckExclusion() != nil {
 		return true
 	}
 	current := e.getWork()
+	if current.assessment.IsRefusalCertain(e.record.Settings.MaxFalseLinks) {
+		return true
+	}
 	isFinished := !current.awaitsFollowUp && current.canLeaveOver(float64(current.undecidedPairCount)+float64(current.unfinishedCount))
-	return isFinished || e.stall.isStalled(e.state.GetTime(), e.state.GetBatchCount())
+	return isFinished || e.stall.isStalled(&e.state, e.NeedsExclusiveBatches())
 }
 
 // canLeaveOver reports whether the phase may end with pairCount pairs unfinished.
 func (w *work) canLeaveOver(pairCount float64) bool {
 	share := leftoverShare
-	if w.assessment.IsDetected() {
+	if w.assessment.IsRepeating() {
 		share = retestLeftoverShare
 	}
 	return !w.awaitsMissingPeer && pairCount <= share*float64(w.linkCount)
@@ -58,16 +65,22 @@ type stallDetector struct {
 	undecidedPairCount int64
 	credit             int
 	progressAt         time.Time
-	progressBatchCount int
+	// batchCount and exclusiveBatchCount are those of the state at progressAt.
+	batchCount, exclusiveBatchCount int
 }
 
-func (d *stallDetector) recordWork(current *work, now time.Time, batchCount int) {
+func (d *stallDetector) recordWork(current *work, state *infer.State) {
 	if d.progressAt.IsZero() || current.undecidedPairCount < d.undecidedPairCount || current.credit > d.credit {
-		d.progressAt, d.progressBatchCount = now, batchCount
+		d.progressAt, d.batchCount, d.exclusiveBatchCount = state.GetTime(), state.GetBatchCount(), state.GetExclusiveBatchCount()
 	}
 	d.undecidedPairCount, d.credit = current.undecidedPairCount, current.credit
 }
 
-func (d *stallDetector) isStalled(now time.Time, batchCount int) bool {
-	return now.Sub(d.progressAt) >= stallTimeout && batchCount-d.progressBatchCount >= stallBatchCount
+// isStalled counts no open batch if exclusiveOnly is true, because it cannot do the work.
+func (d *stallDetector) isStalled(state *infer.State, exclusiveOnly bool) bool {
+	batchCount := state.GetBatchCount() - d.batchCount
+	if exclusiveOnly {
+		batchCount = state.GetExclusiveBatchCount() - d.exclusiveBatchCount
+	}
+	return state.GetTime().Sub(d.progressAt) >= stallTimeout && batchCount >= stallBatchCount
 }

@@ -41,8 +41,6 @@ type Engine struct {
 	previous *snapshot.Snapshot
 	// inFlight holds the planned batches without a result, oldest first.
 	inFlight []plannedBatch
-	// screenLayerCount is the spent part of screenLayerBudget. A new leader starts at 0.
-	screenLayerCount int
 	// corePeerCount is the number of peers, from index 0, that the sweep waits for.
 	corePeerCount int
 	// work is the survey of the current state, or nil if none has been made.
@@ -57,10 +55,10 @@ type Engine struct {
 }
 
 type plannedBatch struct {
-	id        measurement.BatchID
-	plan      measurement.Plan
-	earlyHits []measurement.Probe
-	screen    screenPlan
+	id          measurement.BatchID
+	plan        measurement.Plan
+	earlyHits   []measurement.Probe
+	isExclusive bool
 }
 
 // New returns the engine of a sweep. The links of previous, which may be nil, guide
@@ -75,6 +73,7 @@ func New(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (*E
 	}
 	return &Engine{
 		record:    record,
+		state:     infer.State{RequiresExclusiveProof: record.Settings.ExclusiveChannels},
 		estimator: delay.NewEstimator(record.Settings),
 		planner:   planner,
 		random:    rand.New(rand.NewPCG(seed, uint64(record.ID))),
@@ -118,10 +117,7 @@ func (e *Engine) AddEarlyHits(id measurement.BatchID, hits []measurement.Probe) 
 
 // AbandonBatch tells the engine that a planned batch will have no result.
 func (e *Engine) AbandonBatch(id measurement.BatchID) {
-	if index := slices.IndexFunc(e.inFlight, func(planned plannedBatch) bool { return planned.id == id }); index >= 0 {
-		e.screenLayerCount -= e.inFlight[index].screen.layerCount
-		e.inFlight = slices.Delete(e.inFlight, index, index+1)
-	}
+	e.inFlight = slices.DeleteFunc(e.inFlight, func(planned plannedBatch) bool { return planned.id == id })
 }
 
 // GetStep returns what the driver must do next. The first roster must have been applied.

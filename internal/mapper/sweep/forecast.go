@@ -57,7 +57,7 @@ func (e *Engine) isFirstPhaseCovered() bool {
 	if !current.canLeaveOver(missedCount) {
 		return false
 	}
-	targetCounts := e.countTargetsInFlight()
+	targetCounts := e.countTargetsInFlight(false)
 	for _, outstanding := range current.requests {
 		if targetCounts[normalizeProbe(outstanding.Probe)] == 0 {
 			missedCount++

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"gossipmap/internal/mapper/snapshot"
 	"gossipmap/internal/mapper/sweep/sweeptest"
 )
 
@@ -19,13 +18,13 @@ func newNetworkWithRelays(peerCount, linkCount, relayCount int, seed uint64) *sw
 	return network
 }
 
-func TestHiddenRelaysLeaveNoFalseLink(t *testing.T) {
+func TestHiddenRelaysLeaveNoFalseLinkAndCostNoRecall(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		relayCount := 1 + int(seed)
 		network := newNetworkWithRelays(150, 750, relayCount, seed)
 		result := finishRun(t, startRun(t, network, seed))
 
-		assert.Greater(t, checkMap(t, network, result), 0.9)
+		assert.InDelta(t, 1, checkMap(t, network, result), 0)
 		assert.InEpsilon(t, relayCount, result.Coverage.EstimatedHiddenRelays, 0.6)
 		assert.Positive(t, result.Coverage.ExpectedFalseLinks)
 	})
@@ -33,41 +32,49 @@ func TestHiddenRelaysLeaveNoFalseLink(t *testing.T) {
 
 // The added relay's other links are slower than any path to its nearest peer, so it copies
 // that peer whatever the origins are, and no repetition makes its false pairs fail.
-func TestRelayThatAlwaysCopiesOnePeerIsFoundByTiming(t *testing.T) {
-	runSeeds(t, 2, func(t *testing.T, seed uint64) {
-		const nearest = 10
-		network := newNetworkWithRelays(120, 600, 2, seed)
-		relay := network.AddPeer(sweeptest.Peer{Hidden: true}, 400*time.Millisecond, 25, 35, 45, 55, 65, 75, 85, 95)
-		network.Links = append(network.Links, sweeptest.Link{A: nearest, B: relay, Delay: 10 * time.Millisecond})
+func TestRelayThatAlwaysCopiesOnePeerLeavesNoFalseLink(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		network := sweeptest.NewRandomNetwork(120, 600, seed)
+		relay := network.AddPeer(sweeptest.Peer{Hidden: true}, 400*time.Millisecond, []int{25, 45, 65, 85}[:1+seed]...)
+		network.Links = append(network.Links, sweeptest.Link{A: 10, B: relay, Delay: 10 * time.Millisecond})
 		result := finishRun(t, startRun(t, network, seed))
+		assert.InDelta(t, 1, checkMap(t, network, result), 0)
 
-		assert.Greater(t, checkMap(t, network, result), 0.85)
-		assert.Equal(t, snapshot.StatusPartial, findPeer(t, result, nearest).Status)
+		openResult := finishRun(t, startOpenRun(t, network, 0.05))
+		assert.Greater(t, len(openResult.Links), len(result.Links), "open batches must be deceived")
 	})
 }
 
-func TestSparseNetworkWithRelaysIsRefusedUnlessTheLimitIsRaised(t *testing.T) {
-	t.Parallel()
-	network := newNetworkWithRelays(150, 300, 10, 1)
-	_, err := startRun(t, network, 1).FinishSweep()
-	require.ErrorContains(t, err, "false links, which exceeds max_false_links (0.05)")
-
+func startOpenRun(t *testing.T, network *sweeptest.Network, maxFalseLinks float64) *sweeptest.Run {
+	t.Helper()
 	record := sweeptest.NewRecord()
-	record.Settings.MaxFalseLinks = 100
+	record.Settings.ExclusiveChannels, record.Settings.MaxFalseLinks = false, maxFalseLinks
 	run, err := sweeptest.NewRun(network, record, nil, 1)
 	require.NoError(t, err)
-	assert.Greater(t, finishRun(t, run).Coverage.ExpectedFalseLinks, 0.05)
+	return run
 }
 
-// No pair is intermittent here, so only the screen can detect the relay.
-func TestOnlyRelayIsDetectedAlthoughItAlwaysCopiesOnePeer(t *testing.T) {
-	runSeeds(t, 4, func(t *testing.T, seed uint64) {
-		network := sweeptest.NewRandomNetwork(120, 600, seed)
-		relay := network.AddPeer(sweeptest.Peer{Hidden: true}, 400*time.Millisecond, 25, 45, 65, 85)
-		network.Links = append(network.Links, sweeptest.Link{A: 10, B: relay, Delay: 10 * time.Millisecond})
-		result := finishRun(t, startRun(t, network, seed))
+func TestNetworkWithoutChannelExpiryIsRefused(t *testing.T) {
+	t.Parallel()
+	network := sweeptest.NewRandomNetwork(50, 150, 1)
+	network.KeepsChannels = true
+	_, err := startRun(t, network, 1).FinishSweep()
+	require.ErrorContains(t, err, "set exclusive_channels to false")
+}
 
-		assert.Greater(t, checkMap(t, network, result), 0.9)
-		assert.Positive(t, result.Coverage.EstimatedHiddenRelays)
+func TestRelaysWithoutExclusiveChannelsAreRefusedUnlessTheLimitIsRaised(t *testing.T) {
+	t.Parallel()
+	network := newNetworkWithRelays(150, 300, 10, 1)
+	refused := startOpenRun(t, network, 0.05)
+	_, err := refused.FinishSweep()
+	assert.Less(t, refused.Elapsed, time.Minute)
+	require.ErrorContains(t, err, "false links, which exceeds max_false_links (0.05)")
+	assert.Greater(t, finishRun(t, startOpenRun(t, network, 100)).Coverage.ExpectedFalseLinks, 0.05)
+}
+
+func TestRepetitionRemovesRelaysThatCopyDifferentPeers(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		network := newNetworkWithRelays(150, 750, 1+int(seed), seed)
+		assert.Greater(t, checkMap(t, network, finishRun(t, startOpenRun(t, network, 100))), 0.9)
 	})
 }

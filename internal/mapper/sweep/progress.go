@@ -48,7 +48,7 @@ func (e *Engine) estimateProgress(current *work) (phase string, fraction float64
 		return PhaseDiscover, 0
 	}
 	phase, boundary := PhaseProveAgain, instantFraction
-	if current.assessment.IsDetected() {
+	if current.assessment.IsRepeating() {
 		phase, boundary = PhaseRetest, retestInstantFraction
 	}
 	finishedShare := float64(current.linkCount-current.unfinishedCount) / float64(max(current.linkCount, 1))
@@ -64,7 +64,7 @@ func (e *Engine) estimateProgress(current *work) (phase string, fraction float64
 	if e.isPhaseComplete() {
 		return PhasePublish, publishFraction
 	}
-	if current.assessment.IsDetected() {
+	if current.assessment.IsRepeating() {
 		finishedShare = float64(current.credit) / float64(max(current.credit+current.remainingProbeCount, 1))
 	}
 	return phase, boundary + (publishFraction-boundary)*finishedShare

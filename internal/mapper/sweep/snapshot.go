@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"gossipmap/internal/failpoint"
+	"gossipmap/internal/gossip"
 	"gossipmap/internal/mapper/delay"
 	"gossipmap/internal/mapper/infer"
 	"gossipmap/internal/mapper/measurement"
@@ -27,7 +28,10 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 		return nil, fmt.Errorf("about %.0f hidden relays are expected to leave %.3g false links, which exceeds max_false_links (%g)",
 			risk.RelayCount, risk.FalseLinkCount, limit)
 	}
-	published := e.selectPublishedLinks()
+	if current := e.getWork(); 2*current.provedTwiceCount < current.linkCount {
+		return nil, fmt.Errorf("only %d of %d candidate links have two independent proofs", current.provedTwiceCount, current.linkCount)
+	}
+	published := e.getWork().verified
 	result := &snapshot.Snapshot{
 		FormatVersion: snapshot.FormatVersion,
 		Sweep:         e.record.ID,
@@ -56,6 +60,9 @@ func (e *Engine) checkMeasurements() error {
 	if e.eventError != nil {
 		return fmt.Errorf("the sweep has a malformed event: %w", e.eventError)
 	}
+	if err := e.state.CheckExclusion(); err != nil {
+		return fmt.Errorf("%w; if peers do not expire channels after %.0f s, set exclusive_channels to false", err, gossip.ChannelExpiry.Seconds())
+	}
 	if !e.state.HasInstant() {
 		return errors.New("the sweep has no instant")
 	}
@@ -67,20 +74,7 @@ func (e *Engine) checkMeasurements() error {
 	if 2*unreachable.Count() > listedCount {
 		return fmt.Errorf("%d of the %d listed peers answer no prober", unreachable.Count(), listedCount)
 	}
-	if current := e.getWork(); 2*current.provedTwiceCount < current.linkCount {
-		return fmt.Errorf("only %d of %d candidate links have two independent proofs", current.provedTwiceCount, current.linkCount)
-	}
 	return nil
-}
-
-// selectPublishedLinks returns the verified links without an outstanding shortcut test.
-func (e *Engine) selectPublishedLinks() []*infer.History {
-	current := e.getWork()
-	untested := make(map[*infer.History]bool)
-	for _, test := range current.shortcutTests {
-		untested[e.state.GetHistory(test.Source, test.Sink)] = true
-	}
-	return slices.DeleteFunc(slices.Clone(current.verified), func(link *infer.History) bool { return untested[link] })
 }
 
 // collectProofs returns the proofs of each link, and the same proofs in the estimator's form.
@@ -108,7 +102,7 @@ func (e *Engine) buildLinks(published []*infer.History, proofs [][]infer.Proof) 
 }
 
 func (e *Engine) buildEvidence(proofs []infer.Proof) []snapshot.Evidence {
-	citations, _ := infer.SelectIndependent(proofs, e.state.GetInstant())
+	citations, _ := e.state.SelectIndependent(proofs)
 	evidence := []snapshot.Evidence{e.state.BuildEvidence(citations[0]), e.state.BuildEvidence(citations[1])}
 	if failpoint.IsActive("one-probe") {
 		return evidence[:1]

@@ -12,13 +12,14 @@ import (
 type request struct {
 	plan.Proof
 	probeCount int
+	// needsExclusiveBatch is true if a probe in an open batch would add nothing.
+	needsExclusiveBatch bool
 }
 
 // work is a survey of what remains to be done in the current phase.
 type work struct {
-	assessment    *hidden.Assessment
-	requests      []request
-	shortcutTests []hidden.ShortcutTest
+	assessment *hidden.Assessment
+	requests   []request
 	// verified holds the links that are proved twice and have all required passes.
 	verified []*infer.History
 	// undecidedPairCount, linkCount and unfinishedCount cover the awaited peers: those
@@ -42,16 +43,14 @@ type surveyor struct {
 	awaited, missing, usable pairs.Set
 	// refutedCounts holds each peer's former links that still need a follow-up.
 	refutedCounts []int
-	// testable holds the links that are ready for the shortcut test.
-	testable []*infer.History
-	proofs   []infer.Proof
+	proofs        []infer.Proof
 }
 
 func (e *Engine) getWork() *work {
 	if e.work == nil {
 		e.work = e.surveyWork()
 		e.trend.recordWork(e.work, e.state.GetBatchCount())
-		e.stall.recordWork(e.work, e.state.GetTime(), e.state.GetBatchCount())
+		e.stall.recordWork(e.work, &e.state)
 	}
 	return e.work
 }
@@ -59,28 +58,17 @@ func (e *Engine) getWork() *work {
 func (e *Engine) surveyWork() *work {
 	state, table := &e.state, e.state.GetTable()
 	s := surveyor{state: state, refutedCounts: make([]int, state.GetPeerCount())}
-	s.assessment = hidden.Assess(state, e.record.Settings.MaxFalseLinks)
+	s.assessment = hidden.Assess(state)
 	s.missing = state.SelectPeers(func(peer measurement.PeerIndex) bool { return state.GetCondition(peer) == infer.Missing })
 	s.awaited = state.SelectPeers(func(peer measurement.PeerIndex) bool {
 		return int(peer) < e.corePeerCount && state.IsMeasurable(peer)
 	})
-	s.usable = state.SelectPeers(e.canTakeRole)
+	s.usable = state.SelectPeers(func(peer measurement.PeerIndex) bool { return e.canTakeRole(peer) && state.IsMember(peer) })
 	s.undecidedPairCount = table.CountUndecidedPairs(state.SelectPeers(func(peer measurement.PeerIndex) bool { return !s.awaited.Contains(peer) }))
 	for peer := range s.missing.Common(s.awaited) {
 		s.awaitsMissingPeer = s.awaitsMissingPeer || table.GetUndecided(peer).CountCommon(s.awaited) > 0
 	}
-	s.awaitsFollowUp = state.HasInstant() && len(s.assessment.ListScreenFollowUps()) > 0
 	s.surveyPairs()
-	for _, probe := range s.assessment.ListDoubtfulAbsences() {
-		if history := state.GetHistory(probe.Source, probe.Sink); history == nil || s.assessment.CountFollowUps(history) == 0 {
-			s.addRequest(plan.Proof{Probe: probe, Strict: true}, 1)
-		}
-	}
-	s.shortcutTests = s.assessment.ListShortcutTests(s.testable)
-	s.credit -= len(s.shortcutTests)
-	for _, test := range s.shortcutTests {
-		s.countUnfinished(test.Probe, 1)
-	}
 	return &s.work
 }
 
@@ -101,7 +89,7 @@ func (s *surveyor) surveyPairs() {
 		}
 		switch {
 		case history.IsReopened() && !s.canPublishReopened(history):
-			s.requestRetests(history)
+			s.requestRetests(history, status)
 		case !s.state.HasInstant():
 			s.surveyFirstProof(history, status)
 		case !s.assessment.IsSuspect(history):
@@ -131,15 +119,19 @@ func (s *surveyor) predictStatus(link *infer.History) infer.ProofStatus {
 }
 
 // requestRetests tests a reopened pair for what it reveals about hidden relays.
-func (s *surveyor) requestRetests(link *infer.History) {
-	probeCount := min(s.countMissingPasses(link), max(1, link.GetPassCount())) // most fail at once
-	s.addRequest(plan.Proof{Probe: getProbe(link), Strict: true}, probeCount)
+func (s *surveyor) requestRetests(link *infer.History, status infer.ProofStatus) {
+	proof := plan.Proof{Probe: getProbe(link), Strict: true}
+	if missingCount := s.countMissingPasses(link); missingCount > 0 {
+		s.addRequest(request{Proof: proof, probeCount: min(missingCount, max(1, link.GetPassCount()))}) // most fail at once
+	} else if s.state.RequiresExclusiveProof && status < infer.ProvedExclusively {
+		s.addRequest(request{Proof: proof, probeCount: 1, needsExclusiveBatch: link.GetPassCount() > 1})
+	}
 }
 
 // surveyHints requests a probe of each link of the previous map that has had none.
 func (s *surveyor) surveyHints() {
 	for hint := range s.state.Hints() {
-		s.addRequest(plan.Proof{Probe: hint}, 1)
+		s.addRequest(request{Proof: plan.Proof{Probe: hint}, probeCount: 1})
 		if !s.state.HasInstant() {
 			s.countLink(hint)
 			s.countUnfinished(hint, 1)
@@ -150,18 +142,19 @@ func (s *surveyor) surveyHints() {
 func (s *surveyor) surveyFirstProof(link *infer.History, status infer.ProofStatus) {
 	probe := getProbe(link)
 	s.countLink(probe)
-	missingCount := s.assessment.CountMissingFirstPasses(link)
-	if status != infer.Unproved && missingCount == 0 {
+	requiredStatus, missingCount := s.assessment.GetRequiredFirstStatus(), s.assessment.CountMissingFirstPasses(link)
+	if status >= requiredStatus && missingCount == 0 {
 		if s.isAwaited(probe) {
 			s.credit++
 		}
 		return
 	}
 	s.countUnfinished(probe, max(1, missingCount))
-	if missingCount == 0 && s.predictStatus(link) == infer.Unproved {
-		missingCount = 1
+	if missingCount > 0 {
+		s.addRequest(request{Proof: plan.Proof{Probe: probe}, probeCount: missingCount})
+	} else if status = s.predictStatus(link); status < requiredStatus {
+		s.addRequest(request{Proof: plan.Proof{Probe: probe}, probeCount: 1, needsExclusiveBatch: status != infer.Unproved})
 	}
-	s.addRequest(plan.Proof{Probe: probe}, missingCount)
 }
 
 func (s *surveyor) surveySecondProof(link *infer.History, status infer.ProofStatus) {
@@ -179,25 +172,30 @@ func (s *surveyor) surveySecondProof(link *infer.History, status infer.ProofStat
 	if status != infer.ProvedTwice {
 		missingCount = max(1, missingCount)
 	}
-	s.addRequest(plan.Proof{
-		Probe:     measurement.Probe{Source: s.proofs[0].Sink, Sink: s.proofs[0].Source},
-		Strict:    true,
-		Direction: plan.DirectionPreferred,
-	}, missingCount)
+	// A probe that met a new link would meet it again in the same direction.
+	reference, latest := s.proofs[0], s.proofs[len(s.proofs)-1]
+	isRetested := latest.IsAfter(s.state.GetInstant())
+	if isRetested && !latest.IsStrict() {
+		reference = latest
+	}
+	s.addRequest(request{
+		Proof: plan.Proof{
+			Probe: measurement.Probe{Source: reference.Sink, Sink: reference.Source}, Strict: true, Direction: plan.DirectionPreferred,
+		},
+		probeCount: missingCount,
+		// Until a channel is exclusive, one open probe adds a delay sample and can reveal a relay.
+		needsExclusiveBatch: isRetested && s.state.RequiresExclusiveProof,
+	})
 }
 
 func (s *surveyor) surveyProvedLink(link *infer.History, missingPassCount int) {
-	if s.assessment.IsReadyForShortcutTest(link) {
-		s.testable = append(s.testable, link)
-		s.credit += 2 // its two shortcut tests subtract this until they are done
-	}
 	if missingPassCount == 0 {
 		s.verified = append(s.verified, link)
 		s.credit++
 		return
 	}
 	s.countUnfinished(getProbe(link), missingPassCount)
-	s.addRequest(plan.Proof{Probe: link.GetRarerDirection(), Direction: plan.DirectionPreferred}, missingPassCount)
+	s.addRequest(request{Proof: plan.Proof{Probe: link.GetReversedProbe(), Direction: plan.DirectionPreferred}, probeCount: missingPassCount})
 }
 
 func (s *surveyor) surveyRefutedPair(refuted *infer.History) {
@@ -205,8 +203,8 @@ func (s *surveyor) surveyRefutedPair(refuted *infer.History) {
 	if followUpCount == 0 || !s.isAwaited(probe) {
 		return
 	}
-	s.addRequest(plan.Proof{Probe: probe, Strict: true}, followUpCount)
-	if s.assessment.IsDetected() || !s.state.HasInstant() {
+	s.addRequest(request{Proof: plan.Proof{Probe: probe, Strict: true}, probeCount: followUpCount})
+	if s.state.RequiresExclusiveProof || s.assessment.IsDetected() || !s.state.HasInstant() {
 		return
 	}
 	for _, peer := range [2]measurement.PeerIndex{refuted.A, refuted.B} {
@@ -220,9 +218,9 @@ func (s *surveyor) countMissingPasses(link *infer.History) int {
 	return max(0, s.assessment.GetRequiredPassCount(link)-link.GetPassCount())
 }
 
-func (s *surveyor) addRequest(proof plan.Proof, probeCount int) {
-	if probeCount > 0 {
-		s.requests = append(s.requests, request{Proof: proof, probeCount: probeCount})
+func (s *surveyor) addRequest(added request) {
+	if added.probeCount > 0 {
+		s.requests = append(s.requests, added)
 	}
 }
 

@@ -57,6 +57,10 @@ func (c *checker) checkCitations(result *measurement.Result, layers []*layer) er
 		if err := c.checkEcho(cited, batch); err != nil {
 			return cited.annotateError(err)
 		}
+		isLast := cited.Evidence == &cited.link.Evidence[len(cited.link.Evidence)-1]
+		if isLast && c.published.Settings.ExclusiveChannels && result.Batch.Members == nil {
+			return cited.annotateError(errors.New("the batch is not exclusive, but exclusive_channels is true"))
+		}
 		if err := c.checkHolders(cited, layers[cited.Layer]); err != nil {
 			return cited.annotateError(err)
 		}

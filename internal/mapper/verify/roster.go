@@ -58,8 +58,11 @@ func (c *checker) selectRequiredPeers(batch *measurement.Batch) pairs.Set {
 	required := pairs.NewSet(len(c.peers))
 	for peer, state := range c.peers[:batch.PeerCount] {
 		isListed := state.leftAt.IsZero() || state.leftAt.After(batch.ReleasedAt)
-		isReachable := state.missingSince.IsZero() || batch.ReleasedAt.Sub(state.missingSince) < unreachableTimeout
-		if isListed && isReachable {
+		isIncluded := state.missingSince.IsZero() || batch.ReleasedAt.Sub(state.missingSince) < unreachableTimeout
+		if batch.Members != nil {
+			isIncluded = batch.Members.Contains(measurement.PeerIndex(peer))
+		}
+		if isListed && isIncluded {
 			required.Add(measurement.PeerIndex(peer))
 		}
 	}

@@ -73,8 +73,12 @@ func (a *archive) listEvents() iter.Seq2[measurement.Event, error] {
 
 // findCitedResult returns the result behind the first evidence entry of the first link.
 func (a *archive) findCitedResult() *measurement.Result {
+	return a.findResult(a.Links[0].Evidence[0].BatchID)
+}
+
+func (a *archive) findResult(id measurement.BatchID) *measurement.Result {
 	return a.events[slices.IndexFunc(a.events, func(event measurement.Event) bool {
-		return event.Result != nil && event.Result.Batch.ID == a.Links[0].Evidence[0].BatchID
+		return event.Result != nil && event.Result.Batch.ID == id
 	})].Result
 }
 
@@ -110,6 +114,7 @@ func TestCheckSnapshot(t *testing.T) {
 		"peer index 9999 is outside": func(a *archive) { a.findCitedResult().Batch.Layers[0].Sinks[0] = 9999 },
 		"more levels than peers":     func(a *archive) { a.findCitedResult().Batch.Layers[0].SinkLevels = make([]uint8, 99) },
 		"the result has no batch":    func(a *archive) { a.findCitedResult().Batch = nil },
+		"the batch is not exclusive": func(a *archive) { a.findResult(a.Links[0].Evidence[1].BatchID).Batch.Members = nil },
 		"more than one of roster":    func(a *archive) { a.events[0].Instant = &time.Time{} },
 	} {
 		tampered := cloneArchive(t, original)

@@ -87,6 +87,9 @@ func (c *Cluster) buildSettingFlags() []string {
 		"--flood-limit", fmt.Sprint(rules.FloodLimit), "--replace-bump-percent", fmt.Sprint(rules.ReplaceBumpPercent),
 		"--max-link-delay", mapper.MaxLinkDelay.String(), "--max-false-links", fmt.Sprint(mapper.MaxFalseLinks),
 	}
+	if !mapper.ExclusiveChannels {
+		flags = append(flags, "--exclusive-channels=false")
+	}
 	if mapper.Planner != "" {
 		flags = append(flags, "--planner", mapper.Planner)
 	}

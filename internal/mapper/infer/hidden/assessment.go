@@ -5,52 +5,75 @@ package hidden
 
 import (
 	"gossipmap/internal/mapper/infer"
+	"gossipmap/internal/mapper/measurement"
 )
 
 const (
-	// precautionPassCount is required, while no relay is detected, of a link with an
-	// end in an intermittent pair. reopenedPassCount is required of a link that was
-	// once shown absent.
+	// Without exclusive channels, and while no relay is detected, precautionPassCount is
+	// required of a link that was once shown absent or has an end in an intermittent pair.
 	precautionPassCount = 6
-	reopenedPassCount   = 6
 	// firstPassCount is the part of the required passes that precedes the instant.
 	firstPassCount = 4
 	// maxLocalPassCount is the highest local requirement. A link that needs more is suspect.
 	maxLocalPassCount = 49
 	// smallNetworkLinkCount is the size below which about ten links change in a sweep.
 	smallNetworkLinkCount = 10000
+	// Churn does not explain the failed pairs of a peer if they are at least
+	// minFailedPairCount, and more than one for every failedPairDegreeRatio of its links.
+	minFailedPairCount    = 3
+	failedPairDegreeRatio = 8
 )
 
 // Assessment is what one state of a sweep shows about hidden relays. It is valid until
 // the next event is applied.
 type Assessment struct {
-	state    *infer.State
-	graph    *intermittenceGraph
-	detected bool
-	tail     tail
+	state *infer.State
+	graph *intermittenceGraph
+	// failedPairCounts holds, for each peer, the number of its pairs with a failed open run.
+	failedPairCounts []int
+	// isRepeating is true if relays are detected and there are no exclusive batches.
+	isDetected, isRepeating bool
+	tail                    tail
 	// basePassCount is required of every link, in addition to its local requirement.
 	basePassCount int
-	shortcuts     *shortcutSurvey
-	screen        screenSurvey
 }
 
-// Assess evaluates state. The required tests are those that should keep the expected
-// number of false links well below maxFalseLinks.
-func Assess(state *infer.State, maxFalseLinks float64) *Assessment {
-	assessment := &Assessment{state: state, graph: newIntermittenceGraph(state, true)}
-	assessment.detected = assessment.graph.hasCluster() || IsChurnRare(state) && len(assessment.graph.edges) > 0 ||
-		state.SelectPeers(state.WasUnreachable).Count() > 0
-	if !assessment.detected {
-		assessment.screen = surveyScreen(state)
-		assessment.detected = assessment.screen.hasShortcut
+// Assess evaluates state.
+func Assess(state *infer.State) *Assessment {
+	a := &Assessment{state: state, failedPairCounts: make([]int, state.GetPeerCount())}
+	var failedPairs []*infer.History
+	for history := range state.Histories() {
+		if history.GetLongestFailedRun() == 0 {
+			continue
+		}
+		if failedPairs = append(failedPairs, history); state.HasFailedOpenRun(history) {
+			a.failedPairCounts[history.A]++
+			a.failedPairCounts[history.B]++
+		}
 	}
-	if assessment.detected {
-		assessment.graph = newIntermittenceGraph(state, false)
-		assessment.shortcuts = surveyShortcuts(state)
-		assessment.tail = fitTail(assessment.graph.listMargins(assessment.shortcuts.bypassed))
-		assessment.basePassCount = assessment.tail.chooseBasePassCount(maxFalseLinks)
+	a.graph = newIntermittenceGraph(state, failedPairs, true)
+	a.isDetected = a.graph.hasCluster() || IsChurnRare(state) && len(a.graph.edges) > 0 ||
+		state.SelectPeers(state.WasUnreachable).Count() > 0 || state.SelectPeers(a.hasManyFailedPairs).Count() > 0
+	if !a.isDetected {
+		return a
 	}
-	return assessment
+	a.graph = newIntermittenceGraph(state, failedPairs, false)
+	a.isRepeating = !state.RequiresExclusiveProof
+	if a.isRepeating {
+		a.tail = fitTail(a.graph.listMargins())
+		a.basePassCount = a.tail.chooseBasePassCount()
+	}
+	return a
+}
+
+func (a *Assessment) hasManyFailedPairs(peer measurement.PeerIndex) bool {
+	count := a.failedPairCounts[peer]
+	return count >= minFailedPairCount && count*failedPairDegreeRatio > len(a.state.GetTable().GetNeighbors(peer))
+}
+
+// isFlagged reports whether peer is probably adjacent to a hidden relay.
+func (a *Assessment) isFlagged(peer measurement.PeerIndex) bool {
+	return a.graph.hasPartner(peer) || a.hasManyFailedPairs(peer)
 }
 
 // IsChurnRare reports whether the network is so small that hardly any link opens or
@@ -60,27 +83,37 @@ func IsChurnRare(state *infer.State) bool {
 }
 
 // IsDetected reports whether the sweep has evidence of a hidden relay.
-func (a *Assessment) IsDetected() bool { return a.detected }
+func (a *Assessment) IsDetected() bool { return a.isDetected }
+
+// IsRepeating reports whether only repetition can tell links from paths through relays.
+func (a *Assessment) IsRepeating() bool { return a.isRepeating }
 
 // GetRequiredPassCount returns the number of passes that the link needs in addition to
 // being proved. Its proofs count among them.
 func (a *Assessment) GetRequiredPassCount(link *infer.History) int {
 	switch {
-	case a.detected:
+	case a.isRepeating:
 		return a.basePassCount + a.graph.getLocalPassCount(link, 0)
-	case a.graph.isFlagged(link.A) || a.graph.isFlagged(link.B):
+	case !a.state.RequiresExclusiveProof && (a.isFlagged(link.A) || a.isFlagged(link.B) || link.IsReopened()):
 		return precautionPassCount
-	case link.IsReopened():
-		return reopenedPassCount
 	default:
 		return 0
 	}
 }
 
+// GetRequiredFirstStatus returns the status that each link needs before the instant. If
+// it is too low, a relay could supply the first proof of a link that opens later.
+func (a *Assessment) GetRequiredFirstStatus() infer.ProofStatus {
+	if a.isDetected && !a.isRepeating {
+		return infer.ProvedExclusively
+	}
+	return infer.ProvedOnce
+}
+
 // CountMissingFirstPasses returns the further passes that link needs before the instant.
-// Without them a relay could supply the first proof of a link that opens later.
+// They replace an exclusive first proof.
 func (a *Assessment) CountMissingFirstPasses(link *infer.History) int {
-	if !a.detected || link.GetPassCount() >= firstPassCount || a.IsSuspect(link) {
+	if !a.isRepeating || link.GetPassCount() >= firstPassCount || a.IsSuspect(link) {
 		return 0
 	}
 	return firstPassCount - link.GetPassCount()
@@ -88,17 +121,18 @@ func (a *Assessment) CountMissingFirstPasses(link *infer.History) int {
 
 // IsSuspect reports whether the link stays undecided however often it passes.
 func (a *Assessment) IsSuspect(link *infer.History) bool {
-	return a.detected && (link.IsReopened() ||
-		a.graph.getLocalPassCount(link, 0) > maxLocalPassCount ||
-		a.shortcuts.bypassed.Contains(link.A) || a.shortcuts.bypassed.Contains(link.B) ||
-		a.graph.hasSharedRelay(link))
+	if a.isRepeating {
+		return link.IsReopened() || a.graph.getLocalPassCount(link, 0) > maxLocalPassCount || a.graph.hasSharedRelay(link)
+	}
+	isNearRelay := a.isDetected && (link.IsReopened() || a.isFlagged(link.A) && a.isFlagged(link.B))
+	return isNearRelay && a.state.HasInstant() && !a.state.HasExclusiveFirstProof(link)
 }
 
 // CountFollowUps returns the number of further probes of a refuted pair that would tell
 // a closed link, which never passes again, from a path through a hidden relay.
 func (a *Assessment) CountFollowUps(refuted *infer.History) int {
-	if refuted.AbsenceCount >= infer.ClosedAbsenceCount || a.state.IsIntermittent(refuted, !a.detected) {
+	if a.isDetected && !a.isRepeating || a.state.IsIntermittent(refuted, !a.isDetected) {
 		return 0
 	}
-	return infer.ClosedAbsenceCount - refuted.AbsenceCount
+	return max(0, infer.ClosedAbsenceCount-refuted.AbsenceCount)
 }

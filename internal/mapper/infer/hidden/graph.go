@@ -5,7 +5,6 @@ import (
 
 	"gossipmap/internal/mapper/infer"
 	"gossipmap/internal/mapper/measurement"
-	"gossipmap/internal/mapper/pairs"
 )
 
 const (
@@ -27,12 +26,12 @@ type intermittenceGraph struct {
 	longestRuns [][3]int
 }
 
-func newIntermittenceGraph(state *infer.State, strictOnly bool) *intermittenceGraph {
+func newIntermittenceGraph(state *infer.State, failedPairs []*infer.History, strictOnly bool) *intermittenceGraph {
 	graph := &intermittenceGraph{
 		partners:    make([][]measurement.PeerIndex, state.GetPeerCount()),
 		longestRuns: make([][3]int, state.GetPeerCount()),
 	}
-	for history := range state.Histories() {
+	for _, history := range failedPairs {
 		if state.IsIntermittent(history, strictOnly) {
 			graph.edges = append(graph.edges, history)
 			graph.addPartner(history.A, history.B, history.GetLongestFailedRun())
@@ -51,8 +50,7 @@ func (g *intermittenceGraph) addPartner(peer, partner measurement.PeerIndex, run
 	}
 }
 
-// isFlagged reports whether peer is probably adjacent to a hidden relay.
-func (g *intermittenceGraph) isFlagged(peer measurement.PeerIndex) bool {
+func (g *intermittenceGraph) hasPartner(peer measurement.PeerIndex) bool {
 	return len(g.partners[peer]) > 0
 }
 
@@ -99,12 +97,9 @@ func (g *intermittenceGraph) hasSharedRelay(pair *infer.History) bool {
 
 // listMargins returns, for each edge, the highest base pass count at which it would have
 // been published had it not failed in the end. Edges that are suspect anyway have none.
-func (g *intermittenceGraph) listMargins(bypassed pairs.Set) []int {
+func (g *intermittenceGraph) listMargins() []int {
 	var margins []int
 	for _, edge := range g.edges {
-		if bypassed.Contains(edge.A) || bypassed.Contains(edge.B) {
-			continue
-		}
 		runLength := edge.GetLongestFailedRun()
 		localCount := g.getLocalPassCount(edge, runLength)
 		if margin := runLength - localCount; margin >= minMargin && localCount <= maxLocalPassCount && !g.hasSharedRelay(edge) {

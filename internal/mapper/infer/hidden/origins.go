@@ -23,10 +23,10 @@ func (a *Assessment) ChooseOrigins(usable []measurement.PeerIndex, random *rand.
 		region = a.chooseRegionUniformly(usable, random)
 	}
 	regional := slices.DeleteFunc(usable, func(peer measurement.PeerIndex) bool { return entries[peer].Region != region })
-	if a.detected && random.IntN(2) == 0 && slices.ContainsFunc(regional, a.graph.isFlagged) {
-		regional = slices.DeleteFunc(regional, func(peer measurement.PeerIndex) bool { return !a.graph.isFlagged(peer) })
+	if a.isRepeating && random.IntN(2) == 0 && slices.ContainsFunc(regional, a.isFlagged) {
+		regional = slices.DeleteFunc(regional, func(peer measurement.PeerIndex) bool { return !a.isFlagged(peer) })
 	}
-	shuffleElements(regional, random)
+	random.Shuffle(len(regional), func(i, j int) { regional[i], regional[j] = regional[j], regional[i] })
 	return slices.Sorted(slices.Values(regional[:max(1, int(originShare*float64(len(regional))))]))
 }
 
@@ -38,8 +38,4 @@ func (a *Assessment) chooseRegionUniformly(usable []measurement.PeerIndex, rando
 	slices.Sort(regions)
 	regions = slices.Compact(regions)
 	return regions[random.IntN(len(regions))]
-}
-
-func shuffleElements[T any](elements []T, random *rand.Rand) {
-	random.Shuffle(len(elements), func(i, j int) { elements[i], elements[j] = elements[j], elements[i] })
 }

@@ -36,6 +36,12 @@ func (r *Run) executeBatch(batch *measurement.Batch) *measurement.Result {
 		r.assignRole(pools, layerIndex, layer.Sources, measurement.RoleSource, levels)
 		r.assignRole(pools, layerIndex, layer.Sinks, measurement.RoleSink, levels)
 	}
+	if batch.Members != nil && !r.network.KeepsChannels {
+		for position := range pools {
+			isMember := r.positions[indexes[position]] == position && batch.Members.Contains(indexes[position])
+			pools[position].isSilent = pools[position].isSilent || !isMember
+		}
+	}
 	spreadRelease(pools, origins, proberLeg, r.random)
 	spreadRelease(pools, staged, injectionDelay, r.random)
 	result := newResult(batch, r.Elapsed)
@@ -43,6 +49,17 @@ func (r *Run) executeBatch(batch *measurement.Batch) *measurement.Result {
 		for _, prober := range [2]int{position % proberCount, (position + 1) % proberCount} {
 			observePool(result.Observations[prober], &pools[position], position, indexes)
 		}
+	}
+	unavailable := r.listUnavailable(r.Elapsed)
+	for _, peer := range batch.Unconfirmed {
+		if slices.Contains(unavailable, peer) {
+			continue
+		}
+		record := measurement.PeerRecord{Peer: peer, RoundTrip: measurement.Microseconds(2 * proberLeg.Microseconds())} // it is no member
+		if r.network.KeepsChannels {
+			record.EchoAt = record.RoundTrip
+		}
+		result.Observations[0].Peers = append(result.Observations[0].Peers, record)
 	}
 	return result
 }

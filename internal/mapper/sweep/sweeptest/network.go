@@ -40,6 +40,8 @@ type Link struct {
 type Network struct {
 	Peers []Peer
 	Links []Link
+	// KeepsChannels makes every peer relay exclusive batches.
+	KeepsChannels bool
 }
 
 // NewRandomNetwork returns a ring of peerCount peers in three regions, with random chords

@@ -3,6 +3,7 @@ package sweeptest
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	directoryLag = 5 * time.Second
 	// runTimeout is the virtual time after which a sweep counts as endless.
 	runTimeout = time.Hour
+	// controlPeer is no member of the first exclusive batch.
+	controlPeer measurement.PeerIndex = 0
 )
 
 // NewRecord returns the record of a sweep with the default settings.
@@ -25,7 +28,7 @@ func NewRecord() measurement.Sweep {
 	return measurement.Sweep{
 		ID:        1,
 		StartedAt: time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC),
-		Settings:  measurement.Settings{MaxLinkDelay: 3 * time.Second, MaxFalseLinks: 0.05},
+		Settings:  measurement.Settings{MaxLinkDelay: 3 * time.Second, MaxFalseLinks: 0.05, ExclusiveChannels: true},
 	}
 }
 
@@ -43,9 +46,10 @@ type Run struct {
 	random  *rand.Rand
 	roster  measurement.Roster
 	// positions maps a roster index to a position in Network.Peers.
-	positions []int
-	inFlight  []*measurement.Result
-	lastBatch measurement.BatchID
+	positions     []int
+	inFlight      []*measurement.Result
+	lastBatch     measurement.BatchID
+	hasRunControl bool
 }
 
 // NewRun prepares a sweep of network. previous may be nil.
@@ -123,18 +127,36 @@ func (r *Run) readDirectory() {
 	r.applyEvent(measurement.Event{Roster: &change})
 }
 
-func (r *Run) startBatch() {
+// listUnavailable returns the peers that no prober could reach at one of the elapsed times.
+func (r *Run) listUnavailable(times ...time.Duration) []measurement.PeerIndex {
 	var unavailable []measurement.PeerIndex
 	for index, position := range r.positions {
-		if peer := r.network.Peers[position]; peer.Offline.contains(r.Elapsed) || peer.Disconnected.contains(r.Elapsed) {
+		if peer := r.network.Peers[position]; slices.ContainsFunc(times, peer.Offline.contains) || slices.ContainsFunc(times, peer.Disconnected.contains) {
 			unavailable = append(unavailable, measurement.PeerIndex(index))
 		}
 	}
+	return unavailable
+}
+
+func (r *Run) startBatch() {
 	r.lastBatch++
-	if plan, isUseful := r.engine.PlanBatch(r.lastBatch, measurement.Shape{LayerCount: 5, SinkRoleLimit: 1}, unavailable); isUseful {
-		r.inFlight = append(r.inFlight, r.executeBatch(&measurement.Batch{
-			Plan: plan, ID: r.lastBatch, Sweep: r.record.ID, PeerCount: len(r.positions), Unconfirmed: unavailable,
-			ReleasedAt: r.getTime(), CheckedAt: r.getTime().Add(checkDelay),
-		}))
+	batch := &measurement.Batch{
+		ID: r.lastBatch, Sweep: r.record.ID, PeerCount: len(r.positions), Unconfirmed: r.listUnavailable(r.Elapsed),
+		ReleasedAt: r.getTime(), CheckedAt: r.getTime().Add(checkDelay),
+	}
+	if openedAt := r.Elapsed - gossip.ChannelExpiry; openedAt >= 0 && r.engine.NeedsExclusiveBatches() {
+		batch.Members = &measurement.Membership{PeerCount: batch.PeerCount, Excluded: r.listUnavailable(openedAt)}
+		batch.Unconfirmed = r.listUnavailable(openedAt, r.Elapsed)
+		if !r.hasRunControl && !slices.Contains(batch.Unconfirmed, controlPeer) {
+			batch.Members.Excluded, batch.Unconfirmed = slices.Insert(batch.Members.Excluded, 0, controlPeer), slices.Insert(batch.Unconfirmed, 0, controlPeer)
+			r.hasRunControl = true
+		}
+	}
+	var isUseful bool
+	batch.Plan, isUseful = r.engine.PlanBatch(measurement.Constraints{
+		Batch: batch.ID, Shape: measurement.Shape{LayerCount: 5, SinkRoleLimit: 1}, IsExclusive: batch.Members != nil, Unavailable: batch.Unconfirmed,
+	})
+	if isUseful {
+		r.inFlight = append(r.inFlight, r.executeBatch(batch))
 	}
 }

@@ -55,7 +55,7 @@ func RunSweep(t testing.TB, id measurement.SweepID, peerIDs ...string) *Sweep {
 		require.Less(t, int(batchID), maxBatchCount, "the sweep does not end")
 		if engine.GetStep() == sweep.StepCommitInstant {
 			applyEvent(measurement.Event{Instant: new(now)})
-		} else if plan, exists := engine.PlanBatch(batchID, measurement.Shape{LayerCount: 5, SinkRoleLimit: 1}, nil); exists {
+		} else if plan, exists := engine.PlanBatch(measurement.Constraints{Batch: batchID, Shape: measurement.Shape{LayerCount: 5, SinkRoleLimit: 1}}); exists {
 			batch := &measurement.Batch{Plan: plan, ID: batchID, Sweep: id, PeerCount: len(peerIDs), ReleasedAt: now, CheckedAt: now.Add(batchPeriod / 2)}
 			applyEvent(measurement.Event{Result: executeBatch(batch)})
 		}
