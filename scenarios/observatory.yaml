@@ -40,6 +40,7 @@ mapper:
   sweeps: 1
   max_link_delay: 3s          # a slower link can be reported absent
   max_false_links: 0.05       # a map with a higher expected count is refused
+  exclusive_channels: true    # keeps hidden relays out of the proofs
   planner: ""                 # empty selects the default planner
 
 faults: []                    # faults.yaml has examples
