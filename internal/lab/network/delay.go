@@ -8,12 +8,8 @@ import (
 	"gossipmap/internal/lab/scenario"
 )
 
-const (
-	// DirectoryLag is the time by which the directory follows joins and departures.
-	DirectoryLag = 5 * time.Second
-	// CoordinatorDelay is the one-way delay between two coordinators.
-	CoordinatorDelay = time.Millisecond
-)
+// DirectoryLag is the time by which the directory follows joins and departures.
+const DirectoryLag = 5 * time.Second
 
 // GetBaseDelay returns the one-way base delay between two regions.
 func GetBaseDelay(a, b scenario.Region) time.Duration {

@@ -153,11 +153,6 @@ func (t *Table) setRowState(peer, other measurement.PeerIndex, oldState, state S
 	}
 }
 
-// MarkAbsentByLevel is MarkAbsent for one layer, with the arguments of NewCoverage.
-func (t *Table) MarkAbsentByLevel(sinks, sources Set, levels []uint8) {
-	t.MarkAbsent(NewCoverage(sinks, sources, levels))
-}
-
 // MarkAbsent makes every undecided pair of any of coverages absent. Candidate links
 // keep their state: the caller finds those with GetNeighbors. The matrix exceeds the
 // processor's caches, so one call for all layers of a batch loads each row only once.

@@ -119,7 +119,7 @@ func TestSetContainsNoIndexOutOfRange(t *testing.T) {
 	require.False(t, Set(nil).Contains(0))
 }
 
-func BenchmarkMarkAbsentByLevel(b *testing.B) {
+func BenchmarkMarkAbsent(b *testing.B) {
 	const peerCount = 15_000
 	table, sinks, sources, levels := NewTable(peerCount), NewSet(peerCount), NewFullSet(peerCount), make([]uint8, peerCount)
 	for peer := range peerIndex(peerCount) {
@@ -129,6 +129,6 @@ func BenchmarkMarkAbsentByLevel(b *testing.B) {
 	}
 	sources.Subtract(sinks)
 	for b.Loop() {
-		table.MarkAbsentByLevel(sinks, sources, levels)
+		table.MarkAbsent(NewCoverage(sinks, sources, levels))
 	}
 }

@@ -118,9 +118,7 @@ func (d *demand) listOptions(b *batch, proofs []Proof) {
 		if proof.Direction == DirectionPreferred {
 			value *= float32(reversedProofShare)
 		}
-		if proof.Direction != DirectionRequired {
-			d.options[proof.Source] = append(d.options[proof.Source], option{proof.Sink, value, proof.Strict})
-		}
+		d.options[proof.Source] = append(d.options[proof.Source], option{proof.Sink, value, proof.Strict})
 	}
 }
 

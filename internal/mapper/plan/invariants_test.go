@@ -50,8 +50,6 @@ func checkTargets(request *Request, layers []measurement.Layer) error {
 			switch proof, found := unserved[normalizeProbe(target)]; {
 			case !found:
 				return fmt.Errorf("target %v serves no open request", target)
-			case proof.Direction == DirectionRequired && proof.Probe != target:
-				return fmt.Errorf("target %v is reversed", target)
 			case proof.Strict && sinkCounts[target.Source] > 1:
 				return fmt.Errorf("strict target %v shares its source", target)
 			}

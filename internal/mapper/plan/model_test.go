@@ -122,7 +122,7 @@ func (m *model) applyLayer(layer *measurement.Layer, hits []measurement.Probe) {
 			m.proved[normalizeProbe(hit)] = true
 		}
 	}
-	m.request.Table.MarkAbsentByLevel(decoys, pairs.NewSet(peerCount, layer.Sources...), layer.GetLevels(peerCount))
+	m.request.Table.MarkAbsent(pairs.NewCoverage(decoys, pairs.NewSet(peerCount, layer.Sources...), layer.GetLevels(peerCount)))
 }
 
 func (m *model) requestProofs() {

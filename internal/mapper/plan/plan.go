@@ -15,18 +15,17 @@ type Proof struct {
 	// Strict requires that the marker can reach no other sink over a known link.
 	// Otherwise the probe may be part of a star.
 	Strict bool
-	// Direction states how binding the direction of Probe is.
+	// Direction states whether the direction of Probe matters.
 	Direction Direction
 }
 
-// Direction states whether the planner may exchange a probe's source and sink.
+// Direction states whether a proof loses value if its source and sink are exchanged.
 type Direction uint8
 
-// The values of Direction, from the least to the most binding.
+// The values of Direction. The planner may reverse a probe with either.
 const (
 	DirectionAny Direction = iota
 	DirectionPreferred
-	DirectionRequired
 )
 
 // Request is the input for planning one batch. The planner modifies none of it.

@@ -91,7 +91,7 @@ func generateRequest(peerCount, maxDegree int, random *rand.Rand) *Request {
 			}
 			if isLink && random.IntN(3) > 0 {
 				request.Proofs = append(request.Proofs, Proof{
-					Probe: measurement.Probe{Source: a, Sink: b}, Strict: random.IntN(2) == 0, Direction: Direction(random.IntN(3)),
+					Probe: measurement.Probe{Source: a, Sink: b}, Strict: random.IntN(2) == 0, Direction: Direction(random.IntN(2)),
 				})
 			}
 		}
