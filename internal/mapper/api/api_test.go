@@ -4,16 +4,15 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/internal/mapper/api/apitest"
 	"gossipmap/internal/mapper/export/evidence/evidencetest"
 	"gossipmap/internal/mapper/snapshot/snapshottest"
-	"gossipmap/internal/security"
 )
 
 func TestReadRoutes(t *testing.T) {
@@ -150,18 +149,13 @@ func TestIsolatedMemberServesNumbersButNotLatest(t *testing.T) {
 
 func TestEveryOperationEnforcesItsPermission(t *testing.T) {
 	t.Parallel()
-	directory := t.TempDir()
-	require.NoError(t, security.IssueCertificates(directory, []security.Node{{Name: "c0", Role: security.RoleCoordinator}}))
-	credentials, err := security.Load(filepath.Join(directory, "c0"))
-	require.NoError(t, err)
-	reader, err := security.LoadClient(filepath.Join(directory, security.ReaderDirectory))
-	require.NoError(t, err)
+	credentials, readToken := apitest.IssueCredentials(t)
 	s := startSession(t, credentials)
 	for path, item := range s.specification.Paths.Map() {
 		for method, operation := range item.Operations() {
 			requestLine, permission := method+" "+path, operation.Extensions["x-permission"]
 			require.Equal(t, permission != "none", s.send(requestLine, "").statusCode == http.StatusUnauthorized, requestLine)
-			withToken := s.send(requestLine, "", "Authorization: Bearer "+reader.Token)
+			withToken := s.send(requestLine, "", "Authorization: Bearer "+readToken)
 			require.NotEqual(t, http.StatusUnauthorized, withToken.statusCode, requestLine)
 			require.Equal(t, permission == "admin", withToken.statusCode == http.StatusForbidden, requestLine)
 		}

@@ -3,7 +3,6 @@ package web_test
 import (
 	"flag"
 	"fmt"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -16,7 +15,6 @@ import (
 	"gossipmap/internal/mapper/measurement"
 	"gossipmap/internal/mapper/snapshot"
 	"gossipmap/internal/mapper/snapshot/snapshottest"
-	"gossipmap/internal/security"
 )
 
 var coordinatorURL = flag.String("coordinator-url", "", "API URL of a running coordinator with a snapshot, for TestRunningCluster")
@@ -136,12 +134,7 @@ func TestPeerTextStaysTextWithoutWebGL(t *testing.T) {
 }
 
 func TestTokenEntry(t *testing.T) {
-	directory := t.TempDir()
-	require.NoError(t, security.IssueCertificates(directory, []security.Node{{Name: "c0", Role: security.RoleCoordinator}}))
-	credentials, err := security.Load(filepath.Join(directory, "c0"))
-	require.NoError(t, err)
-	reader, err := security.LoadClient(filepath.Join(directory, security.ReaderDirectory))
-	require.NoError(t, err)
+	credentials, readToken := apitest.IssueCredentials(t)
 	cluster := apitest.StartCluster(t, credentials)
 	publishSnapshot(cluster, snapshottest.NewRandom(10, 20, 1))
 
@@ -150,7 +143,7 @@ func TestTokenEntry(t *testing.T) {
 	p.typeText("token", "incorrect\r")
 	p.waitForText("token-form", "rejected the token")
 	p.saveScreenshot("token", chromedp.CaptureScreenshot())
-	p.typeText("token", reader.Token+"\r")
+	p.typeText("token", readToken+"\r")
 	p.waitForText("analysis-status", "10 peers")
 	p.clickButton("snapshots", "GraphML")
 	assert.Equal(t, 20, strings.Count(p.readDownload("snapshot-1.graphml"), "<edge "))

@@ -4,6 +4,7 @@ package apitest
 
 import (
 	"net/http/httptest"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,6 +25,18 @@ type Cluster struct {
 
 	t        testing.TB
 	replicas *replicatest.Cluster
+}
+
+// IssueCredentials returns the credentials of a coordinator, and their read token.
+func IssueCredentials(t testing.TB) (*security.Credentials, string) {
+	t.Helper()
+	directory := t.TempDir()
+	require.NoError(t, security.IssueCertificates(directory, []security.Node{{Name: "c0", Role: security.RoleCoordinator}}))
+	credentials, err := security.Load(filepath.Join(directory, "c0"))
+	require.NoError(t, err)
+	reader, err := security.LoadClient(filepath.Join(directory, security.ReaderDirectory))
+	require.NoError(t, err)
+	return credentials, reader.Token
 }
 
 // StartCluster starts the coordinators. credentials may be nil. The controller of
