@@ -3,6 +3,7 @@ package probe
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -82,7 +83,7 @@ func (s *stream) HandleAnswer(requestID uint32, held []bool, receivedAt time.Tim
 		answered, at := s.pending[index], receivedAt.Sub(p.start.Local)
 		batch := answered.batch
 		if batch != nil && len(held) != 1+len(batch.Layers) {
-			s.handleFailure(errors.New("answer length differs from query length"))
+			s.handleFailure(fmt.Errorf("the answer has %d entries, expected %d", len(held), 1+len(batch.Layers)))
 			return
 		}
 		s.pending, s.answerTimes = slices.Delete(s.pending, index, index+1), append(s.answerTimes, at)
