@@ -19,15 +19,18 @@ func (s *State) IsIntermittent(history *History, strictOnly bool) bool {
 }
 
 // HasFailedOpenRun reports whether the pair passed in open batches only and was then shown
-// absent. Its link has closed, or its markers crossed a hidden relay.
-func (s *State) HasFailedOpenRun(history *History) bool {
-	isExclusive := func(tested trial) bool { return tested.isDirect && tested.layer.batch.isExclusive() }
-	for index := range history.failedRuns {
-		if failed := &history.failedRuns[index]; s.hasUnexplainedPass(failed, false) && !slices.ContainsFunc(failed.trials, isExclusive) {
-			return true
-		}
-	}
-	return false
+// absent. Its link has closed, or its markers crossed a peer that was not staged.
+func (h *History) HasFailedOpenRun() bool {
+	return slices.ContainsFunc(h.failedRuns, func(failed run) bool { return !failed.hasExclusivePass() })
+}
+
+// HasUnexplainedOpenRun is HasFailedOpenRun for runs that no unaccounted peer explains.
+func (s *State) HasUnexplainedOpenRun(history *History) bool {
+	return slices.ContainsFunc(history.failedRuns, func(failed run) bool { return !failed.hasExclusivePass() && s.hasUnexplainedPass(&failed, false) })
+}
+
+func (r *run) hasExclusivePass() bool {
+	return slices.ContainsFunc(r.trials, func(tested trial) bool { return tested.isDirect && tested.layer.batch.isExclusive() })
 }
 
 func (s *State) hasUnexplainedPass(passes *run, strictOnly bool) bool {

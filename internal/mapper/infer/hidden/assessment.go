@@ -29,7 +29,7 @@ const (
 type Assessment struct {
 	state *infer.State
 	graph *intermittenceGraph
-	// failedPairCounts holds, for each peer, the number of its pairs with a failed open run.
+	// failedPairCounts holds, for each peer, the number of its pairs with an unexplained open run.
 	failedPairCounts []int
 	// isRepeating is true if relays are detected and there are no exclusive batches.
 	isDetected, isRepeating bool
@@ -46,7 +46,7 @@ func Assess(state *infer.State) *Assessment {
 		if history.GetLongestFailedRun() == 0 {
 			continue
 		}
-		if failedPairs = append(failedPairs, history); state.HasFailedOpenRun(history) {
+		if failedPairs = append(failedPairs, history); state.HasUnexplainedOpenRun(history) {
 			a.failedPairCounts[history.A]++
 			a.failedPairCounts[history.B]++
 		}

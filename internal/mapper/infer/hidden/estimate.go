@@ -33,18 +33,21 @@ func (a *Assessment) EstimateRisk(mapped pairs.Set) Estimate {
 	if !a.isDetected || mapped.Count() == 0 {
 		return Estimate{}
 	}
-	degrees := make([]int, a.state.GetPeerCount())
+	degrees, failedPairCounts := make([]int, a.state.GetPeerCount()), make([]int, a.state.GetPeerCount())
 	for link := range a.state.Histories() {
 		if link.IsOpen() && !link.IsReopened() {
 			degrees[link.A]++
 			degrees[link.B]++
+		} else if link.HasFailedOpenRun() {
+			failedPairCounts[link.A]++
+			failedPairCounts[link.B]++
 		}
 	}
 	var degreeSum, unflaggedCount, escapeSum float64
 	for peer := range mapped.All() {
 		degreeSum += float64(degrees[peer])
 		escapeSum += a.getEscapeProbability(peer, degrees[peer])
-		if !a.isFlagged(peer) {
+		if !a.isFlagged(peer) && failedPairCounts[peer] < 2 { // one is probably a link that closed
 			unflaggedCount++
 		}
 	}
@@ -84,7 +87,7 @@ func (a *Assessment) estimateLateOpenings() float64 {
 	failedCount, relayedCount := 1.0, 1.0
 	for history := range a.state.Histories() {
 		if a.state.WasOpenAtInstant(history) {
-			if failedCount++; a.state.HasFailedOpenRun(history) {
+			if failedCount++; history.HasFailedOpenRun() {
 				relayedCount++
 			}
 		}
