@@ -56,6 +56,9 @@ product's own. Mixed, Ring and Clock are the first audit's schedules, unchanged.
 `5ba0e07` adds no regression tests. On `77b3dc3`, a leader kill next to a cancellation delayed the next sweep's first
 release by 63 s, and a stalled prober delayed it by 35 s. `docs/budget.md` describes both waits.
 
+After this audit, finding 6 and the comparison in `SaveObservation` were [fixed](leadership-transfer.md), and findings 2
+and 3 got regression tests. The audit's runs were not repeated for these changes.
+
 ## Not covered
 
 - Power loss, more than 150 peers, TLS and tokens, peer churn, hidden relays, slow probers, retention, log compaction,
