@@ -1,0 +1,46 @@
+# Review of three test changes
+
+A model-run review, by a model that wrote none of the changes. Runs were on a shared 8-core machine.
+
+## The small go-ethereum map: 32 to 120 links (`7bdc138`)
+
+**Stricter on delay coverage, false links and false absences; looser by one link on recall.**
+
+The thresholds did not change. The probability of passing the coverage check, computed for independent links:
+
+| True coverage | 99% | 98% | 95% | 93% | 90% | 85% |
+|---|---|---|---|---|---|---|
+| 32 links, 1 miss allowed | 95.9% | 86.6% | 52.0% | 33.4% | 15.6% | 3.7% |
+| 120 links, 6 misses allowed | 100.0% | 98.9% | 60.6% | 25.7% | 3.8% | 0.1% |
+
+So the old test was wrong: it failed a correct mapper in 4-13% of runs. But 99% recall meant every one of 32 links, and
+permits one missing link of 120. A defect that loses exactly one link passes unless this network must be mapped whole.
+
+## The cancellation budget test: 24 to 150 peers, cancelled during the first release (`683bf79`)
+
+**At least as strict, but an unreliable detector of the defect that it is for.**
+
+`TestSweepAfterCancellationKeepsTheBudget` kept its assertions, and the new workload is closer to the one that flooded in
+the [first audit](audit-faults.md). The report that it fails before the fix was not reproduced. On the parent of `77b3dc3`:
+
+| Test | Runs that detected the defect |
+|---|---|
+| Old | 0 of 3 |
+| New | 0 of 3 |
+| New, with the audit's `max_link_delay` of 1.5 s instead of 3 s | 1 of 3, with 103 flood drops |
+
+The last variant passed 3 of 3 runs on the fixed code. The defective code waited 2 x `max_link_delay` + 1 s, so the flood
+needs a release that spreads for longer than that, and its origins are random. Only a test of the wait itself is certain
+to fail.
+
+## The compaction tests' Raft tick (`43cf86f`)
+
+**As strict as before: their tick did not change.**
+
+The commit was reported as shortening it from 50 to 20 ms. Since `08deefb`, `replicatest.NewCluster` had set 20 ms for all
+in-memory clusters, and the commit moved that line into `newCompactingCluster`. It stays at 20 ms, which is the original
+value and leaves less time before an election. At 50 ms the package passes too (one run, with 12 random-fault seeds).
+
+What the commit did change, without a recorded reason, is that the other in-memory clusters went from 20 ms to the
+production default of 50 ms, and that one attempt to confirm a leader may take 500 ms instead of 200 ms. It changed no
+existing assertion, and confirmation is still retried for one minute.
