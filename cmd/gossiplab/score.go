@@ -23,8 +23,8 @@ func newScoreCommand() *cobra.Command {
 	var flags scoreFlags
 	command := &cobra.Command{
 		Use:     "score SNAPSHOT TRUTH",
-		Short:   "Judge a snapshot against the truth",
-		Long:    "Judge a snapshot against the truth. The exit status is 1 if any condition fails.",
+		Short:   "Score a snapshot against the truth",
+		Long:    "Score a snapshot against the truth. The exit status is 1 if any condition fails.",
 		Example: "  gossiplab score out/snapshots/1.json out/truth.jsonl --report out/report.json --scenario demo",
 		Args:    cobra.ExactArgs(2),
 		RunE:    flags.runCommand,
@@ -52,7 +52,7 @@ func (f *scoreFlags) runCommand(command *cobra.Command, arguments []string) erro
 	if err != nil {
 		return err
 	}
-	report := score.Judge(published, history, options)
+	report := score.Evaluate(published, history, options)
 	if f.printJSON {
 		err = json.NewEncoder(command.OutOrStdout()).Encode(report)
 	} else {

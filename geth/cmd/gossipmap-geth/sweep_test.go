@@ -61,7 +61,7 @@ func (d *deployment) scoreSnapshot(t *testing.T, number uint64, config *scenario
 	require.NoError(t, actual.Write(&rows))
 	writeArtifact(t, "snapshot.json", document)
 	writeArtifact(t, "truth.jsonl", rows.Bytes())
-	return score.Judge(published, actual, score.Options{Scenario: config})
+	return score.Evaluate(published, actual, score.Options{Scenario: config})
 }
 
 func (d *deployment) verifyEvidence(t *testing.T, number uint64) {

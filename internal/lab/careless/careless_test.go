@@ -41,7 +41,7 @@ func TestCrossTalkCreatesFalseLinks(t *testing.T) {
 	runRealMapper(t, config)
 	runOnBothNetworks(t, config, func(t *testing.T, f *fixture) {
 		published := f.mapper.MapWithoutProofs()
-		report := score.Judge(published, f.readTruth(), score.Options{})
+		report := score.Evaluate(published, f.readTruth(), score.Options{})
 		t.Logf("%d of %d links are false", report.NeverLinkedCount, report.LinkCount)
 		assert.Greater(t, report.NeverLinkedCount, report.LinkCount/10)
 		assert.Contains(t, report.ListBrokenPromises()[0], "false links")
@@ -60,7 +60,7 @@ func TestFloodingDisconnectsProberAndPeers(t *testing.T) {
 		t.Logf("%d of %d links closed; counters: %+v", countClosedLinks(history), len(history.Links), counters)
 		violations := score.ListBudgetViolations(counters)
 		assert.Len(t, violations, 4, "drops, disconnects and both peak rates")
-		assert.Subset(t, score.Judge(published, history, score.Options{Counters: &counters}).ListBrokenPromises(), violations)
+		assert.Subset(t, score.Evaluate(published, history, score.Options{Counters: &counters}).ListBrokenPromises(), violations)
 	})
 }
 
@@ -72,7 +72,7 @@ func TestDriftCreatesGraphThatNeverExisted(t *testing.T) {
 
 	f := startVirtualNetwork(t, config)
 	published, history := f.mapper.MapWithoutInstant(), f.readTruth()
-	report := score.Judge(published, history, score.Options{})
+	report := score.Evaluate(published, history, score.Options{})
 	t.Logf("%d of %d links are false at the instant", report.FalseLinks.Count, report.LinkCount)
 	assert.Positive(t, report.FalseLinks.Count)
 	assert.Zero(t, report.NeverLinkedCount, "there is no cross-talk")
@@ -80,6 +80,6 @@ func TestDriftCreatesGraphThatNeverExisted(t *testing.T) {
 	// The set of open links grows only when one opens, so those moments cover all others.
 	for _, link := range history.Links[config.Network.Links-1:] {
 		published.Window.Instant = snapshot.NewTime(link.Up)
-		require.Positive(t, score.Judge(published, history, score.Options{}).FalseLinks.Count, "the map existed at %v", link.Up)
+		require.Positive(t, score.Evaluate(published, history, score.Options{}).FalseLinks.Count, "the map existed at %v", link.Up)
 	}
 }

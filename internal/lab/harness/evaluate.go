@@ -77,7 +77,7 @@ func (e *experiment) scoreMaps(ctx context.Context, recorded *history.History, a
 		if err != nil {
 			return fmt.Errorf("decode snapshot %d: %w", number, err)
 		}
-		mapScore := score.Judge(published, actual, score.Options{Counters: &recorded.Counters, Scenario: e.scenario})
+		mapScore := score.Evaluate(published, actual, score.Options{Counters: &recorded.Counters, Scenario: e.scenario})
 		e.report.Sweeps[index].Score = mapScore
 		recorded.Maps = append(recorded.Maps, history.Map{Snapshot: published, Score: mapScore})
 	}

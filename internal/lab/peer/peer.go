@@ -19,8 +19,8 @@ import (
 	"gossipmap/internal/gossip"
 )
 
-// IgnoreDuration is how long a peer ignores an expired channel from which it relayed.
-const IgnoreDuration = 10 * time.Minute
+// ignoreDuration is how long a peer ignores an expired channel from which it relayed.
+const ignoreDuration = 10 * time.Minute
 
 // ConnectionID is the caller's handle for a connection. It must be unique among
 // the past and present connections of one peer.
@@ -145,7 +145,7 @@ func (p *Peer) advanceTime(now time.Duration) {
 			return
 		}
 		if oldest.releasedCount > 0 && !p.isSilent {
-			p.ignored = append(p.ignored, ignoredChannel{oldest.id, p.nextExpiryAt + IgnoreDuration})
+			p.ignored = append(p.ignored, ignoredChannel{oldest.id, p.nextExpiryAt + ignoreDuration})
 		}
 		p.removeOldestChannel()
 	}

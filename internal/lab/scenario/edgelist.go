@@ -53,8 +53,8 @@ func parseEdgeList(content []byte) (edges [][2]int32, peerCount int, err error) 
 			seen[edge] = true
 			edges = append(edges, edge)
 		}
-		if len(indexes) > MaxPeerCount || len(edges) > MaxLinkCount {
-			return nil, 0, fmt.Errorf("line %d exceeds the limit of %d peers or %d links", row.lineNumber, MaxPeerCount, MaxLinkCount)
+		if len(indexes) > maxPeerCount || len(edges) > maxLinkCount {
+			return nil, 0, fmt.Errorf("line %d exceeds the limit of %d peers or %d links", row.lineNumber, maxPeerCount, maxLinkCount)
 		}
 	}
 	if len(edges) == 0 {
@@ -87,8 +87,8 @@ func splitRows(content []byte) ([]edgeRow, error) {
 		if err != nil {
 			return nil, fmt.Errorf("line %d is %.60q: %w", lineNumber, line, errors.Unwrap(err))
 		}
-		if rows = append(rows, edgeRow{lineNumber, fields[:min(2, len(fields))]}); len(rows) > 2*MaxLinkCount {
-			return nil, fmt.Errorf("line %d exceeds the limit of %d rows", lineNumber, 2*MaxLinkCount)
+		if rows = append(rows, edgeRow{lineNumber, fields[:min(2, len(fields))]}); len(rows) > 2*maxLinkCount {
+			return nil, fmt.Errorf("line %d exceeds the limit of %d rows", lineNumber, 2*maxLinkCount)
 		}
 	}
 	return rows, nil
@@ -137,14 +137,14 @@ func countHeaderRows(rows []edgeRow) int {
 		}
 		isHeader := columnNamePattern.MatchString(strings.Join(last[0].fields, "|")) || differsInForm(isInteger) || differsInForm(hasDigit)
 		containsLink := slices.ContainsFunc(rows[:count], func(row edgeRow) bool { return matchAllIDs([]edgeRow{row}, isInteger) })
-		if isHeader && !containsLink && !shareID(rows[:count], body) {
+		if isHeader && !containsLink && !haveCommonID(rows[:count], body) {
 			return count
 		}
 	}
 	return 0
 }
 
-func shareID(header, body []edgeRow) bool {
+func haveCommonID(header, body []edgeRow) bool {
 	return !matchAllIDs(header, func(name string) bool {
 		return matchAllIDs(body, func(id string) bool { return id != name })
 	})

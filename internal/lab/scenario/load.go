@@ -17,7 +17,7 @@ import (
 
 // Load reads the scenario file at path. See Parse for overrides.
 func Load(path string, overrides ...string) (*Scenario, error) {
-	document, err := readFile(path, MaxDocumentBytes)
+	document, err := readFile(path, maxDocumentBytes)
 	if err != nil {
 		return nil, fmt.Errorf("read scenario: %w", err)
 	}
@@ -114,7 +114,7 @@ func (n *Network) loadEdgeList(baseDirectory string) error {
 	if !filepath.IsAbs(path) {
 		path = filepath.Join(baseDirectory, path)
 	}
-	content, err := readFile(path, MaxEdgeListBytes)
+	content, err := readFile(path, maxEdgeListBytes)
 	if err != nil {
 		return err
 	}

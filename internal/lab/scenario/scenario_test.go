@@ -92,7 +92,7 @@ func TestLoadReadsEdgeListRelativeToScenario(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, []int{3, 2}, []int{loaded.Network.Peers, loaded.Network.Links})
 
-	require.NoError(t, os.Truncate(path, MaxDocumentBytes+1))
+	require.NoError(t, os.Truncate(path, maxDocumentBytes+1))
 	_, err = Load(path)
 	assert.ErrorContains(t, err, "size limit")
 }

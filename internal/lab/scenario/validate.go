@@ -12,14 +12,14 @@ import (
 
 // Size limits of a scenario.
 const (
-	MaxPeerCount        = 200_000
-	MaxLinkCount        = 5_000_000
-	MaxProberCount      = 1000
-	MaxCoordinatorCount = 9
-	MaxSweepCount       = 1000
-	MaxFaultCount       = 1000
-	MaxDocumentBytes    = 1 << 20
-	MaxEdgeListBytes    = 256 << 20
+	maxPeerCount        = 200_000
+	maxLinkCount        = 5_000_000
+	maxProberCount      = 1000
+	maxCoordinatorCount = 9
+	maxSweepCount       = 1000
+	maxFaultCount       = 1000
+	maxDocumentBytes    = 1 << 20
+	maxEdgeListBytes    = 256 << 20
 )
 
 // shareTolerance admits region shares that were rounded to two decimals.
@@ -49,7 +49,7 @@ func (s *Scenario) Validate() error {
 	v := &validator{}
 	s.Network.validate(v)
 	s.Mapper.validate(v)
-	checkRange(v, "the length of faults", len(s.Faults), 0, MaxFaultCount)
+	checkRange(v, "the length of faults", len(s.Faults), 0, maxFaultCount)
 	for index := range s.Faults {
 		s.Faults[index].validate(v, fmt.Sprintf("faults[%d]", index), &s.Mapper)
 	}
@@ -57,8 +57,8 @@ func (s *Scenario) Validate() error {
 }
 
 func (n *Network) validate(v *validator) {
-	checkRange(v, "network.peers", n.Peers, 2, MaxPeerCount)
-	checkRange(v, "network.links", n.Links, 0, MaxLinkCount)
+	checkRange(v, "network.peers", n.Peers, 2, maxPeerCount)
+	checkRange(v, "network.links", n.Links, 0, maxLinkCount)
 	n.validateTopology(v)
 	n.validateRegions(v)
 	checkRange(v, "network.delay.spread", n.Delay.Spread, 0, 2)
@@ -80,7 +80,7 @@ func (n *Network) validate(v *validator) {
 func (n *Network) validateTopology(v *validator) {
 	topology := &n.Topology
 	checkChoice(v, "network.topology.model", topology.Model, ModelRandom, ModelPowerLaw, ModelRegional, ModelSmallWorld, ModelFile)
-	checkRange(v, "network.topology.max_degree", topology.MaxDegree, 1, MaxPeerCount)
+	checkRange(v, "network.topology.max_degree", topology.MaxDegree, 1, maxPeerCount)
 	checkRange(v, "network.topology.exponent", topology.Exponent, 1.1, 10)
 	checkRange(v, "network.topology.local_fraction", topology.LocalFraction, 0, 1)
 	checkRange(v, "network.topology.rewire_probability", topology.RewireProbability, 0, 1)
@@ -116,9 +116,9 @@ func isDistribution(shares map[string]float64) bool {
 }
 
 func (m *Mapper) validate(v *validator) {
-	checkRange(v, "mapper.coordinators", m.Coordinators, 1, MaxCoordinatorCount)
-	checkRange(v, "mapper.probers", m.Probers, 1, MaxProberCount)
-	checkRange(v, "mapper.sweeps", m.Sweeps, 1, MaxSweepCount)
+	checkRange(v, "mapper.coordinators", m.Coordinators, 1, maxCoordinatorCount)
+	checkRange(v, "mapper.probers", m.Probers, 1, maxProberCount)
+	checkRange(v, "mapper.sweeps", m.Sweeps, 1, maxSweepCount)
 	checkRange(v, "mapper.max_link_delay", m.MaxLinkDelay, time.Millisecond, 30*time.Second)
 	checkRange(v, "mapper.max_false_links", m.MaxFalseLinks, 0, 1e18)
 }

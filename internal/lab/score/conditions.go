@@ -11,7 +11,7 @@ import (
 	"gossipmap/internal/lab/truth"
 )
 
-// maxLagMs is the emulator lag up to which the delay accuracy is judged.
+// maxLagMs is the emulator lag up to which the delay accuracy is evaluated.
 const maxLagMs = 5
 
 // Condition is one requirement on a map.
@@ -26,7 +26,7 @@ type Condition struct {
 	examples  []string
 }
 
-func (r *Report) judgeConditions(options Options) {
+func (r *Report) evaluateConditions(options Options) {
 	r.Conditions = []Condition{
 		requireNoViolations("false links", r.FalseLinks),
 		requireNoViolations("false absences", r.FalseAbsences),
@@ -35,7 +35,7 @@ func (r *Report) judgeConditions(options Options) {
 	}
 	counters, config, defaults := options.Counters, options.Scenario, scenario.NewDefault()
 	if counters != nil {
-		r.Conditions = append(r.Conditions, judgeBudget(*counters)...)
+		r.Conditions = append(r.Conditions, evaluateBudget(*counters)...)
 	}
 	isObservatory := config != nil && len(config.Faults) == 0 && reflect.DeepEqual(config.Network, defaults.Network)
 	hasLowNoise := config != nil && counters != nil &&
@@ -52,7 +52,7 @@ func (r *Report) judgeConditions(options Options) {
 		requireMaxMilliseconds("median delay half-width", r.Delay.MedianHalfWidthMs, 6).applyIf(hasLowNoise))
 }
 
-func judgeBudget(counters truth.Counters) []Condition {
+func evaluateBudget(counters truth.Counters) []Condition {
 	return []Condition{
 		requireMaxCount("flood drops", counters.FloodDrops, 0),
 		requireMaxCount("flood disconnects", counters.FloodDisconnects, 0),
@@ -64,7 +64,7 @@ func judgeBudget(counters truth.Counters) []Condition {
 // ListBudgetViolations describes each failed condition on flooding. These apply
 // also to a run that published nothing.
 func ListBudgetViolations(counters truth.Counters) []string {
-	return (&Report{Conditions: judgeBudget(counters)}).ListBrokenPromises()
+	return (&Report{Conditions: evaluateBudget(counters)}).ListBrokenPromises()
 }
 
 func requireNoViolations(name string, violations Violations) Condition {

@@ -1,4 +1,4 @@
-// Package score judges a snapshot against the truth of the network that it maps.
+// Package score evaluates a snapshot against the truth of the network that it maps.
 package score
 
 import (
@@ -17,7 +17,7 @@ import (
 const maxExampleCount = 5
 
 // Options holds the optional context of a run. A condition that needs a nil field
-// is not judged.
+// is not evaluated.
 type Options struct {
 	Counters *truth.Counters
 	Scenario *scenario.Scenario
@@ -93,14 +93,14 @@ type pairKey [2]string
 
 func newPairKey(a, b string) pairKey { return pairKey{min(a, b), max(a, b)} }
 
-// Judge scores published against history, which must extend to the end of its window.
-func Judge(published *snapshot.Snapshot, history *truth.Truth, options Options) *Report {
+// Evaluate scores published against history, which must extend to the end of its window.
+func Evaluate(published *snapshot.Snapshot, history *truth.Truth, options Options) *Report {
 	report := &Report{Snapshot: published.Number, LinkCount: len(published.Links)}
 	report.checkPeers(published, history)
 	report.checkLinks(published, history)
 	report.checkEvidence(published)
 	report.checkRecall(query.NewIndex(published), history)
-	report.judgeConditions(options)
+	report.evaluateConditions(options)
 	return report
 }
 

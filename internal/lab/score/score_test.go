@@ -48,7 +48,7 @@ func newFixture() *fixture {
 }
 
 func (f *fixture) buildReport() *Report {
-	return Judge(&f.published, &f.history, Options{Counters: &f.counters, Scenario: f.config})
+	return Evaluate(&f.published, &f.history, Options{Counters: &f.counters, Scenario: f.config})
 }
 
 func (f *fixture) setDelays(estimate, lower, upper float64) {

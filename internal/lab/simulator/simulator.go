@@ -102,7 +102,7 @@ func Run(ctx context.Context, config *scenario.Scenario, options Options) (*Resu
 		}
 		result.Sweeps, result.Network, result.Truth = append(result.Sweeps, sweep), network.GetCounters(), network.BuildTruth()
 		if sweep.Snapshot != nil {
-			sweep.Score = score.Judge(sweep.Snapshot, result.Truth, score.Options{Counters: &result.Network, Scenario: config})
+			sweep.Score = score.Evaluate(sweep.Snapshot, result.Truth, score.Options{Counters: &result.Network, Scenario: config})
 		}
 	}
 	return result, nil

@@ -155,7 +155,7 @@ func TestOutputFilesReproduceScore(t *testing.T) {
 	require.NoError(t, err)
 	history, err := truth.ReadFile(filepath.Join(outputDirectory, "truth.jsonl"))
 	require.NoError(t, err)
-	report := score.Judge(published, history, score.Options{})
+	report := score.Evaluate(published, history, score.Options{})
 	assert.Empty(t, report.ListFailures())
 	assert.Equal(t, result.Sweeps[0].Score.Recall, report.Recall)
 	document, err = os.ReadFile(filepath.Join(outputDirectory, "report.json"))

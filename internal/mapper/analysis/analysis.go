@@ -22,7 +22,7 @@ import (
 const (
 	DefaultSourceCount = 256
 	DefaultTrialCount  = 20
-	MaxTrialCount      = 10_000
+	maxTrialCount      = 10_000
 )
 
 // ErrInvalidOptions is wrapped by the error for an option that is out of range.
@@ -48,8 +48,8 @@ func (o Options) applyDefaults() (Options, error) {
 		return o, fmt.Errorf("%w: source count %d is negative", ErrInvalidOptions, o.SourceCount)
 	case o.WorkerCount < 0:
 		return o, fmt.Errorf("%w: worker count %d is negative", ErrInvalidOptions, o.WorkerCount)
-	case o.TrialCount < 0 || o.TrialCount > MaxTrialCount:
-		return o, fmt.Errorf("%w: trial count %d is outside [0, %d]", ErrInvalidOptions, o.TrialCount, MaxTrialCount)
+	case o.TrialCount < 0 || o.TrialCount > maxTrialCount:
+		return o, fmt.Errorf("%w: trial count %d is outside [0, %d]", ErrInvalidOptions, o.TrialCount, maxTrialCount)
 	}
 	o.SourceCount = cmp.Or(o.SourceCount, DefaultSourceCount)
 	o.TrialCount = cmp.Or(o.TrialCount, DefaultTrialCount)

@@ -109,7 +109,7 @@ func TestSmallGraphs(t *testing.T) {
 
 func TestInvalidInputIsRejected(t *testing.T) {
 	source := snapshottest.NewRandom(10, 20, 1)
-	for _, options := range []Options{{SourceCount: -1}, {WorkerCount: -1}, {TrialCount: -1}, {TrialCount: MaxTrialCount + 1}} {
+	for _, options := range []Options{{SourceCount: -1}, {WorkerCount: -1}, {TrialCount: -1}, {TrialCount: maxTrialCount + 1}} {
 		_, err := Analyze(t.Context(), source, options)
 		require.ErrorIs(t, err, ErrInvalidOptions)
 	}

@@ -12,8 +12,8 @@ import (
 	"gossipmap/internal/mapper/codec"
 )
 
-// MaxMessageSize is the size limit of one encoded message, in bytes.
-const MaxMessageSize = 16 << 20
+// maxMessageSize is the size limit of one encoded message, in bytes.
+const maxMessageSize = 16 << 20
 
 // sendQueueLength is about two minutes of heartbeats.
 const sendQueueLength = 2048
@@ -67,8 +67,8 @@ func (c *Connection) readMessage(target any) error {
 	if err := binary.Read(c.reader, binary.BigEndian, &size); err != nil {
 		return err
 	}
-	if size > MaxMessageSize {
-		return fmt.Errorf("control message size %d exceeds the limit of %d bytes", size, MaxMessageSize)
+	if size > maxMessageSize {
+		return fmt.Errorf("control message size %d exceeds the limit of %d bytes", size, maxMessageSize)
 	}
 	data := make([]byte, size)
 	if _, err := io.ReadFull(c.reader, data); err != nil {

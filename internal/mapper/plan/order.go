@@ -60,7 +60,7 @@ func newOrdering(b *batch, pending *backlog, prices *demand) *ordering {
 // chooseSinks adds sinks until the layer is full or no sink gains anything.
 func (o *ordering) chooseSinks() {
 	for !o.isFull() {
-		openWeight := o.weighPeers()
+		openWeight := o.updateWeights()
 		if o.rankSinks(openWeight); len(o.queue) == 0 {
 			return
 		}
@@ -97,8 +97,8 @@ func (o *ordering) rankSinks(openWeight float32) {
 	heap.Init(&o.queue)
 }
 
-// weighPeers updates ranked, pairCounts and weights, and returns the total weight.
-func (o *ordering) weighPeers() float32 {
+// updateWeights updates ranked, pairCounts and weights, and returns the total weight.
+func (o *ordering) updateWeights() float32 {
 	clear(o.weights)
 	o.ranked = slices.AppendSeq(o.ranked[:0], o.open.All())
 	splitRange(len(o.ranked), func(first, end int) {

@@ -38,10 +38,10 @@ func (g Grid) ListNeighbors(host int) []int {
 	return neighbors
 }
 
-func (g Grid) shareRow(a, b int) bool { return a/g.ColumnCount == b/g.ColumnCount }
+func (g Grid) areInSameRow(a, b int) bool { return a/g.ColumnCount == b/g.ColumnCount }
 
 func (g Grid) areNeighbors(a, b int) bool {
-	return a != b && (g.shareRow(a, b) || a%g.ColumnCount == b%g.ColumnCount)
+	return a != b && (g.areInSameRow(a, b) || a%g.ColumnCount == b%g.ColumnCount)
 }
 
 // getIntersection returns the index in the row of rowHost and the column of
@@ -57,7 +57,7 @@ func (g Grid) getNextHop(source, relay, destination int) int {
 	switch {
 	case g.areNeighbors(relay, destination):
 		return destination
-	case g.shareRow(source, relay):
+	case g.areInSameRow(source, relay):
 		return g.getIntersection(destination, relay)
 	default:
 		return g.getIntersection(relay, destination)

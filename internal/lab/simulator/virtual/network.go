@@ -73,13 +73,13 @@ func (n *Network) AdvanceTime(duration time.Duration) {
 	n.runUntil(n.now + duration)
 }
 
-// ConvertToWall returns the time by which truths and snapshots name a virtual time.
-func ConvertToWall(at time.Duration) time.Time {
+// convertToWall returns the time by which truths and snapshots name a virtual time.
+func convertToWall(at time.Duration) time.Time {
 	return time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC).Add(at)
 }
 
 // GetWallTime returns the current virtual time as a wall-clock time.
-func (n *Network) GetWallTime() time.Time { return ConvertToWall(n.now) }
+func (n *Network) GetWallTime() time.Time { return convertToWall(n.now) }
 
 // GetDirectory returns the listed peers. The caller must not modify them.
 func (n *Network) GetDirectory() gossip.Directory { return gossip.Directory{Peers: n.directory} }
@@ -88,7 +88,7 @@ func (n *Network) GetDirectory() gossip.Directory { return gossip.Directory{Peer
 func (n *Network) GetCounters() truth.Counters { return n.meter.Counters }
 
 // BuildTruth returns the history of the network up to now.
-func (n *Network) BuildTruth() *truth.Truth { return n.history.BuildTruth(ConvertToWall(0), n.now) }
+func (n *Network) BuildTruth() *truth.Truth { return n.history.BuildTruth(convertToWall(0), n.now) }
 
 // scheduleChurn makes the history complete up to the scheduler slot of until.
 func (n *Network) scheduleChurn(until time.Duration) {
