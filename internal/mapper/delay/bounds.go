@@ -10,8 +10,24 @@ import (
 )
 
 // offsetMarginPerDeviation is the 99th percentile of Student's t distribution with
-// errorDrawCount degrees of freedom.
+// minErrorDrawCount degrees of freedom. It is not reduced for more draws, because links
+// share the errors of the clocks, and one error beyond the margin makes many links miss.
 const offsetMarginPerDeviation = 2.9
+
+// Jitter is skewed: it can lengthen a transit by much more than its mean. These factors
+// apply to its standard deviation.
+const (
+	lowerMarginPerDeviation = 2.6
+	upperMarginPerDeviation = 2.1
+)
+
+const (
+	// lagMarginFactor allows for the tail of the lag beyond maxMarginPerQuartile.
+	lagMarginFactor = 1.1
+	// jitterErrorPerLagMargin raises the upper bound, by at most the jitter. Lag inflates
+	// the measured jitter, and subtracting that jitter then makes estimates too low.
+	jitterErrorPerLagMargin = 0.4
+)
 
 // A growing queue can lengthen a transit without limit, but a draining queue can
 // shorten it at most to 0. journal/delay-bounds.md has the calibration.
@@ -27,8 +43,9 @@ const biasPerJitter = 0.95
 // boundsCalculator converts the samples of a link to a delay with bounds.
 type boundsCalculator struct {
 	*offsetFit
-	noise   *noiseModel
-	backlog float64
+	noise      *noiseModel
+	backlog    float64
+	sizeFactor float64
 }
 
 // computeDelays returns the delay of each link of fit. A link without samples
@@ -66,7 +83,7 @@ func selectCalculator(fit *offsetFit) func(linkSamples) snapshot.Delay {
 	}
 	pairs, absoluteResiduals := fit.pairSamples()
 	noise := newNoiseModel(fit, pairs, absoluteResiduals)
-	calculator := boundsCalculator{fit, noise, estimateBacklog(fit, pairs, noise)}
+	calculator := boundsCalculator{fit, noise, estimateBacklog(fit, pairs, noise), computeSizeFactor(len(fit.links))}
 	return func(link linkSamples) snapshot.Delay {
 		if direct := fit.relay.appendDirect(make([]*sample, 0, len(link.samples)), link); len(direct) > 0 {
 			return calculator.computeDirectDelay(link, direct)
@@ -75,37 +92,47 @@ func selectCalculator(fit *offsetFit) func(linkSamples) snapshot.Delay {
 	}
 }
 
-// computeDirectDelay centers the bounds on the winsorized mean of the direct samples.
+// computeDirectDelay estimates the delay as the winsorized mean of the direct samples.
 func (c boundsCalculator) computeDirectDelay(link linkSamples, direct []*sample) snapshot.Delay {
 	slices.SortStableFunc(direct, func(a, b *sample) int { return cmp.Compare(a.transit, b.transit) })
 	lowMedian, highMedian := direct[(len(direct)-1)/2].transit, direct[len(direct)/2].transit
-	margin := c.computeMargin(link, direct)
-	// Jitter on the link adds to every sample, so residuals do not show it.
-	center := -biasPerJitter * c.jitter
+	lowerMargin, upperMargin := c.computeMargins(link, direct)
+	width := lowerMargin + upperMargin
+	mean := 0.0
 	for _, timing := range direct {
-		center += min(max(timing.transit, lowMedian-2*margin), highMedian+2*margin) / float64(len(direct))
+		mean += min(max(timing.transit, lowMedian-width), highMedian+width) / float64(len(direct))
 	}
 	// If two samples disagree, either one can be the outlier.
-	margin = max(margin, (highMedian-lowMedian+margin)/2)
+	lowerMargin = max(lowerMargin, mean-lowMedian+lowerMargin/2)
+	upperMargin = max(upperMargin, highMedian-mean+upperMargin/2)
 	backlog := c.backlog * c.noise.computeLevel(link, direct[0], direct[len(direct)-1])
-	return newDelay(center-math.Hypot(margin, lowerMarginPerBacklog*backlog), center, center+math.Hypot(margin, upperMarginPerBacklog*backlog))
+	// Jitter on the link adds to every sample, so residuals do not show it. A late echo
+	// of the source can make the mean negative, and the upper margin then starts at 0.
+	estimate := max(0, mean-biasPerJitter*c.jitter)
+	return newDelay(estimate-math.Hypot(lowerMargin, lowerMarginPerBacklog*backlog), estimate,
+		estimate+math.Hypot(upperMargin, upperMarginPerBacklog*backlog))
 }
 
 // computeIndirectDelay bounds the delay of a link without direct samples from
 // its shortest transit.
 func (c boundsCalculator) computeIndirectDelay(link linkSamples) snapshot.Delay {
 	shortest := slices.MinFunc(link.samples, func(a, b sample) int { return cmp.Compare(a.transit, b.transit) })
-	margin := c.computeMargin(link, []*sample{&shortest})
-	return newDelay(0, shortest.transit, shortest.transit+margin)
+	_, upperMargin := c.computeMargins(link, []*sample{&shortest})
+	return newDelay(0, shortest.transit, max(0, shortest.transit)+upperMargin)
 }
 
-// computeMargin combines the noise and the offset error of the mean of samples.
-func (c boundsCalculator) computeMargin(link linkSamples, samples []*sample) float64 {
-	noiseMargin := c.noise.computeMargin(link, samples)
+// computeMargins combines the jitter, the lag and the offset error of the mean of samples.
+func (c boundsCalculator) computeMargins(link linkSamples, samples []*sample) (lower, upper float64) {
+	// Lag has a heavier tail than jitter, so sizeFactor applies to it a second time.
+	lagMargin := lagMarginFactor * c.sizeFactor * c.noise.computeLagMargin(link, samples)
 	if len(samples) == 1 {
-		noiseMargin *= 2 // no second sample halves an outlier
+		lagMargin *= 2 // no second sample halves an outlier
 	}
-	return math.Hypot(noiseMargin, offsetMarginPerDeviation*c.computeOffsetDeviation(samples))
+	symmetric := math.Hypot(lagMargin, offsetMarginPerDeviation*c.computeOffsetDeviation(samples))
+	jitterDeviation := c.jitter * computeDeviationPerJitter(samples)
+	lower = c.sizeFactor * math.Hypot(symmetric, lowerMarginPerDeviation*jitterDeviation)
+	upper = c.sizeFactor * math.Hypot(symmetric, upperMarginPerDeviation*jitterDeviation)
+	return lower, upper + min(jitterErrorPerLagMargin*lagMargin, c.jitter)
 }
 
 // newDelay rounds to microseconds and enforces 0 <= lower <= estimate <= upper.

@@ -34,9 +34,8 @@ type Estimator struct {
 	settings measurement.Settings
 	registry registry
 	batches  map[measurement.BatchID]*batchReadings
-	// roundTripChanges holds, for each batch, the median absolute difference
-	// between a connection's round trip and its previous one.
-	roundTripChanges []float64
+	// roundTripChanges has one element for each batch that repeated a round trip.
+	roundTripChanges []changeSummary
 }
 
 // batchReadings holds the readings of one batch that a Transit can refer to.
@@ -95,7 +94,7 @@ func (e *Estimator) AddResult(result *measurement.Result) {
 		changes = e.addObservation(batch, observation, isSource, changes)
 	}
 	if len(changes) > 0 {
-		e.roundTripChanges = append(e.roundTripChanges, computeQuantile(changes, 0.5))
+		e.roundTripChanges = append(e.roundTripChanges, changeSummary{computeQuantile(changes, 0.5), len(changes)})
 	}
 	slices.SortFunc(batch.readings, func(a, b storedReading) int {
 		return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.connection, b.connection))
@@ -155,15 +154,6 @@ func (e *Estimator) Estimate(links [][]Transit) []snapshot.Delay {
 	samples := e.collectSamples(links)
 	fit := fitOffsets(&e.registry, samples, getRelayModel(e.settings.RelayModel), e.estimateJitter())
 	return computeDelays(fit, toMilliseconds(e.settings.MaxLinkDelay))
-}
-
-// estimateJitter returns the mean delay that jitter adds to one frame. It uses
-// the batches with the least noise, because the scheduling lag of a prober
-// lengthens round trips but not the transit of a link.
-func (e *Estimator) estimateJitter() float64 {
-	// The median of |a + b - c - d| for four exponential variables of mean 1.
-	const medianChangePerJitter = 1.146
-	return computeQuantile(e.roundTripChanges, 0.1) / medianChangePerJitter
 }
 
 func toMilliseconds(duration time.Duration) float64 {

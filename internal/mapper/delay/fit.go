@@ -3,7 +3,6 @@ package delay
 import (
 	"math"
 	"slices"
-	"sync"
 
 	"gonum.org/v1/gonum/floats"
 
@@ -13,13 +12,17 @@ import (
 const (
 	// fitRoundCount is the number of rounds of iteratively reweighted least squares.
 	fitRoundCount = 4
-	// errorDrawCount is the number of random draws from the fit's error distribution.
-	errorDrawCount = 8
+	// The number of random draws from the fit's error distribution is errorDrawBudget
+	// divided by the link count, within these limits. A draw costs one solution of the system.
+	minErrorDrawCount, maxErrorDrawCount = 8, 128
+	errorDrawBudget                      = 100_000
 	// echoPeriodCount is the number of periods of a sweep in which the echoes of one
 	// pair of connections are averaged. Two or more reveal clock drift.
 	echoPeriodCount = 2
 	// minJitter, in ms, keeps weights finite on input without noise.
 	minJitter = 0.01
+	// maxLeverage keeps margins finite if the fit leaves no residual.
+	maxLeverage = 0.9
 )
 
 // offsetFit fits an offsetModel to two kinds of equation: both readings of an
@@ -30,11 +33,13 @@ type offsetFit struct {
 	relay  relayModel
 	jitter float64
 	system linearSystem
+	// firstLinkEquation is the index in system.equations at which the link equations start.
+	firstLinkEquation int
 	// pairedEchoes lists the echoes with two readings.
 	pairedEchoes   []pairedEcho
 	echoGroupCount int
 	// errorDraws holds random draws from the error distribution of model.parameters.
-	errorDraws [errorDrawCount][]float64
+	errorDraws [][]float64
 }
 
 // pairedEcho assigns an echo to the group with the same connections and period.
@@ -61,11 +66,8 @@ func fitOffsets(source *registry, samples sampleSet, relay relayModel, jitter fl
 		floats.Add(model.parameters, fit.system.solveTargets())
 		fit.alignSamples()
 	}
-	var group sync.WaitGroup
-	for index := range fit.errorDraws {
-		group.Go(func() { fit.errorDraws[index] = fit.system.solveNoise(uint64(index)) })
-	}
-	group.Wait()
+	fit.errorDraws = make([][]float64, min(max(errorDrawBudget/max(1, len(fit.links)), minErrorDrawCount), maxErrorDrawCount))
+	parallel.ProcessIndexes(len(fit.errorDraws), func(index int) { fit.errorDraws[index] = fit.system.solveNoise(uint64(index)) })
 	return fit
 }
 
@@ -187,14 +189,17 @@ func (f *offsetFit) pairSamples() (pairs []samplePair, absoluteResiduals []float
 
 func (f *offsetFit) addLinkEquations() {
 	pairs, absoluteResiduals := f.pairSamples()
-	deviation := max(estimateDeviation(absoluteResiduals), math.Sqrt2*f.jitter)
+	deviation := estimateDeviation(absoluteResiduals)
+	f.firstLinkEquation = len(f.system.equations)
 	f.system.reserveEquations(len(pairs), 4*offsetTermCount)
 	var terms []term
 	for _, pair := range pairs {
 		terms = f.model.appendSampleTerms(terms[:0], pair.first, 1)
 		terms = f.model.appendSampleTerms(terms, pair.second, -1)
 		residual := pair.computeResidual()
-		f.system.addEquation(terms, residual, computeRobustWeight(residual, deviation))
+		// The difference of two samples has twice the deviation of their mean.
+		jitterDeviation := 2 * f.jitter * computeDeviationPerJitter([]*sample{pair.first, pair.second})
+		f.system.addEquation(terms, residual, computeRobustWeight(residual, max(deviation, jitterDeviation)))
 	}
 }
 
@@ -205,10 +210,26 @@ func (f *offsetFit) computeOffsetDeviation(samples []*sample) float64 {
 	for _, timing := range samples {
 		terms = f.model.appendSampleTerms(terms, timing, 1)
 	}
+	return math.Sqrt(f.computeErrorVariance(terms)) / float64(len(samples))
+}
+
+// computeLeverage returns the share of the variance of the link equations that the fit
+// absorbs, and that their residuals therefore lack. It grows as the mean degree falls.
+func (f *offsetFit) computeLeverage() float64 {
+	equations := f.system.equations[f.firstLinkEquation:]
+	sum := 0.0
+	for _, row := range equations {
+		sum += row.weight * f.computeErrorVariance(f.system.terms[row.start:row.end])
+	}
+	return min(sum/float64(max(1, len(equations))), maxLeverage)
+}
+
+// computeErrorVariance returns the variance of the fit's error in a linear function of the parameters.
+func (f *offsetFit) computeErrorVariance(terms []term) float64 {
 	sumOfSquares := 0.0
 	for _, draw := range f.errorDraws {
 		value := evaluateTerms(terms, draw)
 		sumOfSquares += value * value
 	}
-	return math.Sqrt(sumOfSquares/errorDrawCount) / float64(len(samples))
+	return sumOfSquares / float64(len(f.errorDraws))
 }

@@ -1,6 +1,10 @@
 package delay
 
-import "gossipmap/internal/mapper/parallel"
+import (
+	"math"
+
+	"gossipmap/internal/mapper/parallel"
+)
 
 const (
 	// targetCoverage is the share of links whose noise is within the margin.
@@ -8,9 +12,8 @@ const (
 	// maxMarginPerQuartile limits the margin relative to the upper quartile of the
 	// noise, so that outliers widen only the bounds of their own links.
 	maxMarginPerQuartile = 2.7
-	// minMarginPerJitter is the margin that exponential jitter of mean 1 requires
-	// by itself. It applies if there are too few links to measure the noise.
-	minMarginPerJitter = 2.1
+	// marginPerJitter is the margin that exponential jitter of mean 1 explains by itself.
+	marginPerJitter = 2.1
 	// smallSampleCount is the number of sample pairs at which the margin is doubled,
 	// because a few residuals understate the tail of their distribution.
 	smallSampleCount = 20
@@ -26,11 +29,11 @@ const (
 type noiseModel struct {
 	registry                      *registry
 	peerLevels, observationLevels []float64
-	marginPerLevel, minMargin     float64
+	marginPerLevel, jitterMargin  float64
 }
 
 func newNoiseModel(fit *offsetFit, pairs []samplePair, residuals []float64) *noiseModel {
-	model := &noiseModel{registry: fit.model.registry, minMargin: minMarginPerJitter * fit.jitter}
+	model := &noiseModel{registry: fit.model.registry, jitterMargin: marginPerJitter * fit.jitter}
 	byPeer, byObservation := make([][]float64, fit.peerCount), make([][]float64, fit.batchCount*len(model.registry.clocks))
 	for index, pair := range pairs {
 		for _, peer := range fit.links[pair.link].peers {
@@ -47,7 +50,7 @@ func newNoiseModel(fit *offsetFit, pairs []samplePair, residuals []float64) *noi
 		scores[index] = residuals[index] / 2 / model.computeLevel(fit.links[pair.link], pair.first, pair.second)
 	}
 	model.marginPerLevel = min(computeQuantile(scores, targetCoverage), maxMarginPerQuartile*computeQuantile(scores, 0.75))
-	model.marginPerLevel *= 1 + smallSampleCount/float64(max(1, len(pairs)))
+	model.marginPerLevel *= (1 + smallSampleCount/float64(max(1, len(pairs)))) / math.Sqrt(1-fit.computeLeverage())
 	return model
 }
 
@@ -77,7 +80,8 @@ func (m *noiseModel) computeLevel(link linkSamples, first, second *sample) float
 	return level
 }
 
-// computeMargin returns the margin for the mean of the samples of link.
-func (m *noiseModel) computeMargin(link linkSamples, samples []*sample) float64 {
-	return max(m.minMargin, m.marginPerLevel*m.computeLevel(link, samples[0], samples[len(samples)-1]))
+// computeLagMargin returns the part of the margin for the mean of samples that jitter does not explain.
+func (m *noiseModel) computeLagMargin(link linkSamples, samples []*sample) float64 {
+	margin := m.marginPerLevel * m.computeLevel(link, samples[0], samples[len(samples)-1])
+	return math.Sqrt(max(0, margin*margin-m.jitterMargin*m.jitterMargin))
 }

@@ -42,6 +42,12 @@ type sample struct {
 	sharesSourceEcho bool
 }
 
+// sharesFrame reports whether two samples of a link timed the same frame. A source relays
+// all layers of a batch in one frame, so their proofs have the same error.
+func (s *sample) sharesFrame(other sample) bool {
+	return s.batchOrdinal == other.batchOrdinal && s.sourcePeer == other.sourcePeer
+}
+
 // linkSamples holds the samples of one link.
 type linkSamples struct {
 	peers   [2]int32
@@ -63,7 +69,7 @@ func (s sampleSet) countSamples() int {
 }
 
 // collectSamples looks up the readings of each transit. It omits a transit that
-// lacks a reading of either end.
+// lacks a reading of either end, or that shares its frame with an earlier one.
 func (e *Estimator) collectSamples(links [][]Transit) sampleSet {
 	set := sampleSet{make([]linkSamples, len(links)), len(e.registry.peerConnections), len(e.batches)}
 	parallel.ProcessRanges(len(links), linksPerTask, func(start, end int) {
@@ -86,7 +92,7 @@ func (e *Estimator) collectSamples(links [][]Transit) sampleSet {
 func (e *Estimator) findLinkSamples(transits []Transit) linkSamples {
 	link := linkSamples{samples: make([]sample, 0, len(transits))}
 	for _, transit := range transits {
-		if found, ok := e.findSample(transit); ok {
+		if found, ok := e.findSample(transit); ok && !slices.ContainsFunc(link.samples, found.sharesFrame) {
 			link.samples = append(link.samples, found)
 			link.peers = [2]int32{int32(transit.Source), int32(transit.Sink)}
 		}

@@ -1,0 +1,80 @@
+package delay
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// newSparseModel returns a network in which the fit has about as many parameters as links.
+func newSparseModel() sweepModel {
+	model := newSweepModel()
+	model.peerCount, model.linkCount, model.regionCount, model.batchCount, model.oppositeShare = 38, 56, 3, 50, 0.95
+	return model
+}
+
+func TestSmallMapsReachRequiredCoverage(t *testing.T) {
+	for name, hostLag := range map[string]float64{"low lag": 0.2, "host lag": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			model := newSparseModel()
+			model.hostLag = hostLag
+			var failedSeeds []uint64
+			for seed := range uint64(100) {
+				sweep := generateSweep(model, seed)
+				if sweep.measureAccuracy(sweep.buildEstimator().Estimate(sweep.links)).coverage < 0.95 {
+					failedSeeds = append(failedSeeds, seed)
+				}
+			}
+			assert.LessOrEqual(t, len(failedSeeds), 1, "seeds with a coverage under 95%%: %v", failedSeeds)
+		})
+	}
+}
+
+func TestJitterIsUnbiasedWithFewConnections(t *testing.T) {
+	const seedCount = 20
+	model := newSparseModel()
+	meanJitter := 0.0
+	for seed := range uint64(seedCount) {
+		meanJitter += generateSweep(model, seed).buildEstimator().estimateJitter() / seedCount
+	}
+	assert.InEpsilon(t, model.jitter, meanJitter, 0.05)
+}
+
+func TestProofsOfOneFrameAreOneSample(t *testing.T) {
+	const layerOffset = 6 // generateSweep uses the layers below it
+	sweep := generateSweep(newSparseModel(), 1)
+	expected := sweep.buildEstimator().Estimate(sweep.links)
+	for _, result := range sweep.results {
+		for _, observation := range result.Observations {
+			for _, hit := range slices.Clone(observation.Hits) {
+				hit.Layer += layerOffset
+				observation.Hits = append(observation.Hits, hit)
+			}
+		}
+	}
+	for index, transits := range sweep.links {
+		repeated := transits[0]
+		repeated.Layer += layerOffset
+		sweep.links[index] = append(transits, repeated)
+	}
+	require.Equal(t, expected, sweep.buildEstimator().Estimate(sweep.links))
+}
+
+func TestNegativeTransitsKeepAnUpperMargin(t *testing.T) {
+	sweep := generateSweep(newSweepModel(), 1)
+	for _, transit := range sweep.links[0] {
+		for _, observation := range sweep.results[transit.Batch].Observations {
+			for index := range observation.Peers {
+				if record := &observation.Peers[index]; record.Peer == transit.Source && record.EchoAt != 0 {
+					record.EchoAt += 500_000
+				}
+			}
+		}
+	}
+	delay := sweep.buildEstimator().Estimate(sweep.links)[0]
+	assert.Zero(t, delay.Lower)
+	assert.Greater(t, delay.Upper, sweep.jitter)
+}
