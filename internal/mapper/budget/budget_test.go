@@ -46,7 +46,7 @@ func TestPacerRefusesAShapeAboveTheLimit(t *testing.T) {
 
 func TestPacerSpacesAReleaseFromTheLastEcho(t *testing.T) {
 	pacer, shape := NewPacer(10, 3*time.Second), measurement.Shape{LayerCount: 5, SinkRoleLimit: 1}
-	release := pacer.AddRelease(1, shape, getTime(0))
+	release := pacer.AddRelease(shape, getTime(0))
 	release.RecordEcho(getTime(7))
 	_, ok := pacer.GetReleaseTime(shape)
 	require.False(t, ok, "the release has not spread")
@@ -58,9 +58,21 @@ func TestPacerSpacesAReleaseFromTheLastEcho(t *testing.T) {
 
 func TestPacerWaitsUntilUnsettledSinkRolesFit(t *testing.T) {
 	pacer, shape := NewPacer(3, 3*time.Second), measurement.Shape{LayerCount: 1, SinkRoleLimit: 1}
-	release := pacer.AddRelease(1, shape, getTime(0))
+	release := pacer.AddRelease(shape, getTime(0))
 	release.Spread = true
 	release.RecordHit(getTime(2))
 	releaseTime, _ := pacer.GetReleaseTime(shape)
 	require.Equal(t, getTime(5).Add(spacing), releaseTime)
+}
+
+func TestPacerSpacesLateInjectionsOfDifferentReleases(t *testing.T) {
+	pacer, shape := NewPacer(10, 3*time.Second), measurement.Shape{LayerCount: 5, SinkRoleLimit: 1}
+	first, second := pacer.AddRelease(shape, getTime(0)), pacer.AddRelease(shape, getTime(2))
+	require.False(t, pacer.CanExtendRelease(first, getTime(3)), "the second release is within the flood window")
+	require.True(t, pacer.CanExtendRelease(first, getTime(5)))
+	require.False(t, pacer.CanExtendRelease(second, getTime(5)), "the first release has not spread")
+	first.Spread = true
+	first.RecordEcho(getTime(6))
+	require.False(t, pacer.CanExtendRelease(second, getTime(7)))
+	require.True(t, pacer.CanExtendRelease(second, getTime(8)))
 }

@@ -26,7 +26,6 @@ const (
 
 // Release is the pacer's record of a released batch.
 type Release struct {
-	Batch measurement.BatchID
 	Shape measurement.Shape
 	// ReleasedAt is when the release was authorized.
 	ReleasedAt time.Time
@@ -77,7 +76,7 @@ func (p *Pacer) ChooseShape(maxLayerCount int) measurement.Shape {
 
 // AddRelease registers a release at time now. The caller updates the returned
 // record as echoes arrive.
-func (p *Pacer) AddRelease(batch measurement.BatchID, shape measurement.Shape, now time.Time) *Release {
+func (p *Pacer) AddRelease(shape measurement.Shape, now time.Time) *Release {
 	if count := len(p.releases); count >= 2 {
 		sample := p.releases[count-2] // the latest one can still receive most of its hits
 		p.spreadTime += (sample.LastEchoAt.Sub(sample.ReleasedAt) - p.spreadTime) / 4
@@ -86,7 +85,7 @@ func (p *Pacer) AddRelease(batch measurement.BatchID, shape measurement.Shape, n
 	p.releases = slices.DeleteFunc(p.releases, func(release *Release) bool {
 		return now.Sub(p.GetSettleTime(release)) > gossip.ChannelExpiry
 	})
-	release := &Release{Batch: batch, Shape: shape, ReleasedAt: now, LastEchoAt: now, LastHitAt: now}
+	release := &Release{Shape: shape, ReleasedAt: now, LastEchoAt: now, LastHitAt: now}
 	p.releases = append(p.releases, release)
 	return release
 }
@@ -98,6 +97,18 @@ func (p *Pacer) AddRelease(batch measurement.BatchID, shape measurement.Shape, n
 func (p *Pacer) GetReleaseTime(shape measurement.Shape) (time.Time, bool) {
 	isSpreading := slices.ContainsFunc(p.releases, func(release *Release) bool { return !release.Spread })
 	return p.computeEarliestTime(shape), !isSpreading && p.getHeadroom(shape) >= 0
+}
+
+// CanExtendRelease reports whether extended may be injected at further peers now. Peers
+// that have missed several releases get them in order, a flood window apart.
+func (p *Pacer) CanExtendRelease(extended *Release, now time.Time) bool {
+	index := slices.Index(p.releases, extended)
+	for otherIndex, other := range p.releases {
+		if otherIndex < index && !other.Spread || otherIndex != index && now.Before(other.LastEchoAt.Add(spacing)) {
+			return false
+		}
+	}
+	return true
 }
 
 // EstimateReleaseTime predicts the result of GetReleaseTime. It authorizes nothing.

@@ -18,7 +18,7 @@ import (
 const (
 	// The pool has minChannelCount to maxChannelCount channels. An abandoned batch
 	// makes one unusable, and its replacement takes expiryWaitTime.
-	minChannelCount = 4
+	minChannelCount = 5
 	maxChannelCount = 6
 	// expiryWaitTime is gossip.ChannelExpiry on a peer's slowest permitted clock.
 	expiryWaitTime = gossip.ChannelExpiry + gossip.ChannelExpiry/maxClockDriftInverse
@@ -39,8 +39,9 @@ type channel struct {
 	exclusiveAt time.Time
 	// renewedAt is when the latest flight on the channel started.
 	renewedAt time.Time
-	// lapsed holds the members at which the channel has expired too.
-	lapsed bitset.BitSet
+	// lapsed holds the members at which the channel has expired too, and gapped those that
+	// have stopped relaying on it because they missed a sequence.
+	lapsed, gapped bitset.BitSet
 }
 
 // channelRecord is the saved part of a channel.
@@ -48,8 +49,9 @@ type channelRecord struct {
 	Sweep    measurement.SweepID
 	NextSlot measurement.Slot
 	Members  *measurement.Membership
-	// IsControl is true if a reachable peer was left out of Members. The channel serves one
-	// batch, which tests that such a peer does not relay.
+	// Echoless holds the members that did not echo the open batch either.
+	Echoless *bitset.BitSet
+	// IsControl is true if a reachable peer was left out of Members, to test that it does not relay.
 	IsControl bool
 	// RemainingWait is the time from the save to exclusiveAt. A new leader waits for all
 	// of it, because it cannot bound the age of the record without trusting a wall clock.
@@ -65,12 +67,10 @@ func (e *Executor) chooseChannel(now time.Time) *channel {
 	}
 	var best *channel
 	var bestMismatchCount int
+	isControlDue := e.needsControl() && !slices.ContainsFunc(e.flights, e.isRunningControl)
 	for _, c := range e.channels {
-		if c.exclusiveAt.Sub(now) > e.preparationTime {
+		if c.exclusiveAt.Sub(now) > e.preparationTime || isControlDue && !c.IsControl {
 			continue
-		}
-		if c.IsControl {
-			return c
 		}
 		if mismatchCount := e.countMismatches(c); best == nil || mismatchCount < bestMismatchCount {
 			best, bestMismatchCount = c, mismatchCount
@@ -101,7 +101,7 @@ func (e *Executor) countMismatches(c *channel) int {
 }
 
 func (c *channel) isUsableAt(peer int) bool {
-	return c.Members.Contains(measurement.PeerIndex(peer)) && !c.lapsed.Test(uint(peer))
+	return c.Members.Contains(measurement.PeerIndex(peer)) && !c.lapsed.Test(uint(peer)) && !c.gapped.Test(uint(peer))
 }
 
 // isMajority reports whether peerCount exceeds half of the members.
@@ -110,7 +110,7 @@ func (c *channel) isMajority(peerCount int) bool {
 }
 
 func (e *Executor) needsChannel(now time.Time) bool {
-	if count := len(e.channels); count < minChannelCount || count == minChannelCount && e.channels[0].IsControl {
+	if len(e.channels) < minChannelCount || e.needsControl() && !slices.ContainsFunc(e.channels, func(c *channel) bool { return c.IsControl }) {
 		return e.sweep.Settings.ExclusiveChannels
 	}
 	newest := e.channels[len(e.channels)-1]
@@ -126,30 +126,39 @@ func (f *flight) canProvideChannel() bool {
 // retainChannel adds the channel of f to the pool, if it is needed there. No message of f
 // can still be stored, and its members are the peers that confirmed it.
 func (e *Executor) retainChannel(f *flight, now time.Time) {
-	if !f.canProvideChannel() || !f.isChecked() || len(f.Batch.Unconfirmed) == f.Batch.PeerCount || !e.needsChannel(now) {
+	if !f.canProvideChannel() || f.echoless == nil || len(f.Batch.Unconfirmed) == f.Batch.PeerCount || !e.needsChannel(now) {
 		return
 	}
 	lastStoreAt := clock.GetLater(e.pacer.GetSettleTime(f.release), f.lastWriteEndAt.Add(e.sweep.Settings.MaxLinkDelay))
 	c := &channel{
 		channelRecord: channelRecord{
-			Sweep: e.sweep.ID, NextSlot: f.Slot,
+			Sweep: e.sweep.ID, NextSlot: f.Slot, Echoless: f.echoless,
 			Members: &measurement.Membership{PeerCount: f.Batch.PeerCount, Excluded: f.Batch.Unconfirmed},
 		},
 		exclusiveAt: lastStoreAt.Add(expiryWaitTime), renewedAt: f.plannedAt,
 	}
 	c.NextSlot.ReleaseSequence = 1 + uint32(len(f.Batch.Layers))
-	if peer, exists := f.chooseControlPeer(); exists && len(e.channels) == 0 {
-		c.IsControl, c.Members.Excluded = true, slices.Sorted(slices.Values(append(slices.Clone(f.Batch.Unconfirmed), peer)))
+	// Every second channel is a control, so that an abandoned batch does not delay the test.
+	c.IsControl = e.needsControl() && (len(e.channels) == 0 || !e.channels[len(e.channels)-1].IsControl)
+	if peer, exists := f.chooseControlPeer(); exists && c.IsControl {
+		c.Members.Excluded = slices.Sorted(slices.Values(append(slices.Clone(f.Batch.Unconfirmed), peer)))
 	}
 	e.channels = append(e.channels[max(0, len(e.channels)+1-maxChannelCount):], c)
 	e.saveChannels(now)
+}
+
+func (e *Executor) needsControl() bool { return e.counters.ControlledSweep != e.sweep.ID }
+
+func (e *Executor) isRunningControl(f *flight) bool {
+	c := e.findChannel(f.Slot.Channel)
+	return c != nil && c.IsControl && f.release != nil && !f.closed
 }
 
 // chooseControlPeer returns a staged peer that the release reached by gossip.
 func (f *flight) chooseControlPeer() (peer measurement.PeerIndex, exists bool) {
 	for index, progress := range slices.Backward(f.peers) {
 		peer = measurement.PeerIndex(index)
-		if progress.released && !slices.Contains(f.Batch.Unconfirmed, peer) && !slices.Contains(f.Batch.Origins, peer) {
+		if progress.released && !f.echoless.Test(uint(index)) && !slices.Contains(f.Batch.Unconfirmed, peer) && !slices.Contains(f.Batch.Origins, peer) {
 			return peer, true
 		}
 	}
@@ -159,7 +168,7 @@ func (f *flight) chooseControlPeer() (peer measurement.PeerIndex, exists bool) {
 // takeSlot returns the next slot of c, for a batch of layerCount layers.
 func (e *Executor) takeSlot(c *channel, layerCount int, now time.Time) measurement.Slot {
 	slot := c.NextSlot
-	if c.NextSlot.ReleaseSequence += 1 + uint32(layerCount); c.IsControl || c.NextSlot.ReleaseSequence >= maxSequenceCount {
+	if c.NextSlot.ReleaseSequence += 1 + uint32(layerCount); c.NextSlot.ReleaseSequence >= maxSequenceCount {
 		e.removeChannel(slot.Channel, now)
 	}
 	e.saveChannels(now)
@@ -179,6 +188,32 @@ func (e *Executor) recordLapses(f *flight, now time.Time) {
 	}
 	if c.isMajority(int(c.lapsed.Count())) {
 		e.removeChannel(f.Slot.Channel, now)
+	}
+}
+
+// recordEchoes applies the observations of f, which is about to be closed, to the pool.
+func (e *Executor) recordEchoes(f *flight, now time.Time) {
+	var holding, echoed bitset.BitSet
+	var hasObservedNonMember bool
+	for _, observation := range f.observations {
+		for _, record := range observation.Peers {
+			hasObservedNonMember = hasObservedNonMember || !f.Batch.Members.Contains(record.Peer)
+			if record.EchoAt != 0 {
+				echoed.Set(uint(record.Peer))
+			} else if record.Held != 0 {
+				holding.Set(uint(record.Peer))
+			}
+		}
+	}
+	f.echoless = holding.Difference(&echoed)
+	c := e.findChannel(f.Slot.Channel)
+	if c == nil {
+		return
+	}
+	if c.gapped = *f.echoless.Difference(c.Echoless); c.gapped.Count() > echoed.Count() {
+		e.removeChannel(f.Slot.Channel, now)
+	} else if c.IsControl && echoed.Any() && (hasObservedNonMember || len(c.Members.Excluded) == 0) {
+		e.counters.ControlledSweep = e.sweep.ID
 	}
 }
 

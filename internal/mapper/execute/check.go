@@ -84,6 +84,7 @@ func (e *Executor) closeFlights(now time.Time) {
 			batch.Observations = append(batch.Observations, observation.ID())
 		}
 		e.outcomes = append(e.outcomes, Outcome{Batch: batch.ID, Result: &measurement.Result{Batch: &batch, Observations: f.observations}})
+		e.recordEchoes(f, now)
 		f.closed, f.observations = true, nil
 	}
 }

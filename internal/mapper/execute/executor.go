@@ -12,6 +12,7 @@
 package execute
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -211,6 +212,11 @@ func (e *Executor) CountProbesInFlight() int {
 // CountAvailablePeers returns the number of peers that a prober can reach.
 func (e *Executor) CountAvailablePeers() int { return e.placement.availableCount }
 
+// IsLost reports whether peer has been unreachable for longer than a failover takes.
+func (e *Executor) IsLost(peer measurement.PeerIndex, now time.Time) bool {
+	return !e.placement.isAvailable(int(peer)) && now.Sub(e.placement.lostAt[peer]) > reconnectTimeout/2
+}
+
 // GetBudget returns the current use of the budget.
 func (e *Executor) GetBudget(now time.Time) status.Budget {
 	return status.Budget{
@@ -276,9 +282,10 @@ func (e *Executor) sendState() {
 }
 
 func (e *Executor) addFlight(record flightRecord, now time.Time) *flight {
-	if record.Batch.Members == nil {
-		// The start time keeps channels unique after a restore from backup resets the batch IDs.
-		record.Slot.Channel = uint64(e.sweep.StartedAt.Unix())<<32 | uint64(uint32(record.Batch.ID))
+	if record.Slot.Channel == 0 {
+		// The time of the sweep's start, or of a later restore, makes the channel unique.
+		unixTime := max(uint64(e.sweep.StartedAt.Unix())&math.MaxUint32, uint64(record.Batch.ID)>>32)
+		record.Slot.Channel = unixTime<<32 | uint64(record.Batch.ID)&math.MaxUint32
 	}
 	f := &flight{
 		flightRecord: record, watch: control.NewWatch(&record.Batch, record.Slot),

@@ -3,6 +3,8 @@ package execute
 import (
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"gossipmap/internal/mapper/budget"
 	"gossipmap/internal/mapper/control"
 	"gossipmap/internal/mapper/measurement"
@@ -27,6 +29,8 @@ type flight struct {
 	earliestReleaseAt time.Time
 	// lastWriteEndAt is the latest time at which a closed write can have arrived.
 	lastWriteEndAt time.Time
+	// echoless holds the peers that held the release and did not echo. It is nil without a result.
+	echoless *bitset.BitSet
 	// checkAt is when the check is due, or started. It is zero until the release has spread.
 	checkAt time.Time
 	// restored is true if an earlier leader released the flight.

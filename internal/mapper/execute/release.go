@@ -38,7 +38,7 @@ func (e *Executor) releaseIfDue(f *flight, now time.Time) {
 		}
 	}
 	f.Batch.Origins, f.Batch.PeerCount, f.Batch.ReleasedAt = nil, len(f.peers), e.anchor.Convert(now)
-	f.release, f.progressAt = e.pacer.AddRelease(f.Batch.ID, f.shape, now), now
+	f.release, f.progressAt = e.pacer.AddRelease(f.shape, now), now
 	grants := grantSet{}
 	for _, origin := range origins {
 		// A peer with stalled credits needs its remaining ones for staging.
@@ -78,7 +78,7 @@ func (e *Executor) injectRelease(grants grantSet, f *flight, peer measurement.Pe
 func (e *Executor) completeRelease(f *flight, now time.Time) {
 	hasSpreadBefore, age := f.restored || !f.checkAt.IsZero(), now.Sub(f.release.ReleasedAt)
 	isOverdue := age > maxSpreadTime || (age > minSpreadTime && (hasSpreadBefore || f.finished || now.Sub(f.progressAt) > stragglerTimeout))
-	grants, isComplete := grantSet{}, true
+	grants, isComplete, canInject := grantSet{}, true, e.pacer.CanExtendRelease(f.release, now)
 	for index := range f.peers {
 		progress, peer := &f.peers[index], measurement.PeerIndex(index)
 		if progress.released || !progress.staged || !e.placement.isAvailable(index) {
@@ -91,7 +91,7 @@ func (e *Executor) completeRelease(f *flight, now time.Time) {
 			if sender := e.chooseSender(f, index, now); sender != nil {
 				e.addWrite(grants, f, sender, control.Write{Peer: peer}, now)
 			}
-		case e.injectRelease(grants, f, peer, now):
+		case canInject && e.injectRelease(grants, f, peer, now):
 			progress.straggled = true
 		}
 	}

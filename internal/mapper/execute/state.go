@@ -31,6 +31,8 @@ type counters struct {
 	LastRenewal  measurement.BatchID
 	LastGrant    budget.GrantID
 	RestoreCount uint64
+	// ControlledSweep is the latest sweep with a result from a control channel.
+	ControlledSweep measurement.SweepID
 }
 
 // Config holds what an executor starts from.
@@ -171,7 +173,7 @@ func (e *Executor) restoreFlight(record flightRecord, lastResult measurement.Bat
 		return
 	}
 	// The times of the release are bounded again from what the probers report.
-	f.release = e.pacer.AddRelease(f.Batch.ID, f.shape, e.anchor.ConvertToLocal(f.Batch.ReleasedAt))
+	f.release = e.pacer.AddRelease(f.shape, e.anchor.ConvertToLocal(f.Batch.ReleasedAt))
 	for index := range f.Batch.PeerCount {
 		f.peers[index].staged = true
 	}
