@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"gossipmap/internal/gossip"
@@ -23,6 +24,10 @@ type sweepRun struct {
 	roster     measurement.Roster
 	engine     *sweep.Engine
 	nextPlanAt time.Time
+	// listing is the latest reading of the directory. rosterRetry fires while it lacks a
+	// peer that the roster still lists.
+	listing     gossip.Directory
+	rosterRetry <-chan time.Time
 	// sufficientAt is when the sweep last had enough probers and a reachable peer.
 	sufficientAt time.Time
 
@@ -46,6 +51,8 @@ func (r *sweepRun) measureNetwork(ctx context.Context) (*snapshot.Snapshot, erro
 			err = context.Cause(ctx)
 		case listing := <-directories:
 			err = r.updateRoster(listing)
+		case <-r.rosterRetry:
+			err = r.updateRoster(r.listing)
 		case <-time.After(StepInterval):
 			err = r.saveOutcomes()
 		}
@@ -116,6 +123,14 @@ func (r *sweepRun) commitInstant(ctx context.Context) error {
 
 func (r *sweepRun) updateRoster(directory gossip.Directory) error {
 	change := r.roster.Compare(directory, r.leader.readClusterTime())
+	// A peer that is still connected still relays, also on exclusive channels, so it keeps its roles.
+	unlistedCount := len(change.Left)
+	r.leader.runLocked(func(now time.Time) {
+		change.Left = slices.DeleteFunc(change.Left, func(peer measurement.PeerIndex) bool { return !r.executor.IsLost(peer, now) })
+	})
+	if r.listing = directory; len(change.Left) < unlistedCount {
+		r.rosterRetry = time.After(DirectoryPollInterval)
+	}
 	if change.IsEmpty() {
 		return nil
 	}
