@@ -96,10 +96,11 @@ func TestOnlyTheFirstExclusiveBatchExcludesAControlPeer(t *testing.T) {
 	assert.Equal(t, []int{1, 0, 0}, excludedCounts[:3])
 }
 
+// With exclusive channels, a small sweep fills its wait with further layers.
 func TestWarmStartNeedsFewerLayersThanColdStart(t *testing.T) {
 	t.Parallel()
-	warm := runScenario(t, Options{Gap: 5 * time.Minute}, "mapper.sweeps=2").Sweeps
-	cold := runScenario(t, Options{ColdStart: true}, "mapper.sweeps=2").Sweeps
+	warm := runScenario(t, Options{Gap: 5 * time.Minute}, "mapper.sweeps=2", "mapper.exclusive_channels=false").Sweeps
+	cold := runScenario(t, Options{ColdStart: true}, "mapper.sweeps=2", "mapper.exclusive_channels=false").Sweeps
 	requirePassingMap(t, warm[1])
 	requirePassingMap(t, cold[1])
 	assert.Less(t, warm[1].LayerCount, cold[1].LayerCount)

@@ -3,6 +3,7 @@ package infer
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"gossipmap/internal/mapper/measurement"
 	"gossipmap/internal/mapper/pairs"
@@ -88,6 +89,11 @@ func (h *History) IsReopened() bool { return h.current.isReopened }
 // GetPassCount returns the number of batches since the latest absence verdict in
 // which one end took the other's marker, and not from another observed holder.
 func (h *History) GetPassCount() int { return h.current.passCount }
+
+// GetLatestTrialTime returns the release time of an open pair's latest trial.
+func (h *History) GetLatestTrialTime() time.Time {
+	return h.current.trials[len(h.current.trials)-1].layer.batch.releasedAt
+}
 
 // GetReversedProbe returns the opposite direction of an open pair's latest trial.
 func (h *History) GetReversedProbe() measurement.Probe {

@@ -48,8 +48,6 @@ func (l *layer) addUnaccounted(peer measurement.PeerIndex) {
 type marker struct {
 	layer  *layer
 	source measurement.PeerIndex
-	// relayedAt estimates when source relayed the marker, or is noTime.
-	relayedAt measurement.Microseconds
 	// holders are the peers other than source that echoed the marker.
 	holders []measurement.PeerIndex
 	// independentCount is the length of the prefix of holders that is known to be
@@ -62,9 +60,8 @@ type marker struct {
 // holding is the marker that one peer echoed in a layer.
 type holding struct {
 	marker *marker
-	// relayedAt is the earliest estimate of when the peer relayed the marker. witnessedAt
-	// is the witness's estimate, or noTime. It has the same bias as marker.relayedAt.
-	relayedAt, witnessedAt measurement.Microseconds
+	// relayedAt is the earliest estimate of when the peer relayed the marker.
+	relayedAt measurement.Microseconds
 	// Two sightings suffice: one of them differs from any one other prober.
 	sightings     [2]sighting
 	sightingCount uint8
@@ -88,8 +85,7 @@ func (o *layerOutcome) getHolding(peer measurement.PeerIndex) *holding {
 }
 
 // newLayerOutcome groups the hits of a layer by marker.
-func newLayerOutcome(applied *layer, roles *measurement.Layer, responses []response, hits []hit) *layerOutcome {
-	peerCount := len(responses)
+func newLayerOutcome(applied *layer, roles *measurement.Layer, peerCount int, hits []hit) *layerOutcome {
 	outcome := &layerOutcome{
 		layer:          applied,
 		sources:        pairs.NewSet(peerCount, roles.Sources...),
@@ -104,7 +100,7 @@ func newLayerOutcome(applied *layer, roles *measurement.Layer, responses []respo
 		}
 		held := markers[echo.source]
 		if held == nil {
-			held = &marker{layer: applied, source: echo.source, relayedAt: responses[echo.source].relayedAt}
+			held = &marker{layer: applied, source: echo.source}
 			markers[echo.source] = held
 			outcome.markers = append(outcome.markers, held)
 		}
@@ -123,7 +119,7 @@ func newLayerOutcome(applied *layer, roles *measurement.Layer, responses []respo
 func (o *layerOutcome) addHit(held *marker, echo hit) {
 	if o.holdingIndexes[echo.peer] == 0 {
 		o.holdingIndexes[echo.peer] = int32(len(o.holdings))
-		o.holdings = append(o.holdings, holding{marker: held, relayedAt: noTime, witnessedAt: noTime})
+		o.holdings = append(o.holdings, holding{marker: held, relayedAt: echo.relayedAt})
 		held.holders = append(held.holders, echo.peer)
 		held.hasNonSinkHolder = held.hasNonSinkHolder || !o.sinks.Contains(echo.peer)
 	}
@@ -134,9 +130,6 @@ func (o *layerOutcome) addHit(held *marker, echo hit) {
 		return
 	}
 	holding.relayedAt = min(holding.relayedAt, echo.relayedAt)
-	if echo.isWitness {
-		holding.witnessedAt = min(holding.witnessedAt, echo.relayedAt)
-	}
 	if echo.beforeCheck && int(holding.sightingCount) < len(holding.sightings) {
 		holding.sightings[holding.sightingCount] = echo.sighting
 		holding.sightingCount++

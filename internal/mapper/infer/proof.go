@@ -19,8 +19,8 @@ type Proof struct {
 // IsStrict reports whether the sink was the only holder. Otherwise the proof is a star.
 func (p Proof) IsStrict() bool { return p.trial.isSoleHolder }
 
-// IsExclusive reports whether the proof's batch was exclusive, so that no hidden relay took part.
-func (p Proof) IsExclusive() bool { return p.getBatch().isExclusive() }
+// isExclusive reports whether the proof's batch was exclusive, so that no hidden relay took part.
+func (p Proof) isExclusive() bool { return p.getBatch().isExclusive() }
 
 // GetLayer returns the batch and the layer index of the proof.
 func (p Proof) GetLayer() (measurement.BatchID, int) {
@@ -67,7 +67,7 @@ func (s *State) GetProofStatus(history *History) ProofStatus {
 // HasExclusiveFirstProof reports whether the pair has an exclusive proof before the instant.
 func (s *State) HasExclusiveFirstProof(history *History) bool {
 	s.proofBuffer = s.AppendProofs(s.proofBuffer[:0], history)
-	return slices.ContainsFunc(s.proofBuffer, func(proof Proof) bool { return proof.IsExclusive() && proof.IsBefore(s.instant) })
+	return slices.ContainsFunc(s.proofBuffer, func(proof Proof) bool { return proof.isExclusive() && proof.IsBefore(s.instant) })
 }
 
 // SummarizeProofs returns the status that the proofs of one pair amount to.
@@ -75,7 +75,7 @@ func (s *State) SummarizeProofs(proofs []Proof) ProofStatus {
 	switch _, found := s.SelectIndependent(proofs); {
 	case found:
 		return ProvedTwice
-	case slices.ContainsFunc(proofs, Proof.IsExclusive):
+	case slices.ContainsFunc(proofs, Proof.isExclusive):
 		return ProvedExclusively
 	case len(proofs) > 0:
 		return ProvedOnce
@@ -143,7 +143,7 @@ func (s *State) SelectIndependent(proofs []Proof) (citations [2]Citation, found 
 			continue
 		}
 		for _, second := range proofs[firstIndex+1:] {
-			if !second.IsAfter(s.instant) || !second.IsStrict() || s.RequiresExclusiveProof && !second.IsExclusive() {
+			if !second.IsAfter(s.instant) || !second.IsStrict() || s.RequiresExclusiveProof && !second.isExclusive() {
 				continue
 			}
 			if citations, found = selectProbers(first, second); found {

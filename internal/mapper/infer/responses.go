@@ -1,23 +1,16 @@
 package infer
 
 import (
-	"math"
 	"time"
 
 	"gossipmap/internal/mapper/measurement"
 )
 
-// noTime is the relay time of an echo that did not arrive.
-const noTime = measurement.Microseconds(math.MaxInt32)
-
 // response merges what all probers saw of one peer in one batch.
 type response struct {
 	echoed, held measurement.LayerMask
-	// relayedAt is the witness's estimate of when the peer relayed the release, from Batch.ReleasedAt.
-	relayedAt measurement.Microseconds
-	// roundTrip and isWitness belong to the observation that is being merged.
+	// roundTrip belongs to the observation that is being merged.
 	roundTrip   measurement.Microseconds
-	isWitness   bool
 	answerCount uint8
 	hasEchoed   bool
 }
@@ -33,18 +26,15 @@ type sighting struct {
 type hit struct {
 	peer, source measurement.PeerIndex
 	// relayedAt estimates when peer relayed the marker, from Batch.ReleasedAt.
-	relayedAt              measurement.Microseconds
-	sighting               sighting
-	beforeCheck, isWitness bool
+	relayedAt   measurement.Microseconds
+	sighting    sighting
+	beforeCheck bool
 }
 
 // mergeObservations returns the response of each peer and the hits of each layer.
 // It skips records outside the roster or the plan, because peers choose what they echo.
 func mergeObservations(result *measurement.Result, peerCount int) ([]response, [][]hit) {
 	responses := make([]response, peerCount)
-	for peer := range responses {
-		responses[peer].relayedAt = noTime
-	}
 	hits := make([][]hit, len(result.Batch.Layers))
 	isInRoster := func(peer measurement.PeerIndex) bool { return peer >= 0 && int(peer) < peerCount }
 	for index, observation := range result.Observations {
@@ -60,7 +50,7 @@ func mergeObservations(result *measurement.Result, peerCount int) ([]response, [
 			}
 			responses[echo.Peer].hasEchoed = true
 			hits[echo.Layer] = append(hits[echo.Layer], hit{
-				peer: echo.Peer, source: echo.Source, beforeCheck: echo.BeforeCheck, isWitness: responses[echo.Peer].isWitness,
+				peer: echo.Peer, source: echo.Source, beforeCheck: echo.BeforeCheck,
 				relayedAt: epoch + echo.At - responses[echo.Peer].roundTrip/2,
 				sighting:  sighting{observerIndex: int32(index), observedAt: epoch + echo.At},
 			})
@@ -72,12 +62,9 @@ func mergeObservations(result *measurement.Result, peerCount int) ([]response, [
 func (r *response) addRecord(record measurement.PeerRecord, epoch measurement.Microseconds) {
 	r.echoed |= record.Echoed
 	r.held |= record.Held
-	r.roundTrip, r.isWitness = record.RoundTrip, record.Echoed != 0
+	r.roundTrip = record.RoundTrip
 	r.hasEchoed = r.hasEchoed || record.EchoAt != 0 || record.Echoed != 0
 	if record.RoundTrip > 0 && epoch <= 0 { // a prober that started after the release has missed the echo
 		r.answerCount++
-	}
-	if r.isWitness {
-		r.relayedAt = min(r.relayedAt, epoch+record.EchoAt-record.RoundTrip/2)
 	}
 }

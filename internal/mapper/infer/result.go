@@ -22,7 +22,7 @@ func (s *State) applyResult(result *measurement.Result) error {
 	unconfirmed := pairs.NewSet(len(s.peers), record.Unconfirmed...)
 	outcomes, absences := make([]*layerOutcome, len(record.Layers)), make([]layerAbsences, len(record.Layers))
 	parallel.ProcessIndexes(len(outcomes), func(index int) {
-		outcomes[index] = newLayerOutcome(applied.layers[index], &record.Layers[index], responses, hits[index])
+		outcomes[index] = newLayerOutcome(applied.layers[index], &record.Layers[index], len(responses), hits[index])
 		outcomes[index].findUnaccounted(present, responses)
 		sinks, sources := outcomes[index].findAbsences(responses, unconfirmed)
 		absences[index] = s.collectAbsences(sinks, sources, record.Layers[index].GetLevels(len(s.peers)))

@@ -30,9 +30,10 @@ type State struct {
 	// members is that of the latest exclusive batch, or nil.
 	members *measurement.Membership
 	// exclusionError describes the first relay of an exclusive batch by a peer that is no member.
-	exclusionError error
-	instant        time.Time
-	now            time.Time
+	exclusionError               error
+	instant                      time.Time
+	now                          time.Time
+	isInstantAfterExclusiveBatch bool
 	// generation counts the events that could void earlier proofs.
 	generation  int32
 	proofBuffer []Proof
@@ -47,12 +48,24 @@ func (s *State) Apply(event measurement.Event) error {
 		return s.applyResult(event.Result)
 	case event.Instant == nil:
 		return errors.New("event has no roster change, result or instant")
-	case s.HasInstant() && !s.instant.Equal(*event.Instant):
+	case event.Instant.Before(s.instant):
 		return fmt.Errorf("instant %s follows instant %s", event.Instant.UTC(), s.instant.UTC())
 	}
-	s.instant = *event.Instant
+	s.instant, s.isInstantAfterExclusiveBatch = *event.Instant, s.exclusiveBatchCount > 0
+	s.generation++
 	s.advanceTime(s.instant)
 	return nil
+}
+
+// WithdrawOpenInstant discards the instant if all exclusive batches follow it. The next
+// instant event replaces it, also in a replay that does not repeat this call.
+func (s *State) WithdrawOpenInstant() (isWithdrawn bool) {
+	if s.exclusiveBatchCount == 0 || s.HasExclusiveFirstPhase() {
+		return false
+	}
+	s.instant = time.Time{}
+	s.generation++
+	return true
 }
 
 // AddHint makes an undecided pair a candidate link for the planner. It is not evidence.
@@ -93,6 +106,11 @@ func (s *State) GetExclusiveBatchCount() int { return s.exclusiveBatchCount }
 // CheckExclusion returns an error if a peer that is no member has relayed an exclusive
 // batch. Hidden relays may then have done so too.
 func (s *State) CheckExclusion() error { return s.exclusionError }
+
+// HasExclusiveFirstPhase reports whether an exclusive batch precedes the instant, or will.
+func (s *State) HasExclusiveFirstPhase() bool {
+	return s.exclusiveBatchCount > 0 && (!s.HasInstant() || s.isInstantAfterExclusiveBatch)
+}
 
 // HasInstant reports whether the instant is committed.
 func (s *State) HasInstant() bool { return !s.instant.IsZero() }

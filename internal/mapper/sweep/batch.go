@@ -53,7 +53,11 @@ func (e *Engine) planLayers(constraints measurement.Constraints, blocked pairs.S
 		request.EarlyHits = append(request.EarlyHits, planned.earlyHits)
 	}
 	targetCounts := e.countTargetsInFlight(constraints.IsExclusive)
-	for _, outstanding := range e.getWork().requests {
+	requests := e.getWork().requests
+	if e.isInstantEarly() && e.isPhaseComplete() {
+		requests = e.listRefreshes()
+	}
+	for _, outstanding := range requests {
 		if (constraints.IsExclusive || !outstanding.needsExclusiveBatch) && targetCounts[normalizeProbe(outstanding.Probe)] < outstanding.probeCount &&
 			!blocked.Contains(outstanding.Source) && !blocked.Contains(outstanding.Sink) {
 			request.Proofs = append(request.Proofs, outstanding.Proof)

@@ -3,7 +3,9 @@ package sweep
 import (
 	"time"
 
+	"gossipmap/internal/gossip"
 	"gossipmap/internal/mapper/infer"
+	"gossipmap/internal/mapper/plan"
 )
 
 // These thresholds decide when a phase ends. They trade time against recall, and cannot
@@ -24,6 +26,10 @@ const (
 	// waits for the follow-up only on a small network, or if a peer has lost two links and
 	// more than one in clusterDegreeRatio.
 	clusterDegreeRatio = 5
+	// The instant waits until channelLeadTime before the first channels expire, which
+	// leaves time for the batches in flight. Meanwhile each link is probed every refreshInterval.
+	channelLeadTime = 5 * time.Second
+	refreshInterval = 10 * time.Second
 	// lateJoinerShare is the growth of the roster that the sweep does not wait for.
 	lateJoinerShare = 0.05
 )
@@ -37,6 +43,24 @@ func (e *Engine) extendCore() {
 	if !e.state.HasInstant() && (e.state.GetBatchCount() == 0 || hasGrown) {
 		e.corePeerCount, e.stall = len(roster.Peers), stallDetector{}
 	}
+}
+
+// isInstantEarly reports whether second proofs could not follow an instant yet. A link that
+// closes and reopens between its proofs can be false, so they should be close in time.
+func (e *Engine) isInstantEarly() bool {
+	return e.state.RequiresExclusiveProof && e.eventError == nil &&
+		e.state.GetTime().Sub(e.record.StartedAt) < gossip.ChannelExpiry-channelLeadTime
+}
+
+// listRefreshes returns a request for each link whose latest probe is refreshInterval old.
+func (e *Engine) listRefreshes() []request {
+	var requests []request
+	for link := range e.state.Histories() {
+		if link.IsOpen() && e.state.GetTime().Sub(link.GetLatestTrialTime()) >= refreshInterval {
+			requests = append(requests, request{Proof: plan.Proof{Probe: link.GetReversedProbe(), Direction: plan.DirectionPreferred}, probeCount: 1})
+		}
+	}
+	return requests
 }
 
 func (e *Engine) isPhaseComplete() bool {

@@ -101,7 +101,7 @@ func (e *Engine) Apply(event measurement.Event) {
 	case event.Result != nil:
 		e.inFlight = slices.DeleteFunc(e.inFlight, func(planned plannedBatch) bool { return planned.id <= event.Result.Batch.ID })
 	default:
-		e.stall = stallDetector{}
+		e.stall, e.isInstantDue = stallDetector{}, false
 	}
 }
 
@@ -122,10 +122,14 @@ func (e *Engine) AbandonBatch(id measurement.BatchID) {
 
 // GetStep returns what the driver must do next. The first roster must have been applied.
 func (e *Engine) GetStep() Step {
+	e.getWork() // it can withdraw the instant
 	if e.state.HasInstant() {
 		if e.isPhaseComplete() {
 			return StepPublish
 		}
+		return StepProbe
+	}
+	if e.isInstantEarly() {
 		return StepProbe
 	}
 	if e.isInstantDue = e.isInstantDue && !e.hasForecastFailed() || e.isPhaseComplete() || e.isFirstPhaseCovered(); e.isInstantDue {

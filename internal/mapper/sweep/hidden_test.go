@@ -1,12 +1,14 @@
 package sweep_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/internal/mapper/measurement"
 	"gossipmap/internal/mapper/sweep/sweeptest"
 )
 
@@ -26,7 +28,6 @@ func TestHiddenRelaysLeaveNoFalseLinkAndCostNoRecall(t *testing.T) {
 
 		assert.InDelta(t, 1, checkMap(t, network, result), 0)
 		assert.InEpsilon(t, relayCount, result.Coverage.EstimatedHiddenRelays, 0.6)
-		assert.Positive(t, result.Coverage.ExpectedFalseLinks)
 	})
 }
 
@@ -43,6 +44,27 @@ func TestRelayThatAlwaysCopiesOnePeerLeavesNoFalseLink(t *testing.T) {
 		openResult := finishRun(t, startOpenRun(t, network, 0.05))
 		assert.Greater(t, len(openResult.Links), len(result.Links), "open batches must be deceived")
 	})
+}
+
+// The relay's pairs first fail after the instant. One of them then becomes a real link.
+func TestRelayDetectedAfterTheInstantCausesANewInstant(t *testing.T) {
+	t.Parallel()
+	network := sweeptest.NewRandomNetwork(120, 600, 1)
+	relay := network.AddPeer(sweeptest.Peer{Hidden: true}, 400*time.Millisecond, 25, 35, 45, 65, 85)
+	network.Links = append(network.Links,
+		sweeptest.Link{A: 10, B: relay, Delay: 10 * time.Millisecond},
+		sweeptest.Link{A: 10, B: 25, Delay: 30 * time.Millisecond, Closed: sweeptest.Interval{End: sweeptest.Forever}})
+	run := startRun(t, network, 1)
+	hasInstant := func(event measurement.Event) bool { return event.Instant != nil }
+	for !slices.ContainsFunc(run.Events, hasInstant) {
+		require.False(t, run.AdvanceUntil(run.Elapsed+time.Second))
+	}
+	network.Links[len(network.Links)-1].Closed.End = run.Elapsed
+	result := finishRun(t, run)
+	assert.InDelta(t, 1, checkMap(t, network, result), 0)
+
+	require.NoError(t, run.ReplaceEngine())
+	assert.Equal(t, result, finishRun(t, run))
 }
 
 func startOpenRun(t *testing.T, network *sweeptest.Network, maxFalseLinks float64) *sweeptest.Run {

@@ -3,6 +3,7 @@ package sweep
 import (
 	"math"
 
+	"gossipmap/internal/gossip"
 	"gossipmap/internal/mapper/measurement"
 )
 
@@ -31,6 +32,11 @@ const (
 func (e *Engine) GetProgress() measurement.Progress {
 	current := e.getWork()
 	phase, fraction := e.estimateProgress(current)
+	if e.state.RequiresExclusiveProof && e.state.GetExclusiveBatchCount() == 0 && phase != PhasePublish {
+		// No second proof is possible until the first channel has expired.
+		waitedShare := e.state.GetTime().Sub(e.record.StartedAt).Seconds() / gossip.ChannelExpiry.Seconds()
+		fraction = min(fraction, instantFraction*waitedShare)
+	}
 	e.fraction = max(e.fraction, fraction)
 	return measurement.Progress{
 		Phase:          phase,

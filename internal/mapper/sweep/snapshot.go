@@ -18,20 +18,21 @@ import (
 // is a refusal, and its text is the reason. The result depends only on the sweep's record,
 // the applied events and end.
 func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
+	current := e.getWork()
 	if err := e.checkMeasurements(); err != nil {
 		return nil, err
 	}
-	risk := e.getWork().assessment.EstimateRisk(e.state.SelectPeers(func(peer measurement.PeerIndex) bool {
+	risk := current.assessment.EstimateRisk(e.state.SelectPeers(func(peer measurement.PeerIndex) bool {
 		return int(peer) < e.corePeerCount && e.canTakeRole(peer)
 	}))
 	if limit := e.record.Settings.MaxFalseLinks; risk.FalseLinkCount > limit {
 		return nil, fmt.Errorf("about %.0f hidden relays are expected to leave %.3g false links, which exceeds max_false_links (%g)",
 			risk.RelayCount, risk.FalseLinkCount, limit)
 	}
-	if current := e.getWork(); 2*current.provedTwiceCount < current.linkCount {
+	if 2*current.provedTwiceCount < current.linkCount {
 		return nil, fmt.Errorf("only %d of %d candidate links have two independent proofs", current.provedTwiceCount, current.linkCount)
 	}
-	published := e.getWork().verified
+	published := current.verified
 	result := &snapshot.Snapshot{
 		FormatVersion: snapshot.FormatVersion,
 		Sweep:         e.record.ID,
@@ -73,6 +74,12 @@ func (e *Engine) checkMeasurements() error {
 	unreachable := e.state.SelectPeers(func(peer measurement.PeerIndex) bool { return e.state.GetCondition(peer) == infer.Unreachable })
 	if 2*unreachable.Count() > listedCount {
 		return fmt.Errorf("%d of the %d listed peers answer no prober", unreachable.Count(), listedCount)
+	}
+	stopped := e.state.SelectPeers(func(peer measurement.PeerIndex) bool {
+		return e.state.GetCondition(peer) == infer.Silent && e.state.HasEchoed(peer)
+	})
+	if 2*stopped.Count() > listedCount {
+		return fmt.Errorf("%d of the %d listed peers have stopped relaying", stopped.Count(), listedCount)
 	}
 	return nil
 }

@@ -59,6 +59,9 @@ func (e *Engine) surveyWork() *work {
 	state, table := &e.state, e.state.GetTable()
 	s := surveyor{state: state, refutedCounts: make([]int, state.GetPeerCount())}
 	s.assessment = hidden.Assess(state)
+	if s.assessment.GetRequiredFirstStatus() == infer.ProvedExclusively && state.WithdrawOpenInstant() {
+		e.stall = stallDetector{}
+	}
 	s.missing = state.SelectPeers(func(peer measurement.PeerIndex) bool { return state.GetCondition(peer) == infer.Missing })
 	s.awaited = state.SelectPeers(func(peer measurement.PeerIndex) bool {
 		return int(peer) < e.corePeerCount && state.IsMeasurable(peer)
@@ -174,17 +177,14 @@ func (s *surveyor) surveySecondProof(link *infer.History, status infer.ProofStat
 	}
 	// A probe that met a new link would meet it again in the same direction.
 	reference, latest := s.proofs[0], s.proofs[len(s.proofs)-1]
-	isRetested := latest.IsAfter(s.state.GetInstant())
-	if isRetested && !latest.IsStrict() {
+	if latest.IsAfter(s.state.GetInstant()) && !latest.IsStrict() {
 		reference = latest
 	}
 	s.addRequest(request{
 		Proof: plan.Proof{
 			Probe: measurement.Probe{Source: reference.Sink, Sink: reference.Source}, Strict: true, Direction: plan.DirectionPreferred,
 		},
-		probeCount: missingCount,
-		// Until a channel is exclusive, one open probe adds a delay sample and can reveal a relay.
-		needsExclusiveBatch: isRetested && s.state.RequiresExclusiveProof,
+		probeCount: missingCount, needsExclusiveBatch: s.state.RequiresExclusiveProof,
 	})
 }
 

@@ -34,7 +34,8 @@ type checker struct {
 	// conditionalProofs are valid if the whole sweep shows certain pairs absent.
 	conditionalProofs []conditionalProof
 	lastBatch         *measurement.Batch
-	hasInstant        bool
+	// instant is the last one in the events.
+	instant time.Time
 }
 
 // CheckSnapshot returns nil if events, the whole log of the snapshot's sweep, contain
@@ -87,18 +88,11 @@ func (c *checker) applyEvent(event measurement.Event) error {
 	case measurement.Event{Result: event.Result}:
 		return c.applyResult(event.Result)
 	case measurement.Event{Instant: event.Instant}:
-		return c.applyInstant(*event.Instant)
+		c.instant = *event.Instant
+		return nil
 	default:
 		return errors.New("it has more than one of roster change, result and instant")
 	}
-}
-
-func (c *checker) applyInstant(instant time.Time) error {
-	if actual := snapshot.NewTime(instant); actual != c.published.Window.Instant {
-		return fmt.Errorf("the instant is %s, but the window's is %s", actual, c.published.Window.Instant)
-	}
-	c.hasInstant = true
-	return nil
 }
 
 func (c *checker) applyResult(result *measurement.Result) error {
@@ -126,8 +120,11 @@ func (c *checker) checkEventsAreComplete() error {
 	if len(c.peers) != len(c.published.Peers) {
 		return fmt.Errorf("the snapshot has %d peers, but the events list %d", len(c.published.Peers), len(c.peers))
 	}
-	if !c.hasInstant {
+	if c.instant.IsZero() {
 		return errors.New("the events have no instant")
+	}
+	if actual := snapshot.NewTime(c.instant); actual != c.published.Window.Instant {
+		return fmt.Errorf("the instant is %s, but the window's is %s", actual, c.published.Window.Instant)
 	}
 	for _, link := range c.published.Links {
 		for _, evidence := range link.Evidence {

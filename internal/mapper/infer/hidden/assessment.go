@@ -52,7 +52,8 @@ func Assess(state *infer.State) *Assessment {
 		}
 	}
 	a.graph = newIntermittenceGraph(state, failedPairs, true)
-	a.isDetected = a.graph.hasCluster() || IsChurnRare(state) && len(a.graph.edges) > 0 ||
+	// Later events can explain the evidence, but must not end an exclusive first phase early.
+	a.isDetected = state.HasExclusiveFirstPhase() || a.graph.hasCluster() || IsChurnRare(state) && len(a.graph.edges) > 0 ||
 		state.SelectPeers(state.WasUnreachable).Count() > 0 || state.SelectPeers(a.hasManyFailedPairs).Count() > 0
 	if !a.isDetected {
 		return a
@@ -124,8 +125,7 @@ func (a *Assessment) IsSuspect(link *infer.History) bool {
 	if a.isRepeating {
 		return link.IsReopened() || a.graph.getLocalPassCount(link, 0) > maxLocalPassCount || a.graph.hasSharedRelay(link)
 	}
-	isNearRelay := a.isDetected && (link.IsReopened() || a.isFlagged(link.A) && a.isFlagged(link.B))
-	return isNearRelay && a.state.HasInstant() && !a.state.HasExclusiveFirstProof(link)
+	return a.isDetected && a.state.HasInstant() && !a.state.HasExclusiveFirstProof(link)
 }
 
 // CountFollowUps returns the number of further probes of a refuted pair that would tell

@@ -57,7 +57,7 @@ func (a *Assessment) EstimateRisk(mapped pairs.Set) Estimate {
 	relayCount := max(relaysPerPeer*peerCount*peerCount/max(degreeSum, peerCount),
 		float64(a.state.SelectPeers(a.state.WasUnreachable).Count()), 1)
 	if !a.isRepeating {
-		return Estimate{RelayCount: relayCount, FalseLinkCount: a.estimateLateOpenings()}
+		return Estimate{RelayCount: relayCount} // each published link has an exclusive proof on both sides of the instant
 	}
 	return Estimate{
 		RelayCount:     relayCount,
@@ -76,41 +76,4 @@ func (a *Assessment) getEscapeProbability(peer measurement.PeerIndex, visibleDeg
 		return 0
 	}
 	return math.Pow(degreeEscapeRatio, float64(degree-2))
-}
-
-// estimateLateOpenings returns the expected number of false links if second proofs are
-// exclusive. One needs a first proof through a relay, and a real link on the same pair
-// that opens after the instant.
-func (a *Assessment) estimateLateOpenings() float64 {
-	// A pair that failed after the instant was a link that closed, or crossed a relay. It
-	// counts as both, and one more stands for those that chance left out.
-	failedCount, relayedCount := 1.0, 1.0
-	for history := range a.state.Histories() {
-		if a.state.WasOpenAtInstant(history) {
-			if failedCount++; history.HasFailedOpenRun() {
-				relayedCount++
-			}
-		}
-	}
-	// Links open as often as they close. In equilibrium that makes an unlinked pair open at
-	// the rate at which a link closes, times the odds that such a pair is linked.
-	closedShare := failedCount / float64(max(1, a.state.GetTable().GetCandidateCount()))
-	return relayedCount * min(1, closedShare*a.measureTriangleOdds())
-}
-
-// measureTriangleOdds returns the odds that two neighbors of a peer are linked. It
-// samples each peer's neighbors in pairs of consecutive ones.
-func (a *Assessment) measureTriangleOdds() float64 {
-	table, linkedCount, unlinkedCount := a.state.GetTable(), 1.0, 1.0
-	for peer := range measurement.PeerIndex(table.GetPeerCount()) {
-		neighbors := table.GetNeighbors(peer)
-		for index := 1; index < len(neighbors); index++ {
-			if table.GetState(neighbors[index-1], neighbors[index]) == pairs.Candidate {
-				linkedCount++
-			} else {
-				unlinkedCount++
-			}
-		}
-	}
-	return linkedCount / unlinkedCount
 }
