@@ -46,6 +46,9 @@ func TestSweepMapsNetwork(t *testing.T) {
 	assert.Zero(t, report.FalseAbsences)
 	assert.Empty(t, report.ListBrokenPromises())
 	assert.GreaterOrEqual(t, report.Recall.AtInstant.GetFraction(), 0.99, "recall")
+	if *scenarioPath == smallScenarioPath {
+		assert.Equal(t, report.Recall.AtInstant.Total, report.Recall.AtInstant.Count, "links found")
+	}
 	assert.GreaterOrEqual(t, report.Delay.Coverage.GetFraction(), 0.95, "delay coverage")
 }
 

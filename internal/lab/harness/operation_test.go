@@ -23,7 +23,9 @@ mapper: {probers: 3}
 
 func TestScheduleServesEachSlotOnceAcrossLeaderKills(t *testing.T) {
 	const interval = 30 * time.Second
-	c := startTestCluster(t, tinyScenario+"faults: [{at: 0s, action: kill, target: leader}]", "--sweep-interval", interval.String())
+	// A sweep with exclusive channels outlasts the interval, and the leader would never be idle.
+	c := startTestCluster(t, tinyScenario+"faults: [{at: 0s, action: kill, target: leader}]",
+		"--sweep-interval", interval.String(), "--exclusive-channels=false")
 
 	interrupted := c.waitForFirstBatch()
 	c.revertFault(c.applyFault())
