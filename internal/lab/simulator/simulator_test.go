@@ -84,6 +84,17 @@ func TestHiddenRelaysAreReportedWithoutFalseLinks(t *testing.T) {
 	assert.Positive(t, sweep.Snapshot.Coverage.EstimatedHiddenRelays)
 }
 
+// With one layer in a batch, a layer that decides nothing stops the sweep if it is repeated.
+func TestLowestBudgetFindsAllLinks(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []string{"9", "19", "84"} {
+		sweep := runScenario(t, Options{}, "seed="+seed, "mapper.probers=8",
+			"network={peers: 32, links: 44, flood_limit: 3, replace_bump_percent: 5, topology: {max_degree: 9}}").Sweeps[0]
+		require.NotNil(t, sweep.Score, sweep.Reason)
+		assert.Equal(t, sweep.Score.Recall.Stable.Total, sweep.Score.Recall.Stable.Count, "seed %s", seed)
+	}
+}
+
 func TestOnlyTheFirstExclusiveBatchExcludesAControlPeer(t *testing.T) {
 	t.Parallel()
 	var excludedCounts []int

@@ -9,6 +9,9 @@ import (
 	"gossipmap/internal/mapper/plan"
 )
 
+// randomlyBlockedShare is the share of the peers that get no role after a batch without progress.
+const randomlyBlockedShare = 0.25
+
 // NeedsExclusiveBatches reports whether the current phase needs exclusive proofs.
 func (e *Engine) NeedsExclusiveBatches() bool {
 	return e.state.RequiresExclusiveProof && (e.state.HasInstant() || e.getWork().assessment.IsDetected())
@@ -27,7 +30,13 @@ func (e *Engine) PlanBatch(constraints measurement.Constraints) (measurement.Pla
 	}
 	blocked := pairs.NewFullSet(e.state.GetPeerCount())
 	blocked.Subtract(usable)
-	layers := e.planLayers(constraints, blocked)
+	var layers []measurement.Layer
+	if !e.isPhaseComplete() && e.countBatchesWithoutProgress() > 0 {
+		layers = e.planLayers(constraints, e.blockRandomPeers(blocked))
+	}
+	if len(layers) == 0 {
+		layers = e.planLayers(constraints, blocked)
+	}
 	if len(layers) == 0 {
 		if slices.ContainsFunc(e.inFlight, func(planned plannedBatch) bool { return planned.isExclusive == constraints.IsExclusive }) {
 			return measurement.Plan{}, false
@@ -39,6 +48,14 @@ func (e *Engine) PlanBatch(constraints measurement.Constraints) (measurement.Pla
 	planned := measurement.Plan{Layers: layers, Origins: e.getWork().assessment.ChooseOrigins(slices.Collect(usable.All()), e.random)}
 	e.inFlight = append(e.inFlight, plannedBatch{id: constraints.Batch, plan: planned, isExclusive: constraints.IsExclusive})
 	return planned, true
+}
+
+// blockRandomPeers returns blocked with further members. The planner is nearly
+// deterministic, so it would repeat a layer that has changed nothing.
+func (e *Engine) blockRandomPeers(blocked pairs.Set) pairs.Set {
+	return e.state.SelectPeers(func(peer measurement.PeerIndex) bool {
+		return blocked.Contains(peer) || e.random.Float64() < randomlyBlockedShare
+	})
 }
 
 // canTakeRole reports whether peer is expected to work as a source or a sink.

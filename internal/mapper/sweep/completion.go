@@ -72,7 +72,7 @@ func (e *Engine) isPhaseComplete() bool {
 		return true
 	}
 	isFinished := !current.awaitsFollowUp && current.canLeaveOver(float64(current.undecidedPairCount)+float64(current.unfinishedCount))
-	return isFinished || e.stall.isStalled(&e.state, e.NeedsExclusiveBatches())
+	return isFinished || e.state.GetTime().Sub(e.stall.progressAt) >= stallTimeout && e.countBatchesWithoutProgress() >= stallBatchCount
 }
 
 // canLeaveOver reports whether the phase may end with pairCount pairs unfinished.
@@ -100,11 +100,10 @@ func (d *stallDetector) recordWork(current *work, state *infer.State) {
 	d.undecidedPairCount, d.credit = current.undecidedPairCount, current.credit
 }
 
-// isStalled counts no open batch if exclusiveOnly is true, because it cannot do the work.
-func (d *stallDetector) isStalled(state *infer.State, exclusiveOnly bool) bool {
-	batchCount := state.GetBatchCount() - d.batchCount
-	if exclusiveOnly {
-		batchCount = state.GetExclusiveBatchCount() - d.exclusiveBatchCount
+// countBatchesWithoutProgress leaves out open batches if they cannot do the work.
+func (e *Engine) countBatchesWithoutProgress() int {
+	if e.NeedsExclusiveBatches() {
+		return e.state.GetExclusiveBatchCount() - e.stall.exclusiveBatchCount
 	}
-	return state.GetTime().Sub(d.progressAt) >= stallTimeout && batchCount >= stallBatchCount
+	return e.state.GetBatchCount() - e.stall.batchCount
 }

@@ -62,9 +62,19 @@ func TestRelayDetectedAfterTheInstantCausesANewInstant(t *testing.T) {
 	network.Links[len(network.Links)-1].Closed.End = run.Elapsed
 	result := finishRun(t, run)
 	assert.InDelta(t, 1, checkMap(t, network, result), 0)
+	assert.True(t, slices.ContainsFunc(run.Events[slices.IndexFunc(run.Events, hasInstant)+1:], hasInstant))
 
 	require.NoError(t, run.ReplaceEngine())
 	assert.Equal(t, result, finishRun(t, run))
+}
+
+func TestDetectionAtAnyTimeLeavesTheMapComplete(t *testing.T) {
+	t.Parallel()
+	for start := 45 * time.Second; start < 65*time.Second; start += 1500 * time.Millisecond {
+		network := sweeptest.NewRandomNetwork(30, 60, 1)
+		network.AddPeer(sweeptest.Peer{Hidden: true, Offline: sweeptest.Interval{End: start}}, 5*time.Millisecond, 0, 3, 6, 9, 12, 15, 18, 21, 24, 27)
+		assert.InDelta(t, 1, checkMap(t, network, finishRun(t, startRun(t, network, 1))), 0, "relay from %s", start)
+	}
 }
 
 func startOpenRun(t *testing.T, network *sweeptest.Network, maxFalseLinks float64) *sweeptest.Run {

@@ -29,8 +29,8 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 		return nil, fmt.Errorf("about %.0f hidden relays are expected to leave %.3g false links, which exceeds max_false_links (%g)",
 			risk.RelayCount, risk.FalseLinkCount, limit)
 	}
-	if 2*current.provedTwiceCount < current.linkCount {
-		return nil, fmt.Errorf("only %d of %d candidate links have two independent proofs", current.provedTwiceCount, current.linkCount)
+	if candidateCount := e.state.GetTable().GetCandidateCount(); 2*len(current.verified) < candidateCount {
+		return nil, fmt.Errorf("only %d of %d candidate links have two independent proofs", len(current.verified), candidateCount)
 	}
 	published := current.verified
 	result := &snapshot.Snapshot{

@@ -125,7 +125,7 @@ func (a *Assessment) IsSuspect(link *infer.History) bool {
 	if a.isRepeating {
 		return link.IsReopened() || a.graph.getLocalPassCount(link, 0) > maxLocalPassCount || a.graph.hasSharedRelay(link)
 	}
-	return a.isDetected && a.state.HasInstant() && !a.state.HasExclusiveFirstProof(link)
+	return a.state.HasExclusiveFirstPhase() && a.state.HasInstant() && !a.state.HasExclusiveFirstProof(link)
 }
 
 // CountFollowUps returns the number of further probes of a refuted pair that would tell
