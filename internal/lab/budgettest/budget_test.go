@@ -75,6 +75,7 @@ func runSchedule(t *testing.T, seed uint64, exclusiveChannels bool) {
 		Sweep: measurement.Sweep{ID: 1, Settings: measurement.Settings{Rules: rules, Budget: limit, MaxLinkDelay: maxLinkDelay, ExclusiveChannels: exclusiveChannels}},
 		State: map[string][]byte{}, RosterChanges: []measurement.RosterChange{roster},
 	}}
+	leader.batchesByKey = map[measurement.Slot]measurement.BatchID{}
 	leader.changeLeader()
 	var probers [proberCount]testProber
 	for index := range probers {

@@ -1,6 +1,7 @@
 package budgettest
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math/rand/v2"
@@ -29,6 +30,8 @@ type testLeader struct {
 	executor *execute.Executor
 	sessions map[string]*control.Connection
 	results  []*measurement.Result
+	// batchesByKey holds the batch of each conflict key so far.
+	batchesByKey map[measurement.Slot]measurement.BatchID
 }
 
 // changeLeader drops all unsaved state. Commands that are in transit still arrive.
@@ -78,11 +81,21 @@ func (l *testLeader) step() {
 	maps.DeleteFunc(l.config.State, func(_ string, value []byte) bool { return value == nil })
 	for name, command := range l.config.Fleet.TakeCommands(now) {
 		l.sessions[name].Send(command)
+		l.checkKeysAreNew(command.Watches)
 	}
 	for _, outcome := range l.executor.TakeOutcomes() {
 		if outcome.Result != nil {
 			l.results, l.config.LastResult = append(l.results, outcome.Result), outcome.Batch
 			l.executor.MarkSaved(outcome.Batch)
+		}
+	}
+}
+
+func (l *testLeader) checkKeysAreNew(watches []*control.Watch) {
+	for _, watch := range watches {
+		for key := watch.Slot; key.ReleaseSequence <= watch.ReleaseSequence+uint32(len(watch.Layers)); key.ReleaseSequence++ {
+			require.Equal(l.t, watch.Batch, cmp.Or(l.batchesByKey[key], watch.Batch), "two batches use %+v", key)
+			l.batchesByKey[key] = watch.Batch
 		}
 	}
 }

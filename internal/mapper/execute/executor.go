@@ -212,9 +212,10 @@ func (e *Executor) CountProbesInFlight() int {
 // CountAvailablePeers returns the number of peers that a prober can reach.
 func (e *Executor) CountAvailablePeers() int { return e.placement.availableCount }
 
-// IsLost reports whether peer has been unreachable for longer than a failover takes.
+// IsLost reports whether peer is unreachable, and no recent failure of probers explains that.
 func (e *Executor) IsLost(peer measurement.PeerIndex, now time.Time) bool {
-	return !e.placement.isAvailable(int(peer)) && now.Sub(e.placement.lostAt[peer]) > reconnectTimeout/2
+	p := &e.placement
+	return !p.isAvailable(int(peer)) && now.Sub(p.lostAt[peer]) > reconnectTimeout/2 && now.Sub(p.proberFailureAt) > reconnectTimeout
 }
 
 // GetBudget returns the current use of the budget.

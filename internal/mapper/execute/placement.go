@@ -37,6 +37,8 @@ type placement struct {
 	availableCount int
 	// disturbedAt is when too many peers became unavailable, or zero.
 	disturbedAt time.Time
+	// proberFailureAt is the latest time at which probers failed, returned or lacked many peers.
+	proberFailureAt time.Time
 	// stalledCredits holds the credits that stalled grants occupy, by peer.
 	stalledCredits map[measurement.PeerIndex]int
 	// layerCapacity is the number of credits that nearly all peers have besides those.
@@ -72,6 +74,9 @@ func (p *placement) update(fleet *Fleet, sweep measurement.SweepID, stalledCredi
 	} else if p.disturbedAt.IsZero() {
 		p.disturbedAt = now
 	}
+	if !p.disturbedAt.IsZero() || p.availableCount == 0 {
+		p.proberFailureAt = now
+	}
 
 	var counts []int
 	for peer, count := range stalledCredits {
@@ -92,6 +97,10 @@ func (p *placement) assignShards(fleet *Fleet, now time.Time) {
 		probers = append(probers, shard.Prober{Region: m.Region, Capacity: fleet.getCapacity(m, now)})
 	}
 	needsShard := func(m *member) bool { return m.needsState && !m.heardAt.IsZero() }
+	hasSameState := func(a, b shard.Prober) bool { return (a.Capacity > 0) == (b.Capacity > 0) }
+	if !slices.EqualFunc(probers, p.probers, hasSameState) || slices.ContainsFunc(fleet.members, needsShard) {
+		p.proberFailureAt = now
+	}
 	if !p.rosterChanged && slices.Equal(probers, p.probers) && !slices.ContainsFunc(fleet.members, needsShard) {
 		return
 	}

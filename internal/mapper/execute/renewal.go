@@ -53,7 +53,7 @@ func (e *Executor) startRenewal(c *channel, now time.Time) {
 			Plan: measurement.Plan{Layers: make([]measurement.Layer, 1)},
 			ID:   renewalIDFlag | e.counters.LastRenewal, Sweep: e.sweep.ID, Members: c.Members,
 		},
-		Slot:      measurement.Slot{Channel: c.NextSlot.Channel, ReleaseSequence: firstRenewalSequence + c.RenewalCount},
+		Slot:      measurement.Slot{Channel: c.NextSlot.Channel, ReleaseSequence: firstRenewalSequence + 2*c.RenewalCount},
 		IsRenewal: true,
 	}, now))
 }

@@ -58,7 +58,7 @@ func New(config Config, now time.Time) (*Executor, error) {
 	e := &Executor{
 		fleet: config.Fleet, sweep: config.Sweep, anchor: config.Anchor,
 		ledger: budget.NewLedger(settings.Budget), pacer: budget.NewPacer(settings.Budget, settings.MaxLinkDelay),
-		placement: placement{limit: settings.Budget}, stateChanges: map[string]any{}, preparationTime: time.Second,
+		placement: placement{limit: settings.Budget, proberFailureAt: now}, stateChanges: map[string]any{}, preparationTime: time.Second,
 	}
 	if len(config.RosterChanges) == 0 {
 		e.placement.connectDeadline = now.Add(initialConnectTime)
