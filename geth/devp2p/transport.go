@@ -3,7 +3,6 @@ package devp2p
 import (
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"sync"
 	"time"
@@ -63,8 +62,6 @@ func (t *transport) readMessage() (code uint64, payload []byte, err error) {
 	for {
 		code, payload, _, err = t.socket.Read()
 		switch {
-		case errors.Is(err, io.EOF):
-			return 0, nil, protocol.ErrClosedByPeer
 		case err != nil:
 			return 0, nil, err
 		case code == codeDisconnect:

@@ -9,8 +9,9 @@ import (
 	"gossipmap/internal/gossip"
 )
 
-// ErrClosedByPeer is wrapped by the error of a connection that the peer closed.
-// No pending write can then still be processed, so its credits return early.
+// ErrClosedByPeer is wrapped by the error of a connection whose closure the peer
+// announced. No pending write can then still be processed, so its credits return early.
+// A socket error does not show that, because a middlebox can cause it.
 var ErrClosedByPeer = errors.New("connection closed by peer")
 
 // Dialer opens prober connections. It is safe for concurrent use.

@@ -3,7 +3,6 @@ package native
 import (
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"syscall"
 	"time"
@@ -100,14 +99,6 @@ func (c *connection) writeFrames(frames ...wire.Frame) error {
 	}
 	if err = c.flushBuffer(); err != nil {
 		_ = c.Close() // the stream may end inside a frame
-	}
-	return classifyError(err)
-}
-
-// classifyError marks the socket errors that mean that the peer closed the connection.
-func classifyError(err error) error {
-	if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) {
-		return fmt.Errorf("%w: %w", protocol.ErrClosedByPeer, err)
 	}
 	return err
 }

@@ -40,7 +40,7 @@ func (d dialer) Dial(ctx context.Context, peer gossip.DirectoryEntry, handler pr
 	go func() {
 		err := opened.dispatchFrames(handler)
 		_ = opened.Close()
-		handler.HandleClose(classifyError(err))
+		handler.HandleClose(err)
 	}()
 	return opened, nil
 }

@@ -105,6 +105,14 @@ func TestExcessiveQuerySendsNothing(t *testing.T) {
 	require.Equal(t, uint32(2), peer.readFrame(t).RequestID)
 }
 
+func TestSocketClosureWithoutAFrameIsNotAttributedToThePeer(t *testing.T) {
+	peer := connectMockPeer(t)
+	require.NoError(t, peer.socket.Close())
+	err, _ := (<-peer.calls).(error)
+	require.Error(t, err)
+	require.NotErrorIs(t, err, protocol.ErrClosedByPeer)
+}
+
 func TestDialReportsRefusal(t *testing.T) {
 	peer := dialMockPeer(t.Context(), t)
 	peer.writeFrame(t, wire.Frame{Type: wire.TypeClose, Reason: "banned"})
