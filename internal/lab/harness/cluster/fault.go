@@ -109,6 +109,8 @@ func (f *Fault) replaceDisk(n *node) error {
 	if f.definition.Action == scenario.ActionKill {
 		return nil
 	}
+	n.mutex.Lock() // another fault can replace the same disk
+	defer n.mutex.Unlock()
 	if err := os.RemoveAll(n.getDiskPath()); err != nil || f.definition.Action == scenario.ActionWipeDisk {
 		return err
 	}
