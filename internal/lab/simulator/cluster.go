@@ -54,9 +54,12 @@ func (c *cluster) startExecutor(record measurement.Sweep, config execute.Config)
 	return err
 }
 
-// stopCluster closes all connections, and returns what the next executor needs
+// stopCluster lets the last releases settle, closes all connections, and returns what the next executor needs
 // to keep the budget.
 func (c *cluster) stopCluster() (execute.Config, error) {
+	for deadline := c.network.GetTime() + coordinator.SettleTimeout; c.network.GetTime() < deadline && !c.executor.Stop(c.network.GetWallTime()); {
+		c.network.AdvanceTime(coordinator.StepInterval)
+	}
 	c.isStopped = true
 	for _, p := range c.probers {
 		for _, peer := range p.peers {

@@ -13,9 +13,6 @@ import (
 	"gossipmap/internal/mapper/status"
 )
 
-// settleTimeout is below the API's timeout, because a cancellation waits for it.
-const settleTimeout = 6 * time.Second
-
 var errCancelled = errors.New("cancelled by a client")
 
 // createSweep saves record as a running sweep and launches it.
@@ -127,7 +124,7 @@ func (l *leader) reportOutcome(record measurement.Sweep) {
 // stopExecutor lets the last releases of an ended sweep spread and settle. The
 // next sweep must wait far longer for any that have not.
 func (l *leader) stopExecutor(record measurement.Sweep) error {
-	for deadline := time.Now().Add(settleTimeout); time.Now().Before(deadline); {
+	for deadline := time.Now().Add(SettleTimeout); time.Now().Before(deadline); {
 		var isSettled bool
 		l.runLocked(func(now time.Time) {
 			l.run.status.Sweep, isSettled = record, l.run.executor == nil || l.run.executor.Stop(now)

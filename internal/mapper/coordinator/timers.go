@@ -12,4 +12,7 @@ const (
 	ReplanInterval = 500 * time.Millisecond
 	// DirectoryPollInterval is how often a running sweep reads the directory.
 	DirectoryPollInterval = time.Second
+	// SettleTimeout limits the wait for the last releases of an ended sweep. It is below the
+	// API's timeout, because a cancellation waits for it.
+	SettleTimeout = 6 * time.Second
 )
