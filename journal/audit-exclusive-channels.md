@@ -1,0 +1,92 @@
+# Audit of exclusive channels
+
+A model-run audit of commit `6f75af2`, by a model that wrote none of the code. Passes on three earlier commits confirmed
+ten defects, which are fixed. All 60 runs on `6f75af2` passed. [Limits](#limits) lists what remains.
+
+## Method
+
+A Python driver started real processes on loopback on a shared 8-core machine: 3 coordinators, 4 or 5 probers and the
+emulator, with 30 to 300 peers, up to 50% of them hidden. One reader polled each coordinator throughout, and each sweep request
+went to all three at once. A separate program checked the record. Neither is in this repository. The truth and the budget
+counters come from the emulator, and `verify` is the product's own.
+
+Each of the 18 checkers detected a matching mutation of a passing record. Four also failed on real defects.
+
+| Schedules | Faults |
+|---|---|
+| Leader | Kills and pauses during the wait and during exclusive batches; partitions from probers and from followers; old, empty and corrupt disks |
+| Whole mapper | Outages of 30, 50, 70 and 680 s; a 50 s pause; restarts with all clocks at +10 min and -1 h |
+| Probers | Kills, pauses, stalls, an 80 s partition, and connection resets by a TCP proxy |
+| Peers | Churn, silent peers, sparse and disconnected graphs, links of up to 8 s, members that become unreachable or unlisted, flood limits of 3, 5 and 60, peers that never expire channels |
+| Operation | Restore of a mid-sweep backup, cancellation, scheduled slots, another cluster's spool files, a rolling upgrade from the first release |
+| Random | 200 s of process faults, concurrent with connection resets |
+
+| Commit | Runs | Failed | Simulated networks | Failed |
+|---|---|---|---|---|
+| `7d94447` | 40 | 11 | 200 | 45 with a refusal, 1 with a delay coverage of 25 of 30 |
+| `f955a29` | 55 | 4 | 200 | 21 with an empty map |
+| `ab86c29` | 48 | 3 | 200 | 2 with a refusal |
+| `6f75af2` | 60 | 0 | 300 (new seeds) | 2 with a refusal |
+
+The last pass ran all 48 schedules on a new seed, and four of them on three more seeds. Simulated networks had two sweeps and
+no faults. The refusals of the last two passes are the documented one for too few proved links: each was on a 12-peer network
+that a listed peer left in mid-sweep.
+
+## Promises on `6f75af2`
+
+The runs had 725 faults and published 74 maps. The emulator's lag p99 was 1 to 82 ms; in earlier passes it reached 3.1 s.
+
+| Promise | Result |
+|---|---|
+| An acknowledged observation survives | All 12,859 were read back with the acknowledged epoch, identical on every coordinator. A restore run counts only those after the restore. |
+| No false link and no false absence | None, among 23,285 published links. |
+| Two independent probes in the window | Held for every link, and the cited observations contain the echoes. Every map passed `verify`. |
+| Stable links are found; silent peers are `unknown` | All 22,117, not counting links of peers that a schedule removed. No silent peer was misreported. |
+| Delay bounds cover 95% | 99.7% overall, and at least 98.3% in each map. |
+| Snapshots are immutable, and the latest never decreases | Held over 73,607 comparisons of maps, exports and observations, and 28,197 reads of the latest. |
+| Budget | No drop or disconnect. Neither peak rate exceeded the limit. |
+| One sweep at a time; none is lost or endless | Held over 804 requests. No slot was doubled or skipped. |
+| Peers that do not expire channels cause a refusal | Held in 4 runs. No other sweep was refused. |
+| A leader without probers transfers the leadership | The new leader answered after 10.2 and 10.8 s. No transfer was requested while no coordinator had probers. |
+| A conflicting observation is saved | Both contents of 10 IDs were readable, in either order of arrival. |
+| The upgrade needs no migration | The old map and its exports kept their bytes, and its evidence verified. The next sweep used exclusive channels. |
+
+## Findings
+
+| | Defect | Effect | Fix |
+|---|---|---|---|
+| 1 | A returning peer got two missed releases at once. The first release has this too. | **8 flood drops**, 13 messages at a limit of 10 | `313b7ab` |
+| 2 | A socket error returned the credits of stalled writes. The first release has this too. | **15 injections in a second** at a limit of 10 | `2eaa99a` |
+| 3 | A leader kill while the control batch was staged skipped the test. | **39 false links** on peers without expiry | `313b7ab` |
+| 4 | A member that left the directory kept relaying on exclusive channels. | **5 false links** | `49a69ac` |
+| 5 | After that fix, a 6 s outage of the probers still made such a member count as gone. | **9 false links**, in 1 of 2 runs | `ab86c29` |
+| 6 | After 11 minutes peers accept an expired channel again, behind a gap. `Has` then shows a release that was not relayed. | A map with 0 of 300 links, or a refusal | `313b7ab` |
+| 7 | A small component that missed one exclusive release kept a gap, and the channel stayed in use. | 8 of 180 links undecided | `313b7ab` |
+| 8 | A restored sweep reused its channels. | A refusal: no peer echoed | `313b7ab` |
+| 9 | A relay that was detected after the instant inflated the false-link estimate. | Refusals without any fault | `03d4fba` |
+| 10 | After that fix, detection before the first exclusive result made every link suspect. | A map with 0 of 118 links | `4bd43a4` |
+
+Reading the code predicted all but the second, which a random schedule found. The plain schedules (leader kills, outages of up
+to 70 s, clock steps) passed on every commit.
+
+## Wrong guesses
+
+- Links slower than `max_link_delay` could keep a channel alive at a hidden relay. No run showed a false link from that.
+- Disconnecting the control peer could skip its test. Every such sweep was still refused.
+- Two failures on `7d94447` were the checker's: it compared observations across a restore, which discards later writes by
+  design. It now starts that comparison again at the restore.
+
+## Test changes since `17c6da7`
+
+The audit read the changes to the hidden-relay, budget, schedule, simulator, scorer and replica tests, and found no weakened
+fault test. The scorer's removed tag check derived the tag from the batch ID, so it could not fail; `budgettest` now checks that
+no two batches share a key. The schedule and warm-start tests run without exclusive channels, and so no longer cover the default.
+
+## Limits
+
+- **A link that closes and reopens between its proofs is still published**, as documented. With 40 times the default churn on
+  a small-world graph, 3 of 25 simulated maps on `ab86c29` had 4 such links, with 16 to 20 s between the proofs. They recur on `6f75af2`.
+- A member that is unlisted, disconnects its probers and keeps relaying is not excluded. That is documented, and was not run.
+- Since fix 2, resets keep their credits, so the schedule of finding 1 may no longer reach that code. It passed four times between the two fixes.
+- Not covered: power loss, full disks, five coordinators, over 300 peers, TLS, retention, go-ethereum, the analysis and the web
+  page. Two simultaneous late releases at different peers of one component were not scheduled.
