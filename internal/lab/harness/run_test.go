@@ -79,6 +79,15 @@ func TestCrashAtEachPublicationStepPublishesOnce(t *testing.T) {
 	}
 }
 
+// The partition starts while the leader waits for the first sweep's releases to settle.
+func TestSweepStartsAfterTheLeaderIsDeposedAtPublication(t *testing.T) {
+	s := parseSmallScenario(t, `[{at_progress: 1, action: partition, target: leader, duration: 10s}]`)
+	s.Mapper.Sweeps, s.Mapper.ExclusiveChannels = 2, false
+	report, err := runCluster(t, s, cluster.Launch{})
+	require.NoError(t, err)
+	requirePublished(t, report)
+}
+
 // listShortPartitions returns partitions that start at different phases of a
 // batch and end within a lease. The delayed writes of an owner then arrive close
 // to those of the witness that replaced it.

@@ -20,7 +20,7 @@ func (l *leader) createSweep(record measurement.Sweep, warmStart bool) (measurem
 	l.controlMutex.Lock()
 	defer l.controlMutex.Unlock()
 	if l.isSweepRunning() {
-		return measurement.Sweep{}, status.ErrSweepRunning
+		return measurement.Sweep{}, l.confirmSweepIsRunning()
 	}
 	if warmStart {
 		manifest, err := l.archive.GetLatestManifest(l.ctx)
@@ -72,6 +72,15 @@ func (l *leader) readClusterTime() (clusterTime time.Time) {
 func (l *leader) isSweepRunning() (isRunning bool) {
 	l.runLocked(func(time.Time) { isRunning = l.run != nil })
 	return isRunning
+}
+
+// confirmSweepIsRunning returns status.ErrSweepRunning if a quorum agrees. A deposed
+// leader keeps its run although the sweep may have ended.
+func (l *leader) confirmSweepIsRunning() error {
+	if latest, err := l.archive.GetLatestSweep(l.ctx); err != nil || latest.Outcome != measurement.OutcomeRunning {
+		return &status.NotLeaderError{}
+	}
+	return status.ErrSweepRunning
 }
 
 func (l *leader) launchSweep(record measurement.Sweep, resumed bool) {
