@@ -1,7 +1,8 @@
 # Audit of exclusive channels
 
-A model-run audit of commit `6f75af2`, by a model that wrote none of the code. Passes on three earlier commits confirmed
-ten defects, which are fixed. All 60 runs on `6f75af2` passed. [Limits](#limits) lists what remains.
+A model-run audit, by models that wrote none of the code. Passes on three commits confirmed ten defects, which are fixed.
+All 60 runs on `6f75af2` passed. The [repeat on `76a921a`](#repeat-on-76a921a) failed 1 of 48 runs on an eleventh defect,
+which both commits have. [Limits](#limits) lists what else remains.
 
 ## Method
 
@@ -27,9 +28,10 @@ Each of the 18 checkers detected a matching mutation of a passing record. Four a
 | `f955a29` | 55 | 4 | 200 | 21 with an empty map |
 | `ab86c29` | 48 | 3 | 200 | 2 with a refusal |
 | `6f75af2` | 60 | 0 | 300 (new seeds) | 2 with a refusal |
+| `76a921a` | 48 | 1 | 300 (new seeds) | 0 |
 
-The last pass ran all 48 schedules on a new seed, and four of them on three more seeds. Simulated networks had two sweeps and
-no faults. The refusals of the last two passes are the documented one for too few proved links: each was on a 12-peer network
+The pass on `6f75af2` ran all 48 schedules on a new seed, and four of them on three more seeds. Simulated networks had two sweeps and
+no faults. The refusals on `ab86c29` and `6f75af2` are the documented one for too few proved links: each was on a 12-peer network
 that a listed peer left in mid-sweep.
 
 ## Promises on `6f75af2`
@@ -69,10 +71,32 @@ The runs had 725 faults and published 74 maps. The emulator's lag p99 was 1 to 8
 Reading the code predicted all but the second, which a random schedule found. The plain schedules (leader kills, outages of up
 to 70 s, clock steps) passed on every commit.
 
+## Repeat on `76a921a`
+
+All 48 schedules ran once on a new seed, with 293 faults. They published 56 maps with 18,722 links, including all 18,225 stable
+links. All 10,930 acknowledged observations were read back, and no run exceeded the budget. One run failed.
+
+**Finding 11: a control peer that reconnects passes the expiry test.** On peers that never expire channels, a sweep published
+**34 false links** instead of being refused, and the map passed `verify`. The control peer was disconnected at the releases of
+both control batches, and reconnected before their checks. `recordEchoes` accepted its record without an echo as a result,
+although no connection could have received one. None of the 26 later batches left out a peer. A new schedule with a 0.55 s
+disconnection at that release failed 2 of 4 runs on `76a921a`, and 2 of 4 on `6f75af2`. With 1.5 s and 3 s it failed 0 of 8 and 2 of 8.
+
+**The 409 fix holds.** A random-fault campaign found that a deposed leader answered 409 after the publication. This audit had
+missed it, because no checker validated a 409. A new one requires each to overlap a sweep that may have been running; all 270 in
+the 48 runs did. A new schedule partitions or pauses the leader at each publication, with a sweep request pending:
+
+| Commit | Requests | Stale 409 | 503 |
+|---|---|---|---|
+| `6f75af2` | 32 | 11 | 21 |
+| `76a921a` | 32 | 0 | 32 |
+
+The fix's regression test depends on timing: it passed 4 of 4 runs, but also 3 of 5 with the fix reverted.
+
 ## Wrong guesses
 
 - Links slower than `max_link_delay` could keep a channel alive at a hidden relay. No run showed a false link from that.
-- Disconnecting the control peer could skip its test. Every such sweep was still refused.
+- Disconnecting the control peer seemed not to skip its test, because every such sweep up to `6f75af2` was refused. It can: finding 11.
 - Two failures on `7d94447` were the checker's: it compared observations across a restore, which discards later writes by
   design. It now starts that comparison again at the restore.
 
