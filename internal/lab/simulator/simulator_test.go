@@ -95,7 +95,7 @@ func TestLowestBudgetFindsAllLinks(t *testing.T) {
 	}
 }
 
-func TestOnlyTheFirstExclusiveBatchExcludesAControlPeer(t *testing.T) {
+func TestExclusiveBatchesExcludeAControlPeerUntilTheFirstResult(t *testing.T) {
 	t.Parallel()
 	var excludedCounts []int
 	runScenario(t, Options{HandleEvent: func(event measurement.Event, _ *Sweep) {
@@ -103,8 +103,9 @@ func TestOnlyTheFirstExclusiveBatchExcludesAControlPeer(t *testing.T) {
 			excludedCounts = append(excludedCounts, len(event.Result.Batch.Members.Excluded))
 		}
 	}})
-	require.Greater(t, len(excludedCounts), 2)
-	assert.Equal(t, []int{1, 0, 0}, excludedCounts[:3])
+	require.Greater(t, len(excludedCounts), 3)
+	assert.Equal(t, []int{1, 1}, excludedCounts[:2])
+	assert.Zero(t, excludedCounts[len(excludedCounts)-1])
 }
 
 // With exclusive channels, a small sweep fills its wait with further layers.

@@ -51,8 +51,10 @@ type channelRecord struct {
 	Members  *measurement.Membership
 	// Echoless holds the members that did not echo the open batch either.
 	Echoless *bitset.BitSet
-	// IsControl is true if a reachable peer was left out of Members, to test that it does not relay.
-	IsControl bool
+	// IsControl is true if the channel can serve before the control test has passed.
+	// ControlPeer is then set, unless gossip reached no peer.
+	IsControl   bool
+	ControlPeer *measurement.PeerIndex
 	// RemainingWait is the time from the save to exclusiveAt. A new leader waits for all
 	// of it, because it cannot bound the age of the record without trusting a wall clock.
 	RemainingWait time.Duration
@@ -67,9 +69,8 @@ func (e *Executor) chooseChannel(now time.Time) *channel {
 	}
 	var best *channel
 	var bestMismatchCount int
-	isControlDue := e.needsControl() && !slices.ContainsFunc(e.flights, e.isRunningControl)
 	for _, c := range e.channels {
-		if c.exclusiveAt.Sub(now) > e.preparationTime || isControlDue && !c.IsControl {
+		if c.exclusiveAt.Sub(now) > e.preparationTime || e.needsControl() && !e.canControl(c) {
 			continue
 		}
 		if mismatchCount := e.countMismatches(c); best == nil || mismatchCount < bestMismatchCount {
@@ -110,7 +111,7 @@ func (c *channel) isMajority(peerCount int) bool {
 }
 
 func (e *Executor) needsChannel(now time.Time) bool {
-	if len(e.channels) < minChannelCount || e.needsControl() && !slices.ContainsFunc(e.channels, func(c *channel) bool { return c.IsControl }) {
+	if len(e.channels) < minChannelCount || e.needsControl() && !slices.ContainsFunc(e.channels, e.canControl) {
 		return e.sweep.Settings.ExclusiveChannels
 	}
 	newest := e.channels[len(e.channels)-1]
@@ -139,30 +140,11 @@ func (e *Executor) retainChannel(f *flight, now time.Time) {
 	}
 	c.NextSlot.ReleaseSequence = 1 + uint32(len(f.Batch.Layers))
 	// Every second channel is a control, so that an abandoned batch does not delay the test.
-	c.IsControl = e.needsControl() && (len(e.channels) == 0 || !e.channels[len(e.channels)-1].IsControl)
-	if peer, exists := f.chooseControlPeer(); exists && c.IsControl {
-		c.Members.Excluded = slices.Sorted(slices.Values(append(slices.Clone(f.Batch.Unconfirmed), peer)))
+	if e.needsControl() && (len(e.channels) == 0 || !e.canControl(e.channels[len(e.channels)-1])) {
+		e.makeControl(c, f)
 	}
 	e.channels = append(e.channels[max(0, len(e.channels)+1-maxChannelCount):], c)
 	e.saveChannels(now)
-}
-
-func (e *Executor) needsControl() bool { return e.counters.ControlledSweep != e.sweep.ID }
-
-func (e *Executor) isRunningControl(f *flight) bool {
-	c := e.findChannel(f.Slot.Channel)
-	return c != nil && c.IsControl && f.release != nil && !f.closed
-}
-
-// chooseControlPeer returns a staged peer that the release reached by gossip.
-func (f *flight) chooseControlPeer() (peer measurement.PeerIndex, exists bool) {
-	for index, progress := range slices.Backward(f.peers) {
-		peer = measurement.PeerIndex(index)
-		if progress.released && !f.echoless.Test(uint(index)) && !slices.Contains(f.Batch.Unconfirmed, peer) && !slices.Contains(f.Batch.Origins, peer) {
-			return peer, true
-		}
-	}
-	return 0, false
 }
 
 // takeSlot returns the next slot of c, for a batch of layerCount layers.
@@ -194,10 +176,8 @@ func (e *Executor) recordLapses(f *flight, now time.Time) {
 // recordEchoes applies the observations of f, which is about to be closed, to the pool.
 func (e *Executor) recordEchoes(f *flight, now time.Time) {
 	var holding, echoed bitset.BitSet
-	var hasObservedNonMember bool
 	for _, observation := range f.observations {
 		for _, record := range observation.Peers {
-			hasObservedNonMember = hasObservedNonMember || !f.Batch.Members.Contains(record.Peer)
 			if record.EchoAt != 0 {
 				echoed.Set(uint(record.Peer))
 			} else if record.Held != 0 {
@@ -212,7 +192,7 @@ func (e *Executor) recordEchoes(f *flight, now time.Time) {
 	}
 	if c.gapped = *f.echoless.Difference(c.Echoless); c.gapped.Count() > echoed.Count() {
 		e.removeChannel(f.Slot.Channel, now)
-	} else if c.IsControl && echoed.Any() && (hasObservedNonMember || len(c.Members.Excluded) == 0) {
+	} else if echoed.Any() && c.hasPassedControl(f) {
 		e.counters.ControlledSweep = e.sweep.ID
 	}
 }

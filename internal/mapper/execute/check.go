@@ -32,6 +32,7 @@ func (e *Executor) startCheck(f *flight, now time.Time) {
 			f.sendCheck(m)
 		}
 	}
+	e.queryControlPeer(f, now)
 	e.saveFlight(f)
 }
 
