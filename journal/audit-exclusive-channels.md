@@ -2,7 +2,7 @@
 
 A model-run audit, by models that wrote none of the code. Passes on three commits confirmed ten defects, which are fixed.
 All 60 runs on `6f75af2` passed. The [repeat on `76a921a`](#repeat-on-76a921a) failed 1 of 48 runs on an eleventh defect,
-which both commits have. [Limits](#limits) lists what else remains.
+which both commits have. `b3068f3` fixes it, and passed all 48. [Limits](#limits) lists what remains.
 
 ## Method
 
@@ -29,6 +29,7 @@ Each of the 18 checkers detected a matching mutation of a passing record. Four a
 | `ab86c29` | 48 | 3 | 200 | 2 with a refusal |
 | `6f75af2` | 60 | 0 | 300 (new seeds) | 2 with a refusal |
 | `76a921a` | 48 | 1 | 300 (new seeds) | 0 |
+| `b3068f3` | 48 | 0 | 300 (new seeds) | 3 with a refusal |
 
 The pass on `6f75af2` ran all 48 schedules on a new seed, and four of them on three more seeds. Simulated networks had two sweeps and
 no faults. The refusals on `ab86c29` and `6f75af2` are the documented one for too few proved links: each was on a 12-peer network
@@ -93,6 +94,22 @@ the 48 runs did. A new schedule partitions or pauses the leader at each publicat
 
 The fix's regression test depends on timing: it passed 4 of 4 runs, but also 3 of 5 with the fix reverted.
 
+## Repeat on `b3068f3`
+
+The test now passes only when the control peer answers that it lacks the release. All 48 schedules passed on the seed that had
+failed, with 295 faults: 56 maps, no false link among 18,636, all 18,183 stable links, all 10,357 acknowledged observations, and
+no stale 409 among 263. The 3 simulated refusals were for too few proved links, and `76a921a` refuses on the same seeds.
+
+The fix also chooses other control peers, so the existing control schedules no longer disconnect one. 20 more runs targeted the
+new indexes:
+
+| Disconnection of control peers | Channel expiry | Runs | Result |
+|---|---|---|---|
+| 0.55 s or 2.5 s at the first exclusive release | No | 11 | All refused, naming a peer that had been disconnected |
+| 0.55 s at every exclusive batch | No | 7 | All refused |
+| Permanent | No | 1 | Refused |
+| Permanent | Yes | 1 | All 184 stable links and no false link, after 188 s |
+
 ## Wrong guesses
 
 - Links slower than `max_link_delay` could keep a channel alive at a hidden relay. No run showed a false link from that.
@@ -111,6 +128,8 @@ no two batches share a key. The schedule and warm-start tests run without exclus
 - **A link that closes and reopens between its proofs is still published**, as documented. With 40 times the default churn on
   a small-world graph, 3 of 25 simulated maps on `ab86c29` had 4 such links, with 16 to 20 s between the proofs. They recur on `6f75af2`.
 - A member that is unlisted, disconnects its probers and keeps relaying is not excluded. That is documented, and was not run.
+- Only an echo refuses a sweep, and publication does not wait for the control test to pass. By reading, a sweep without expiry
+  is still published if the probers miss the control peer's echo in every exclusive batch. No run on `b3068f3` showed that.
 - Since fix 2, resets keep their credits, so the schedule of finding 1 may no longer reach that code. It passed four times between the two fixes.
 - Not covered: power loss, full disks, five coordinators, over 300 peers, TLS, retention, go-ethereum, the analysis and the web
   page. Two simultaneous late releases at different peers of one component were not scheduled.
