@@ -7,6 +7,8 @@ import (
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
+
+	"gossipmap/internal/failpoint"
 )
 
 // annotateError prefixes a non-nil err with the formatted subject.
@@ -50,8 +52,10 @@ func getImmutableRecord[T any](ctx context.Context, a *Archive, key string) (T, 
 }
 
 func getLastRecord[T any](ctx context.Context, a *Archive, prefix string) (record T, err error) {
-	if err := a.node.AwaitReadIndex(ctx); err != nil {
-		return record, err
+	if prefix != prefixManifest || !failpoint.IsActive("stale-read") {
+		if err := a.node.AwaitReadIndex(ctx); err != nil {
+			return record, err
+		}
 	}
 	_, value, err := a.node.GetLast(prefix)
 	if err != nil {

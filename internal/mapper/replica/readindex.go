@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-
-	"gossipmap/internal/failpoint"
 )
 
 const (
@@ -22,9 +20,6 @@ const (
 // AwaitReadIndex returns once the local state includes every write that was
 // committed before the call. It fails with ErrUnavailable after 3 s.
 func (n *Node) AwaitReadIndex(ctx context.Context) error {
-	if failpoint.IsActive("stale-read") {
-		return nil
-	}
 	if n.fs.isFull() {
 		return errDiskFull
 	}
