@@ -122,3 +122,11 @@ Thirty more simulated seeds of `hidden-relays` published 28 maps, with estimates
 had one false link, and 511 ran under defaults. We did not find their cause. Two escapes in 8,400 relays have a 90% upper
 limit of 0.00063 a relay, which the estimate now includes. Fourteen reruns were all refused under defaults; seed 511 was in a
 third group of seven whose machine failed.
+
+## Outcome
+
+The timing tests and the screen were removed in favor of [exclusive channels](exclusive-channels.md). Their code is in `17c6da7`.
+
+Repetition alone left 0.06 to 0.18 false links for each relay at mean degree 8 (240 sweeps), against an estimate of 0.02 to 0.04.
+The estimate now counts 0.25 for each relay, in place of the density margin and the 0.00063. At degree 4 that was too low on one
+set of 100 seeds (64 false links against 35) and enough on another (38 against 42), because undetected relays count as 0.

@@ -10,7 +10,7 @@ import (
 )
 
 func main() {
-	// Exclusive channels would keep hidden relays out of the proofs (journal/hidden-relays.md),
+	// Exclusive channels would keep hidden relays out of the proofs (journal/exclusive-channels.md),
 	// but they need expiry, and a pending transaction never expires.
 	const peersExpireChannels = false
 	root := cli.NewRootCommand(server.NewCoordinatorCommand(peersExpireChannels), newProberCommand(), newGenesisCommand())
