@@ -104,8 +104,9 @@ func TestExclusiveBatchesExcludeAControlPeerUntilTheFirstResult(t *testing.T) {
 		}
 	}})
 	require.Greater(t, len(excludedCounts), 3)
-	assert.Equal(t, []int{1, 1}, excludedCounts[:2])
-	assert.Zero(t, excludedCounts[len(excludedCounts)-1])
+	expected := make([]int, len(excludedCounts))
+	copy(expected, []int{1, 1, 1, 1}) // four batches are planned before the first one's result
+	assert.Equal(t, expected, excludedCounts)
 }
 
 // With exclusive channels, a small sweep fills its wait with further layers.
