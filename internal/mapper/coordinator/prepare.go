@@ -58,7 +58,7 @@ func (r *sweepRun) prepareSweep(ctx context.Context, directory *directoryReader)
 	}
 }
 
-// loadObservations gives the executor the observations of open batches that an
+// loadObservations gives the executor the observations of unsaved batches that an
 // earlier leader acknowledged. Their probers do not send them again.
 func (r *sweepRun) loadObservations() error {
 	var ids []measurement.ObservationID

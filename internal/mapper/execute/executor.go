@@ -184,7 +184,7 @@ func (e *Executor) IsIdle() bool {
 // Stop ends all batches without a result. Later steps only complete their
 // releases. It reports whether those, and all grants but stalled ones, have settled.
 func (e *Executor) Stop(now time.Time) bool {
-	e.sweep.Settings.ExclusiveChannels, e.channels = false, nil
+	e.sweep.Settings.ExclusiveChannels, e.channels = false, nil // later steps retain and renew no channel
 	isSettled := true
 	for _, f := range e.flights {
 		f.closed, f.finished = true, true

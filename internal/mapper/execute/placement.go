@@ -96,12 +96,12 @@ func (p *placement) assignShards(fleet *Fleet, now time.Time) {
 	for _, m := range fleet.members {
 		probers = append(probers, shard.Prober{Region: m.Region, Capacity: fleet.getCapacity(m, now)})
 	}
-	needsShard := func(m *member) bool { return m.needsState && !m.heardAt.IsZero() }
+	hasNewSession := slices.ContainsFunc(fleet.members, func(m *member) bool { return m.needsState && !m.heardAt.IsZero() })
 	hasSameState := func(a, b shard.Prober) bool { return (a.Capacity > 0) == (b.Capacity > 0) }
-	if !slices.EqualFunc(probers, p.probers, hasSameState) || slices.ContainsFunc(fleet.members, needsShard) {
+	if !slices.EqualFunc(probers, p.probers, hasSameState) || hasNewSession {
 		p.proberFailureAt = now
 	}
-	if !p.rosterChanged && slices.Equal(probers, p.probers) && !slices.ContainsFunc(fleet.members, needsShard) {
+	if !p.rosterChanged && slices.Equal(probers, p.probers) && !hasNewSession {
 		return
 	}
 	p.placements, p.probers, p.rosterChanged = shard.Assign(&p.roster, probers, p.placements), probers, false

@@ -48,6 +48,7 @@ func (e *Executor) startRenewal(c *channel, now time.Time) {
 	c.RenewalCount++
 	c.renewedAt, e.lastRenewalAt = now, now
 	e.saveChannels(now)
+	// Each slot has two sequences: a release that is never sent, and the blocker.
 	e.saveFlight(e.addFlight(flightRecord{
 		Batch: measurement.Batch{
 			Plan: measurement.Plan{Layers: make([]measurement.Layer, 1)},

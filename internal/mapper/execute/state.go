@@ -31,7 +31,7 @@ type counters struct {
 	LastRenewal  measurement.BatchID
 	LastGrant    budget.GrantID
 	RestoreCount uint64
-	// ControlledSweep is the latest sweep with a result from a control channel.
+	// ControlledSweep is the latest sweep whose control test has passed.
 	ControlledSweep measurement.SweepID
 }
 

@@ -3,10 +3,10 @@ package plan
 import (
 	"math/rand/v2"
 	"slices"
-	"sync"
 
 	"gossipmap/internal/mapper/measurement"
 	"gossipmap/internal/mapper/pairs"
+	"gossipmap/internal/mapper/parallel"
 )
 
 type peerIndex = measurement.PeerIndex
@@ -122,8 +122,5 @@ func splitRange(count int, process func(first, end int)) {
 		process(0, count)
 		return
 	}
-	var group sync.WaitGroup
-	group.Go(func() { process(0, count/2) })
-	process(count/2, count)
-	group.Wait()
+	parallel.ProcessRanges(count, (count+1)/2, process)
 }

@@ -31,9 +31,8 @@ type Assessment struct {
 	graph *intermittenceGraph
 	// failedPairCounts holds, for each peer, the number of its pairs with an unexplained open run.
 	failedPairCounts []int
-	// isRepeating is true if relays are detected and there are no exclusive batches.
-	isDetected, isRepeating bool
-	tail                    tail
+	isDetected       bool
+	tail             tail
 	// basePassCount is required of every link, in addition to its local requirement.
 	basePassCount int
 }
@@ -59,8 +58,7 @@ func Assess(state *infer.State) *Assessment {
 		return a
 	}
 	a.graph = newIntermittenceGraph(state, failedPairs, false)
-	a.isRepeating = !state.RequiresExclusiveProof
-	if a.isRepeating {
+	if a.IsRepeating() {
 		a.tail = fitTail(a.graph.listMargins())
 		a.basePassCount = a.tail.chooseBasePassCount()
 	}
@@ -87,13 +85,13 @@ func IsChurnRare(state *infer.State) bool {
 func (a *Assessment) IsDetected() bool { return a.isDetected }
 
 // IsRepeating reports whether only repetition can tell links from paths through relays.
-func (a *Assessment) IsRepeating() bool { return a.isRepeating }
+func (a *Assessment) IsRepeating() bool { return a.isDetected && !a.state.RequiresExclusiveProof }
 
 // GetRequiredPassCount returns the number of passes that the link needs in addition to
 // being proved. Its proofs count among them.
 func (a *Assessment) GetRequiredPassCount(link *infer.History) int {
 	switch {
-	case a.isRepeating:
+	case a.IsRepeating():
 		return a.basePassCount + a.graph.getLocalPassCount(link, 0)
 	case !a.state.RequiresExclusiveProof && (a.isFlagged(link.A) || a.isFlagged(link.B) || link.IsReopened()):
 		return precautionPassCount
@@ -105,7 +103,7 @@ func (a *Assessment) GetRequiredPassCount(link *infer.History) int {
 // GetRequiredFirstStatus returns the status that each link needs before the instant. If
 // it is too low, a relay could supply the first proof of a link that opens later.
 func (a *Assessment) GetRequiredFirstStatus() infer.ProofStatus {
-	if a.isDetected && !a.isRepeating {
+	if a.isDetected && a.state.RequiresExclusiveProof {
 		return infer.ProvedExclusively
 	}
 	return infer.ProvedOnce
@@ -114,7 +112,7 @@ func (a *Assessment) GetRequiredFirstStatus() infer.ProofStatus {
 // CountMissingFirstPasses returns the further passes that link needs before the instant.
 // They replace an exclusive first proof.
 func (a *Assessment) CountMissingFirstPasses(link *infer.History) int {
-	if !a.isRepeating || link.GetPassCount() >= firstPassCount || a.IsSuspect(link) {
+	if !a.IsRepeating() || link.GetPassCount() >= firstPassCount || a.IsSuspect(link) {
 		return 0
 	}
 	return firstPassCount - link.GetPassCount()
@@ -122,7 +120,7 @@ func (a *Assessment) CountMissingFirstPasses(link *infer.History) int {
 
 // IsSuspect reports whether the link stays undecided however often it passes.
 func (a *Assessment) IsSuspect(link *infer.History) bool {
-	if a.isRepeating {
+	if a.IsRepeating() {
 		return link.IsReopened() || a.graph.getLocalPassCount(link, 0) > maxLocalPassCount || a.graph.hasSharedRelay(link)
 	}
 	return a.state.HasExclusiveFirstPhase() && a.state.HasInstant() && !a.state.HasExclusiveFirstProof(link)
@@ -131,7 +129,7 @@ func (a *Assessment) IsSuspect(link *infer.History) bool {
 // CountFollowUps returns the number of further probes of a refuted pair that would tell
 // a closed link, which never passes again, from a path through a hidden relay.
 func (a *Assessment) CountFollowUps(refuted *infer.History) int {
-	if a.isDetected && !a.isRepeating || a.state.IsIntermittent(refuted, !a.isDetected) {
+	if a.isDetected && a.state.RequiresExclusiveProof || a.state.IsIntermittent(refuted, !a.isDetected) {
 		return 0
 	}
 	return max(0, infer.ClosedAbsenceCount-refuted.AbsenceCount)

@@ -24,7 +24,7 @@ type Estimate struct {
 
 // IsRefusalCertain reports whether the estimate will exceed maxFalseLinks after any tests.
 func (a *Assessment) IsRefusalCertain(maxFalseLinks float64) bool {
-	return a.isRepeating && maxFalseLinks < falseLinksPerRelay
+	return a.IsRepeating() && maxFalseLinks < falseLinksPerRelay
 }
 
 // EstimateRisk returns the estimate for a map of the links that meet their requirements.
@@ -56,7 +56,7 @@ func (a *Assessment) EstimateRisk(mapped pairs.Set) Estimate {
 	relaysPerPeer := math.Log(peerCount / max(unflaggedCount, 0.5))
 	relayCount := max(relaysPerPeer*peerCount*peerCount/max(degreeSum, peerCount),
 		float64(a.state.SelectPeers(a.state.WasUnreachable).Count()), 1)
-	if !a.isRepeating {
+	if !a.IsRepeating() {
 		return Estimate{RelayCount: relayCount} // each published link has an exclusive proof on both sides of the instant
 	}
 	return Estimate{

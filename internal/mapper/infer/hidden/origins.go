@@ -23,7 +23,7 @@ func (a *Assessment) ChooseOrigins(usable []measurement.PeerIndex, random *rand.
 		region = a.chooseRegionUniformly(usable, random)
 	}
 	regional := slices.DeleteFunc(usable, func(peer measurement.PeerIndex) bool { return entries[peer].Region != region })
-	if a.isRepeating && random.IntN(2) == 0 && slices.ContainsFunc(regional, a.isFlagged) {
+	if a.IsRepeating() && random.IntN(2) == 0 && slices.ContainsFunc(regional, a.isFlagged) {
 		regional = slices.DeleteFunc(regional, func(peer measurement.PeerIndex) bool { return !a.isFlagged(peer) })
 	}
 	random.Shuffle(len(regional), func(i, j int) { regional[i], regional[j] = regional[j], regional[i] })
