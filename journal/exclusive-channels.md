@@ -47,6 +47,21 @@ sweeps would remove the wait for scheduled sweeps. That is not built.
   passes too gave 1,221.
 - [The audit](audit-exclusive-channels.md) found gaps, empty maps and two older budget violations.
 
+## Worse runs
+
+- With 100 times the default link churn on 60 peers, 1 of 400 maps had a false link. It closed 1.4 s before the instant and reopened
+  0.4 s after it. `triangles` had one in 16 maps on `7d94447`, and none in 40 on `ab86c29`.
+- With half of 30 peers hidden, 3 of 200 maps had a delay coverage under 95%, the lowest 92.3%.
+- On an overloaded 8-core machine (`7d94447`, real), `faults` stalled for 35 s after ten probers were killed. That is about the
+  lifetime of a credit reservation, but we did not examine it.
+
+## Effect on the fault tests
+
+No fault list, limit or seed of an existing cluster test changed, but small sweeps now last about 75 s, and their progress follows
+the wait for a channel. Faults with `at_progress` therefore start later. Those with a fixed time, such as the 24 short partitions,
+now all precede the instant. `budgettest` covers stalls during exclusive batches. The schedule test turns exclusive channels off
+to keep its former workload.
+
 ## Found along the way
 
 - With one layer in a batch, the planner could repeat a layer that decided nothing until the phase gave up. One real map had 62% of
