@@ -35,6 +35,11 @@ linters:
           files:
             - "**/cmd/gossipmap/**"
             - "**/internal/**"
+            - "**/client/**"
+            - "**/gossip/**"
+            - "**/protocol/**"
+            - "**/server/**"
+            - "**/snapshot/**"
             - "!**/internal/lab/**"
           deny:
             - pkg: gossipmap/internal/lab

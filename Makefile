@@ -16,7 +16,7 @@ test: test-unit test-cluster
 
 test-unit:
 	$(GO) test $$($(GO) list ./... | grep -v '/harness$$')
-	$(GO) test -tags failpoints ./internal/mapper/archive
+	$(GO) test -tags failpoints ./internal/storage/archive
 
 # These tests run alone because they use all cores. They are never cached,
 # because the cache does not track the programs that they build.

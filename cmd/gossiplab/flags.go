@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"gossipmap/client"
 	"gossipmap/internal/lab/harness/cluster"
-	"gossipmap/internal/mapper/client"
-	"gossipmap/internal/security"
+	"gossipmap/internal/platform/security"
 )
 
 // scenarioFlags modify the scenario of a command.

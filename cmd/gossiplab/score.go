@@ -10,8 +10,8 @@ import (
 
 	"gossipmap/internal/lab/score"
 	"gossipmap/internal/lab/truth"
-	"gossipmap/internal/mapper/snapshot"
 	"gossipmap/scenarios"
+	"gossipmap/snapshot"
 )
 
 type scoreFlags struct {

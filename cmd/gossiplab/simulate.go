@@ -14,7 +14,7 @@ import (
 
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator"
-	"gossipmap/internal/mapper/measurement"
+	"gossipmap/internal/measurement"
 	"gossipmap/scenarios"
 )
 

@@ -5,9 +5,9 @@ import (
 	"os"
 
 	"gossipmap/internal/cli"
-	"gossipmap/internal/cli/server"
-	"gossipmap/internal/mapper/protocol"
-	"gossipmap/internal/mapper/protocol/native"
+	"gossipmap/protocol"
+	"gossipmap/protocol/native"
+	"gossipmap/server"
 )
 
 func main() {

@@ -8,7 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"gossipmap/internal/gossip"
+	"gossipmap/gossip"
 )
 
 const (

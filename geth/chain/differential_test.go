@@ -12,9 +12,9 @@ import (
 
 	"gossipmap/geth/chain"
 	"gossipmap/geth/testnet"
-	"gossipmap/internal/gossip"
+	"gossipmap/gossip"
 	"gossipmap/internal/lab/peer"
-	"gossipmap/internal/mapper/measurement"
+	"gossipmap/internal/measurement"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/eth/protocols/eth"
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"gossipmap/internal/mapper/protocol"
+	"gossipmap/protocol"
 )
 
 // arrivalQueueLength is the number of messages that get a timestamp while the

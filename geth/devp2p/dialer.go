@@ -17,8 +17,8 @@ import (
 	"github.com/ethereum/go-ethereum/p2p/rlpx"
 
 	"gossipmap/geth/chain"
-	"gossipmap/internal/gossip"
-	"gossipmap/internal/mapper/protocol"
+	"gossipmap/gossip"
+	"gossipmap/protocol"
 )
 
 // Dialer connects to peers whose directory address is an enode URL.

@@ -12,9 +12,9 @@ import (
 
 	"gossipmap/geth/chain"
 	"gossipmap/geth/testnet"
-	"gossipmap/internal/gossip"
-	"gossipmap/internal/mapper/measurement"
-	"gossipmap/internal/mapper/protocol"
+	"gossipmap/gossip"
+	"gossipmap/internal/measurement"
+	"gossipmap/protocol"
 )
 
 const accountCount = 2

@@ -9,7 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"gossipmap/geth/chain"
-	"gossipmap/internal/gossip"
+	"gossipmap/gossip"
 )
 
 // indexRetention exceeds the time from the staging of a batch to its check.

@@ -12,7 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/p2p/rlpx"
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"gossipmap/internal/mapper/protocol"
+	"gossipmap/protocol"
 )
 
 // The message codes. Those of eth follow the 16 that the base protocol reserves.

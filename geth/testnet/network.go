@@ -18,7 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/p2p/enode"
 	"golang.org/x/sync/errgroup"
 
-	"gossipmap/internal/gossip"
+	"gossipmap/gossip"
 	"gossipmap/internal/lab/harness/proxy"
 	"gossipmap/internal/lab/network"
 	"gossipmap/internal/lab/scenario"

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"gossipmap/internal/mapper/analysis"
+	"gossipmap/internal/serve/analysis"
 )
 
 func newAnalyzeCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"gossipmap/internal/security"
+	"gossipmap/internal/platform/security"
 )
 
 func newCertificatesCommand() *cobra.Command {

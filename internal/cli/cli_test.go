@@ -10,11 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gossipmap/internal/mapper/api/apitest"
-	"gossipmap/internal/mapper/archive"
-	"gossipmap/internal/mapper/export/evidence/evidencetest"
-	"gossipmap/internal/mapper/replica/replicatest"
-	"gossipmap/internal/security"
+	"gossipmap/internal/platform/security"
+	"gossipmap/internal/serve/api/apitest"
+	"gossipmap/internal/serve/export/evidence/evidencetest"
+	"gossipmap/internal/storage/archive"
+	"gossipmap/internal/storage/replica/replicatest"
 )
 
 // startCluster directs later commands to a follower and an empty working directory.

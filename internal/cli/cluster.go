@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"gossipmap/internal/mapper/status"
+	"gossipmap/internal/serve/status"
 )
 
 func newClusterCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"gossipmap/internal/mapper/client"
-	"gossipmap/internal/security"
+	"gossipmap/client"
+	"gossipmap/internal/platform/security"
 )
 
 // defaultAPIAddress is the default of the coordinator's --api-listen.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"gossipmap/internal/mapper/replica"
+	"gossipmap/internal/storage/replica"
 )
 
 func newMemberCommand() *cobra.Command {

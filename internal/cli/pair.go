@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"gossipmap/internal/mapper/query"
+	"gossipmap/internal/serve/query"
 )
 
 func newPairCommand() *cobra.Command {

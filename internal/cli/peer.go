@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"gossipmap/internal/mapper/query"
-	"gossipmap/internal/mapper/snapshot"
+	"gossipmap/internal/serve/query"
+	"gossipmap/snapshot"
 )
 
 func newPeerCommand() *cobra.Command {

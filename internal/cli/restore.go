@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"gossipmap/internal/mapper/archive"
+	"gossipmap/internal/storage/archive"
 )
 
 func newRestoreCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"gossipmap/internal/mapper/export"
-	"gossipmap/internal/mapper/snapshot"
+	"gossipmap/internal/serve/export"
+	"gossipmap/snapshot"
 )
 
 func newSnapshotCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"gossipmap/internal/mapper/client"
-	"gossipmap/internal/mapper/query"
+	"gossipmap/client"
+	"gossipmap/internal/serve/query"
 )
 
 const latestReference = "latest"

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"gossipmap/internal/cli/progress"
-	"gossipmap/internal/mapper/measurement"
-	"gossipmap/internal/mapper/status"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/serve/status"
 )
 
 func newSweepCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"gossipmap/internal/mapper/export/evidence"
+	"gossipmap/internal/serve/export/evidence"
 )
 
 func newVerifyCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 	"os"
 
 	"gossipmap/internal/cli"
-	"gossipmap/internal/cli/server"
+	"gossipmap/server"
 )
 
 func main() {

@@ -13,13 +13,13 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/client"
 	"gossipmap/geth/testnet"
 	"gossipmap/internal/lab/harness/cluster"
 	"gossipmap/internal/lab/harness/measure"
 	"gossipmap/internal/lab/scenario"
-	"gossipmap/internal/mapper/client"
-	"gossipmap/internal/mapper/delay"
-	"gossipmap/internal/mapper/status"
+	"gossipmap/internal/serve/status"
+	"gossipmap/internal/sweep/delay"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 
 	"gossipmap/geth/chain"
 	"gossipmap/geth/devp2p"
-	"gossipmap/internal/cli/server"
-	"gossipmap/internal/gossip"
-	"gossipmap/internal/mapper/protocol"
+	"gossipmap/gossip"
+	"gossipmap/protocol"
+	"gossipmap/server"
 )
 
 // newProberCommand returns a prober that exits with an error at the first batch

@@ -11,12 +11,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/client"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/score"
-	"gossipmap/internal/mapper/client"
-	"gossipmap/internal/mapper/export/evidence"
-	"gossipmap/internal/mapper/measurement"
-	"gossipmap/internal/mapper/snapshot"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/serve/export/evidence"
+	"gossipmap/snapshot"
 )
 
 const smallScenarioPath = "testdata/small.yaml"

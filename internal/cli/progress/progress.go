@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/term"
 
-	"gossipmap/internal/mapper/status"
+	"gossipmap/internal/serve/status"
 )
 
 const (

@@ -14,10 +14,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"gossipmap/internal/gossip"
-	"gossipmap/internal/mapper/execute"
-	"gossipmap/internal/mapper/measurement"
-	"gossipmap/internal/mapper/probe"
+	"gossipmap/gossip"
+	"gossipmap/internal/leader/execute"
+	"gossipmap/internal/measurement"
+	probe "gossipmap/internal/prober"
 )
 
 const (

@@ -12,10 +12,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gossipmap/internal/mapper/clock"
-	"gossipmap/internal/mapper/control"
-	"gossipmap/internal/mapper/execute"
-	"gossipmap/internal/mapper/measurement"
+	"gossipmap/internal/control"
+	"gossipmap/internal/leader/execute"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
 )
 
 // testLeader drives an executor with random plans, and saves its state in memory.

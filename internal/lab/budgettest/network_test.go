@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"gossipmap/internal/gossip"
+	"gossipmap/gossip"
 	"gossipmap/internal/lab/peer"
-	"gossipmap/internal/mapper/protocol"
+	"gossipmap/protocol"
 )
 
 // stall blocks the paths that share it until a Unix time in nanoseconds.

@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"gossipmap/internal/gossip"
-	"gossipmap/internal/mapper/measurement"
-	"gossipmap/internal/mapper/protocol"
-	"gossipmap/internal/mapper/snapshot"
+	"gossipmap/gossip"
+	"gossipmap/internal/measurement"
+	"gossipmap/protocol"
+	"gossipmap/snapshot"
 )
 
 // Network is a prober's access to a network, in real or virtual time.

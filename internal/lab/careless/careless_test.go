@@ -11,7 +11,7 @@ import (
 	"gossipmap/internal/lab/score"
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/lab/truth"
-	"gossipmap/internal/mapper/snapshot"
+	"gossipmap/snapshot"
 )
 
 func newScenario(linksPerHour float64) *scenario.Scenario {

@@ -11,14 +11,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gossipmap/internal/gossip"
+	"gossipmap/gossip"
 	"gossipmap/internal/lab/careless"
 	"gossipmap/internal/lab/emulator"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator/virtual"
 	"gossipmap/internal/lab/truth"
-	"gossipmap/internal/mapper/protocol"
-	"gossipmap/internal/mapper/protocol/native"
+	"gossipmap/protocol"
+	"gossipmap/protocol/native"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"gossipmap/internal/gossip"
-	"gossipmap/internal/mapper/measurement"
-	"gossipmap/internal/mapper/snapshot"
+	"gossipmap/gossip"
+	"gossipmap/internal/measurement"
+	"gossipmap/snapshot"
 )
 
 // A batch of layersPerBatch layers with these delays keeps a flood limit of 10.

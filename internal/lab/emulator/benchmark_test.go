@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gossipmap/internal/gossip"
+	"gossipmap/gossip"
 	"gossipmap/internal/lab/scenario"
-	"gossipmap/internal/mapper/protocol"
+	"gossipmap/protocol"
 )
 
 // BenchmarkBatch stages six layers on every peer, releases them and checks them,

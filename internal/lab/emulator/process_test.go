@@ -13,10 +13,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gossipmap/internal/gossip"
+	"gossipmap/gossip"
 	"gossipmap/internal/lab/emulator/host"
 	"gossipmap/internal/lab/network"
-	"gossipmap/internal/mapper/protocol"
+	"gossipmap/protocol"
 )
 
 // hostVariable makes the test binary run as a host of the directory that it names.

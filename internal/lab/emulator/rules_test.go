@@ -10,10 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gossipmap/internal/gossip"
-	"gossipmap/internal/gossip/wire"
+	"gossipmap/gossip"
+	"gossipmap/gossip/wire"
 	"gossipmap/internal/lab/truth"
-	"gossipmap/internal/mapper/protocol"
+	"gossipmap/protocol"
 )
 
 func TestReleaseRelaysStagedVersionsInOneFrame(t *testing.T) {

@@ -16,8 +16,8 @@ import (
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/lab/truth"
-	"gossipmap/internal/mapper/analysis"
-	"gossipmap/internal/mapper/snapshot"
+	"gossipmap/internal/serve/analysis"
+	"gossipmap/snapshot"
 )
 
 const (

@@ -14,9 +14,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/client"
 	"gossipmap/internal/lab/history"
 	"gossipmap/internal/lab/truth"
-	"gossipmap/internal/mapper/client"
 )
 
 func writeSmallScenario(t *testing.T, faults string) string {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"gossipmap/internal/cli/progress"
-	"gossipmap/internal/mapper/measurement"
-	"gossipmap/internal/mapper/status"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/serve/status"
 )
 
 // progressTimeout is how long the display ignores answers without progress, which

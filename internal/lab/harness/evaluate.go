@@ -8,13 +8,13 @@ import (
 	"os"
 	"slices"
 
+	"gossipmap/client"
 	"gossipmap/internal/lab/harness/measure"
 	"gossipmap/internal/lab/history"
 	"gossipmap/internal/lab/score"
 	"gossipmap/internal/lab/truth"
-	"gossipmap/internal/mapper/client"
-	"gossipmap/internal/mapper/measurement"
-	"gossipmap/internal/mapper/snapshot"
+	"gossipmap/internal/measurement"
+	"gossipmap/snapshot"
 )
 
 // evaluateHistory collects the history after the last sweep, writes its files and

@@ -12,11 +12,11 @@ import (
 	"io"
 	"time"
 
+	"gossipmap/client"
 	"gossipmap/internal/lab/emulator"
 	"gossipmap/internal/lab/harness/measure"
 	"gossipmap/internal/lab/scenario"
-	"gossipmap/internal/mapper/client"
-	"gossipmap/internal/mapper/measurement"
+	"gossipmap/internal/measurement"
 )
 
 const emulatorStartTimeout = 5 * time.Minute

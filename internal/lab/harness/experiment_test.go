@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/client"
 	"gossipmap/internal/lab/harness/cluster"
 	"gossipmap/internal/lab/harness/process"
-	"gossipmap/internal/mapper/client"
 )
 
 func TestMeasureToleratesAnUnreachableCoordinator(t *testing.T) {

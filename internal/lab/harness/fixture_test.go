@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/client"
 	"gossipmap/internal/lab/harness/cluster"
 	"gossipmap/internal/lab/harness/measure"
 	"gossipmap/internal/lab/scenario"
-	"gossipmap/internal/mapper/client"
-	"gossipmap/internal/mapper/measurement"
-	"gossipmap/internal/mapper/status"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/serve/status"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 
 	"gossipmap/internal/lab/harness/cluster"
 	"gossipmap/internal/lab/scenario"
-	"gossipmap/internal/mapper/measurement"
-	"gossipmap/internal/mapper/status"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/serve/status"
 )
 
 const (

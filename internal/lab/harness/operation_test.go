@@ -8,11 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/client"
 	"gossipmap/internal/lab/scenario"
-	"gossipmap/internal/mapper/client"
-	"gossipmap/internal/mapper/measurement"
-	"gossipmap/internal/mapper/plan"
-	"gossipmap/internal/mapper/status"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/serve/status"
+	"gossipmap/internal/sweep/plan"
 )
 
 const tinyScenario = `

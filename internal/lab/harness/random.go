@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"gossipmap/internal/lab/scenario"
-	"gossipmap/internal/mapper/budget"
+	"gossipmap/internal/leader/budget"
 )
 
 // generatorStream separates the generator's draws from those of the network.

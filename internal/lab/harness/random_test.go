@@ -7,7 +7,7 @@ import (
 
 	"gossipmap/internal/lab/network"
 	"gossipmap/internal/lab/scenario"
-	"gossipmap/internal/mapper/budget"
+	"gossipmap/internal/leader/budget"
 )
 
 func TestGeneratedScenariosAreValidRepeatableAndVaried(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"gossipmap/internal/lab/history"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/score"
-	"gossipmap/internal/mapper/measurement"
+	"gossipmap/internal/measurement"
 )
 
 // formatVersion is the version of report.json and history.json.

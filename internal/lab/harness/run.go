@@ -6,11 +6,11 @@ import (
 	"errors"
 	"slices"
 
+	"gossipmap/client"
 	"gossipmap/internal/lab/harness/cluster"
 	"gossipmap/internal/lab/harness/measure"
 	"gossipmap/internal/lab/scenario"
-	"gossipmap/internal/mapper/client"
-	"gossipmap/internal/mapper/status"
+	"gossipmap/internal/serve/status"
 )
 
 // Run starts a cluster on this machine, runs the scenario's sweeps under its

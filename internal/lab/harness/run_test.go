@@ -9,8 +9,8 @@ import (
 
 	"gossipmap/internal/lab/harness/cluster"
 	"gossipmap/internal/lab/history"
-	"gossipmap/internal/mapper/archive"
-	"gossipmap/internal/mapper/measurement"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/storage/archive"
 )
 
 const isolatedFollower = `[{at: 1s, action: partition, target: follower}]`

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"os"
 
+	"gossipmap/client"
 	"gossipmap/internal/lab/harness/cluster"
 	"gossipmap/internal/lab/harness/measure"
 	"gossipmap/internal/lab/scenario"
-	"gossipmap/internal/mapper/client"
 )
 
 // Serve restarts the coordinators of the finished Run in outputPath, passes their

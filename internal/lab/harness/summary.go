@@ -6,7 +6,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"gossipmap/internal/mapper/measurement"
+	"gossipmap/internal/measurement"
 )
 
 const mebibyte = 1 << 20

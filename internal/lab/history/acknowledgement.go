@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"gossipmap/internal/mapper/measurement"
+	"gossipmap/internal/measurement"
 )
 
 const (

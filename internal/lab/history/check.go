@@ -7,8 +7,8 @@ import (
 	"strings"
 
 	"gossipmap/internal/lab/score"
-	"gossipmap/internal/mapper/measurement"
-	"gossipmap/internal/mapper/snapshot"
+	"gossipmap/internal/measurement"
+	"gossipmap/snapshot"
 )
 
 // maxListedViolations is the number of violations that one error describes.

@@ -8,8 +8,8 @@ import (
 
 	"gossipmap/internal/lab/score"
 	"gossipmap/internal/lab/truth"
-	"gossipmap/internal/mapper/measurement"
-	"gossipmap/internal/mapper/snapshot"
+	"gossipmap/internal/measurement"
+	"gossipmap/snapshot"
 )
 
 // newValidHistory has one link with two proofs, and one uncited observation.

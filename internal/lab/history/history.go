@@ -8,8 +8,8 @@ import (
 
 	"gossipmap/internal/lab/score"
 	"gossipmap/internal/lab/truth"
-	"gossipmap/internal/mapper/measurement"
-	"gossipmap/internal/mapper/snapshot"
+	"gossipmap/internal/measurement"
+	"gossipmap/snapshot"
 )
 
 // History is the record of one run.

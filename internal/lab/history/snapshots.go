@@ -5,7 +5,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"gossipmap/internal/mapper/measurement"
+	"gossipmap/internal/measurement"
 )
 
 func checkSnapshots(h *History) []string {

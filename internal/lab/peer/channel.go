@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"gossipmap/internal/gossip"
+	"gossipmap/gossip"
 )
 
 // initialChannelCapacity fits a batch at the default flood limit.

@@ -3,7 +3,7 @@ package peer
 import (
 	"time"
 
-	"gossipmap/internal/gossip"
+	"gossipmap/gossip"
 )
 
 // digestSequenceCount covers a batch at the default flood limit.

@@ -3,7 +3,7 @@ package peer
 import (
 	"time"
 
-	"gossipmap/internal/gossip"
+	"gossipmap/gossip"
 	"gossipmap/internal/lab/truth"
 )
 

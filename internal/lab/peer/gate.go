@@ -5,7 +5,7 @@ import (
 	"maps"
 	"time"
 
-	"gossipmap/internal/gossip"
+	"gossipmap/gossip"
 )
 
 // BanDuration is how long a peer refuses a sender that it disconnected for flooding.

@@ -16,7 +16,7 @@ import (
 	"slices"
 	"time"
 
-	"gossipmap/internal/gossip"
+	"gossipmap/gossip"
 )
 
 // ignoreDuration is how long a peer ignores an expired channel from which it relayed.

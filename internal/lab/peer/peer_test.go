@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"gossipmap/internal/gossip"
+	"gossipmap/gossip"
 )
 
 type frame = []gossip.Message

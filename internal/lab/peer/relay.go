@@ -3,7 +3,7 @@ package peer
 import (
 	"slices"
 
-	"gossipmap/internal/gossip"
+	"gossipmap/gossip"
 )
 
 // Relay is what a peer sends as the result of one frame. Its slices are never

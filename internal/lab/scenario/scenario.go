@@ -5,7 +5,7 @@ package scenario
 import (
 	"time"
 
-	"gossipmap/internal/gossip"
+	"gossipmap/gossip"
 )
 
 // Scenario is one experiment. The mapper must not see Seed or Network.

@@ -3,7 +3,7 @@ package score
 import (
 	"errors"
 
-	"gossipmap/internal/mapper/snapshot"
+	"gossipmap/snapshot"
 )
 
 // evidenceChecker restates the independence rule without the mapper's inference

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"gossipmap/internal/lab/truth"
-	"gossipmap/internal/mapper/query"
+	"gossipmap/internal/serve/query"
 )
 
 // Recall holds the published share of several sets of true links.

@@ -9,8 +9,8 @@ import (
 
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/truth"
-	"gossipmap/internal/mapper/query"
-	"gossipmap/internal/mapper/snapshot"
+	"gossipmap/internal/serve/query"
+	"gossipmap/snapshot"
 )
 
 // maxExampleCount is the number of violations of one kind that a report describes.

@@ -10,7 +10,7 @@ import (
 
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/truth"
-	"gossipmap/internal/mapper/snapshot"
+	"gossipmap/snapshot"
 )
 
 // fixture is a correct map of five peers, for the window 100, 200, 300.

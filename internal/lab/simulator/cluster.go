@@ -5,11 +5,11 @@ import (
 	"maps"
 	"time"
 
+	"gossipmap/internal/coordinator"
 	"gossipmap/internal/lab/simulator/virtual"
-	"gossipmap/internal/mapper/clock"
-	"gossipmap/internal/mapper/coordinator"
-	"gossipmap/internal/mapper/execute"
-	"gossipmap/internal/mapper/measurement"
+	"gossipmap/internal/leader/execute"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
 )
 
 const (

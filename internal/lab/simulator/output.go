@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"gossipmap/internal/lab/score"
-	"gossipmap/internal/mapper/snapshot"
+	"gossipmap/snapshot"
 )
 
 // ListBrokenPromises describes each promise that a sweep broke. A refusal breaks none.

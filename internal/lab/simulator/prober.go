@@ -8,13 +8,13 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
-	"gossipmap/internal/gossip"
+	"gossipmap/gossip"
+	"gossipmap/internal/control"
 	"gossipmap/internal/lab/network"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator/virtual"
-	"gossipmap/internal/mapper/control"
-	"gossipmap/internal/mapper/measurement"
-	"gossipmap/internal/mapper/probe"
+	"gossipmap/internal/measurement"
+	probe "gossipmap/internal/prober"
 )
 
 // The prober's timers.

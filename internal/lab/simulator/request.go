@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"gossipmap/internal/gossip"
-	"gossipmap/internal/mapper/budget"
-	"gossipmap/internal/mapper/control"
-	"gossipmap/internal/mapper/probe"
+	"gossipmap/gossip"
+	"gossipmap/internal/control"
+	"gossipmap/internal/leader/budget"
+	probe "gossipmap/internal/prober"
 )
 
 // request is an unanswered query: part of a granted write, or of the check if grant is 0.

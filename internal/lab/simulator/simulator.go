@@ -14,10 +14,10 @@ import (
 	"gossipmap/internal/lab/score"
 	"gossipmap/internal/lab/simulator/virtual"
 	"gossipmap/internal/lab/truth"
-	"gossipmap/internal/mapper/budget"
-	"gossipmap/internal/mapper/execute"
-	"gossipmap/internal/mapper/measurement"
-	"gossipmap/internal/mapper/snapshot"
+	"gossipmap/internal/leader/budget"
+	"gossipmap/internal/leader/execute"
+	"gossipmap/internal/measurement"
+	"gossipmap/snapshot"
 )
 
 // DefaultMaxWindow is the default of Options.MaxWindow.

@@ -14,9 +14,9 @@ import (
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/score"
 	"gossipmap/internal/lab/truth"
-	"gossipmap/internal/mapper/measurement"
-	"gossipmap/internal/mapper/snapshot"
-	"gossipmap/internal/mapper/verify"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/verify"
+	"gossipmap/snapshot"
 )
 
 func parseScenario(t *testing.T, overrides ...string) *scenario.Scenario {

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"gossipmap/internal/gossip"
-	"gossipmap/internal/mapper/coordinator"
-	"gossipmap/internal/mapper/measurement"
-	"gossipmap/internal/mapper/sweep"
+	"gossipmap/gossip"
+	"gossipmap/internal/coordinator"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep"
 )
 
 // The virtual times that the engine takes to plan a batch and to apply a result.

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"gossipmap/internal/mapper/snapshot"
+	"gossipmap/snapshot"
 )
 
 type peerRow struct {

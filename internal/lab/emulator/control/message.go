@@ -6,7 +6,7 @@ package control
 import (
 	"time"
 
-	"gossipmap/internal/gossip"
+	"gossipmap/gossip"
 	"gossipmap/internal/lab/emulator/mesh"
 	"gossipmap/internal/lab/network"
 	"gossipmap/internal/lab/scenario"

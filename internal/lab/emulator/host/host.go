@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"gossipmap/internal/gossip"
-	"gossipmap/internal/gossip/wire"
+	"gossipmap/gossip"
+	"gossipmap/gossip/wire"
 	"gossipmap/internal/lab/emulator/control"
 	"gossipmap/internal/lab/emulator/mesh"
 	"gossipmap/internal/lab/emulator/reactor"

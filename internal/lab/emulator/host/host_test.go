@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gossipmap/internal/gossip"
-	"gossipmap/internal/gossip/wire"
+	"gossipmap/gossip"
+	"gossipmap/gossip/wire"
 	"gossipmap/internal/lab/emulator/control"
 	"gossipmap/internal/lab/emulator/mesh"
 	"gossipmap/internal/lab/emulator/reactor"

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"time"
 
-	"gossipmap/internal/gossip"
+	"gossipmap/gossip"
 	"gossipmap/internal/lab/emulator/control"
 	"gossipmap/internal/lab/network"
 	"gossipmap/internal/lab/peer"

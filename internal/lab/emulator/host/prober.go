@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"gossipmap/internal/gossip/wire"
+	"gossipmap/gossip/wire"
 	"gossipmap/internal/lab/emulator/reactor"
 	"gossipmap/internal/lab/network"
 	"gossipmap/internal/lab/peer"

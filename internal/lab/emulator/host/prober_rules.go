@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"gossipmap/internal/gossip"
-	"gossipmap/internal/gossip/wire"
+	"gossipmap/gossip"
+	"gossipmap/gossip/wire"
 )
 
 const reasonPeerLeft = "the peer has left the network"

@@ -3,7 +3,7 @@ package host
 import (
 	"time"
 
-	"gossipmap/internal/gossip"
+	"gossipmap/gossip"
 	"gossipmap/internal/lab/network"
 )
 

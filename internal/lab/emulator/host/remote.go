@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"gossipmap/internal/gossip"
-	"gossipmap/internal/gossip/wire"
+	"gossipmap/gossip"
+	"gossipmap/gossip/wire"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"iter"
 	"time"
 
-	"gossipmap/internal/mapper/client"
+	"gossipmap/client"
 )
 
 type requestFunc[Value any] func(context.Context, coordinator) (Value, error)

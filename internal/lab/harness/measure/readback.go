@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"gossipmap/internal/lab/history"
-	"gossipmap/internal/mapper/measurement"
+	"gossipmap/internal/measurement"
 )
 
 const readBackConcurrency = 8

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"gossipmap/client"
 	"gossipmap/internal/lab/history"
-	"gossipmap/internal/mapper/client"
 )
 
 const (

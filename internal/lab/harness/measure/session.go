@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"gossipmap/client"
 	"gossipmap/internal/lab/history"
-	"gossipmap/internal/mapper/client"
-	"gossipmap/internal/mapper/status"
+	"gossipmap/internal/serve/status"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 	"net/http"
 	"time"
 
+	"gossipmap/client"
 	"gossipmap/internal/lab/history"
-	"gossipmap/internal/mapper/client"
-	"gossipmap/internal/mapper/measurement"
-	"gossipmap/internal/mapper/status"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/serve/status"
 )
 
 const (

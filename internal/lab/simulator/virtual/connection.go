@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"gossipmap/internal/gossip"
+	"gossipmap/gossip"
 	"gossipmap/internal/lab/network"
 	"gossipmap/internal/lab/peer"
 	"gossipmap/internal/lab/scenario"

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"gossipmap/internal/gossip"
+	"gossipmap/gossip"
 	"gossipmap/internal/lab/network"
 	"gossipmap/internal/lab/peer"
 )

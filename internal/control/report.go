@@ -1,0 +1,93 @@
+package control
+
+import (
+	"fmt"
+	"regexp"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"gossipmap/internal/leader/budget"
+	"gossipmap/internal/measurement"
+)
+
+// ProtocolVersion is the version of the messages in this package.
+const ProtocolVersion = 2
+
+// namePattern keeps names usable in observation IDs, URLs and file names.
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// Hello identifies a prober process.
+type Hello struct {
+	Version      int
+	Name, Region string
+	// Incarnation is a random number that the process draws when it starts.
+	Incarnation uint64
+}
+
+// Validate returns an error that names the first invalid field.
+func (h Hello) Validate() error {
+	switch {
+	case h.Version != ProtocolVersion:
+		return fmt.Errorf("control protocol version is %d, expected %d", h.Version, ProtocolVersion)
+	case !namePattern.MatchString(h.Name):
+		return fmt.Errorf("prober name %q does not match %s", h.Name, namePattern)
+	case !namePattern.MatchString(h.Region):
+		return fmt.Errorf("prober region %q does not match %s", h.Region, namePattern)
+	}
+	return nil
+}
+
+// Report is a message from a prober. Exactly one field is set.
+type Report struct {
+	Heartbeat   *Heartbeat               `cbor:",omitempty"`
+	Observation *measurement.Observation `cbor:",omitempty"`
+}
+
+// Heartbeat renews the prober's lease and reports what changed.
+type Heartbeat struct {
+	Time time.Duration
+	// CommandSentAt is SentAt of the latest Command, received at CommandReceivedAt.
+	CommandSentAt, CommandReceivedAt time.Duration
+	// ClockOrigin is that of the latest Scope.
+	ClockOrigin time.Time
+	// WallOrigins holds the same moment by the prober's wall clock, as read when the
+	// process started and as read now. They differ after a clock step.
+	WallOrigins [2]time.Time
+	// Lag is the smoothed scheduling delay of the process.
+	Lag time.Duration
+	// Sweep is the sweep to which the peer indexes below refer.
+	Sweep measurement.SweepID
+	// Usable, if it changed, is the set of peers whose connection answers queries.
+	Usable  *bitset.BitSet `cbor:",omitempty"`
+	Updates []*Update      `cbor:",omitempty"`
+}
+
+// UpdateKind is the type of event that an Update reports.
+type UpdateKind uint8
+
+// The kinds of update.
+const (
+	// UpdateStaged: the peers hold their versions of all layers.
+	UpdateStaged UpdateKind = iota
+	// UpdateReleased: the peers echoed or hold the release.
+	UpdateReleased
+	// UpdateHit: the sinks in Hits relayed a marker.
+	UpdateHit
+	// UpdateAnswered: the peers have processed their write of the grant.
+	UpdateAnswered
+	// UpdateFailed: the peers' writes were not sent, or can no longer arrive.
+	UpdateFailed
+)
+
+// Update reports events of one kind in one batch. None happened later than At.
+type Update struct {
+	_     struct{} `cbor:",toarray"`
+	Kind  UpdateKind
+	Batch measurement.BatchID
+	// Grant is set for UpdateAnswered and UpdateFailed.
+	Grant budget.GrantID
+	Peers []measurement.PeerIndex
+	Hits  []measurement.Probe
+	At    time.Duration
+}

@@ -1,0 +1,106 @@
+package coordinator
+
+import (
+	"context"
+	"maps"
+	"reflect"
+	"time"
+
+	"gossipmap/internal/storage/archive"
+)
+
+// A leader that lacks probers announces a shortage, and a follower that enough probers
+// reach requests the leadership; see journal/leadership-transfer.md. The delays are
+// counted in polls, so that a pause of the process does not exhaust them.
+const (
+	shortagePollInterval = 250 * time.Millisecond
+	// announcementPollCount is the number of consecutive polls in which a leader lacks
+	// probers before it announces that.
+	announcementPollCount = 12
+	// requestPollCount is the number of consecutive polls in which a follower has enough
+	// probers before it requests the leadership. If they reach the leader too, the leader
+	// withdraws its announcement meanwhile.
+	requestPollCount = 8
+)
+
+func (l *leader) setPeerCount(peerCount int) {
+	l.runLocked(func(time.Time) { l.peerCount = peerCount })
+}
+
+// findShortage returns nil if enough probers are working.
+func (l *leader) findShortage() (shortage *archive.Shortage) {
+	l.runLocked(func(now time.Time) {
+		if requiredCount := l.countRequiredProbers(l.peerCount); l.fleet.CountWorking(now) < requiredCount {
+			shortage = &archive.Shortage{Term: l.term, RequiredCount: requiredCount, Drained: maps.Clone(l.fleet.Drained)}
+		}
+	})
+	return shortage
+}
+
+// announceShortages keeps the announcement current until the leadership ends.
+func (l *leader) announceShortages() error {
+	var announced *archive.Shortage
+	for pollCount := 1; ; pollCount++ {
+		if err := sleep(l.ctx, shortagePollInterval); err != nil {
+			return err
+		}
+		shortage := l.findShortage()
+		if shortage == nil {
+			pollCount = 0
+		} else if pollCount < announcementPollCount {
+			continue
+		}
+		if !reflect.DeepEqual(shortage, announced) {
+			if err := l.writer.SetShortage(l.ctx, shortage); err != nil {
+				return err
+			}
+			announced = shortage
+		}
+	}
+}
+
+// watchShortages requests the leadership whenever this member has the probers that the
+// leader lacks, until ctx ends.
+func (c *Coordinator) watchShortages(ctx context.Context) {
+	var previous *archive.Shortage
+	for pollCount := 1; sleep(ctx, shortagePollInterval) == nil; pollCount++ {
+		shortage, member := c.archive.GetShortage(), c.node.GetStatus()
+		switch {
+		case shortage == nil, member.Leader == "", member.Leader == member.Name:
+		case !reflect.DeepEqual(shortage, previous):
+			c.closeIdleConnections()
+		case c.countConnectedProbers(shortage.Drained) < shortage.RequiredCount:
+		case pollCount < requestPollCount:
+			continue
+		default:
+			err := c.node.RequestLeadership(ctx)
+			c.logger.Warn("requested the leadership: the leader has too few probers",
+				"leader", member.Leader, "required_count", shortage.RequiredCount, "error", err)
+		}
+		previous, pollCount = shortage, 0
+	}
+}
+
+// closeIdleConnections closes the connections without a session. They carry no traffic,
+// so they also stay open to a paused or partitioned prober. A working one connects again.
+func (c *Coordinator) closeIdleConnections() {
+	c.runLocked(func(time.Time) {
+		for connection := range c.connections {
+			if c.findSessionLeader(connection) == nil {
+				connection.Close()
+			}
+		}
+	})
+}
+
+func (c *Coordinator) countConnectedProbers(drained map[string]bool) int {
+	names := map[string]bool{}
+	c.runLocked(func(time.Time) {
+		for connection := range c.connections {
+			if !drained[connection.hello.Name] {
+				names[connection.hello.Name] = true
+			}
+		}
+	})
+	return len(names)
+}

@@ -1,0 +1,82 @@
+package measurement
+
+import (
+	"time"
+
+	"gossipmap/gossip"
+)
+
+// SweepID identifies a sweep. IDs start at 1 and increase.
+type SweepID uint64
+
+// Outcome is the state of a sweep.
+type Outcome string
+
+// The outcomes of a sweep. Only OutcomeRunning can change.
+const (
+	OutcomeRunning   Outcome = "running"
+	OutcomePublished Outcome = "published"
+	OutcomeRefused   Outcome = "refused"
+	OutcomeCancelled Outcome = "cancelled"
+)
+
+// Settings are the operator's parameters. They are fixed when a sweep starts.
+type Settings struct {
+	gossip.Rules
+	// Budget is the marked-message limit that the mapper keeps, at most FloodLimit.
+	Budget int `json:"budget"`
+	// MaxLinkDelay is the longest time that a marker is assumed to need for a link.
+	MaxLinkDelay time.Duration `json:"max_link_delay_ns"`
+	// MaxFalseLinks is the expected false-link count above which a map is refused.
+	MaxFalseLinks float64 `json:"max_false_links"`
+	// MaxWindow is the longest duration of a sweep.
+	MaxWindow time.Duration `json:"max_window_ns"`
+	// Planner names the planning strategy. The empty string selects the default.
+	Planner string `json:"planner,omitempty"`
+	// RelayModel names the relation between a link's delay and a marker's transit
+	// time. The empty string selects immediate relay.
+	RelayModel string `json:"relay_model,omitempty"`
+	// ExclusiveChannels requires each second proof to come from an exclusive batch.
+	// It needs peers that expire a channel after gossip.ChannelExpiry.
+	ExclusiveChannels bool `json:"exclusive_channels,omitempty"`
+}
+
+// Sweep is the stored record of one attempt to map the network.
+type Sweep struct {
+	ID       SweepID  `json:"id"`
+	Settings Settings `json:"settings"`
+	// WarmStart is the number of the snapshot that guides planning, or 0.
+	WarmStart uint64 `json:"warm_start,omitempty"`
+	// ScheduledFor is the schedule slot that the sweep serves. It is zero for a
+	// sweep that a client requested.
+	ScheduledFor time.Time `json:"scheduled_for,omitzero"`
+	StartedAt    time.Time `json:"started_at"`
+	EndedAt      time.Time `json:"ended_at,omitzero"`
+	Outcome      Outcome   `json:"outcome"`
+	Reason       string    `json:"reason,omitempty"`
+	// Snapshot is the number of the published snapshot, or 0.
+	Snapshot           uint64 `json:"snapshot,omitempty"`
+	BatchCount         int    `json:"batch_count"`
+	LayerCount         int    `json:"layer_count"`
+	PeakProbesInFlight int    `json:"peak_probes_in_flight"`
+}
+
+// Event is one entry of a sweep's saved log. Exactly one field is set. Applying
+// the events in order rebuilds the state of inference.
+type Event struct {
+	Roster  *RosterChange
+	Result  *Result
+	Instant *time.Time
+}
+
+// Progress describes a running sweep.
+type Progress struct {
+	Phase string `json:"phase"`
+	// Fraction estimates the elapsed share of the sweep's duration, from 0 to 1.
+	Fraction       float64 `json:"fraction"`
+	PeerCount      int     `json:"peer_count"`
+	UndecidedPairs int64   `json:"undecided_pairs"`
+	CandidateLinks int     `json:"candidate_links"`
+	ProvedOnce     int     `json:"proved_once"`
+	ProvedTwice    int     `json:"proved_twice"`
+}

@@ -1,0 +1,105 @@
+package analysis
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"gossipmap/snapshot"
+)
+
+// edge is a link between the peers with indexes a and b. Its delay is in milliseconds.
+type edge struct {
+	a, b  int32
+	delay float64
+}
+
+// graph is an immutable undirected graph in compressed sparse row form.
+type graph struct {
+	// peers is sorted by ID.
+	peers []snapshot.Peer
+	edges []edge
+	// The neighbors of peer p, and the delays to them, are at offsets[p]:offsets[p+1].
+	offsets   []int32
+	neighbors []int32
+	delays    []float64
+}
+
+// buildGraph returns the graph of the peers that are measured or have a link.
+func buildGraph(source *snapshot.Snapshot) (*graph, error) {
+	isLinked := make(map[string]bool, len(source.Peers))
+	for _, link := range source.Links {
+		isLinked[link.A], isLinked[link.B] = true, true
+	}
+	peers := slices.DeleteFunc(slices.Clone(source.Peers), func(peer snapshot.Peer) bool {
+		return peer.Status != snapshot.StatusMeasured && !isLinked[peer.ID]
+	})
+	slices.SortFunc(peers, func(a, b snapshot.Peer) int { return cmp.Compare(a.ID, b.ID) })
+	indexes := make(map[string]int32, len(peers))
+	for index, peer := range peers {
+		indexes[peer.ID] = int32(index)
+	}
+	edges := make([]edge, len(source.Links))
+	for index, link := range source.Links {
+		a, hasA := indexes[link.A]
+		b, hasB := indexes[link.B]
+		if !hasA || !hasB || a == b {
+			return nil, fmt.Errorf("links[%d] joins %q and %q: expected two different peers of the snapshot", index, link.A, link.B)
+		}
+		edges[index] = edge{min(a, b), max(a, b), link.Delay.Estimate}
+	}
+	slices.SortFunc(edges, func(x, y edge) int { return cmp.Compare(packPair(x.a, x.b), packPair(y.a, y.b)) })
+	return newGraph(peers, edges), nil
+}
+
+// packPair returns a key that is the same for both orders of a and b.
+func packPair(a, b int32) uint64 { return uint64(min(a, b))<<32 | uint64(max(a, b)) }
+
+func newGraph(peers []snapshot.Peer, edges []edge) *graph {
+	g := &graph{
+		peers: peers, edges: edges, offsets: make([]int32, len(peers)+1),
+		neighbors: make([]int32, 2*len(edges)), delays: make([]float64, 2*len(edges)),
+	}
+	for _, link := range edges {
+		g.offsets[link.a+1]++
+		g.offsets[link.b+1]++
+	}
+	for peer := range peers {
+		g.offsets[peer+1] += g.offsets[peer]
+	}
+	next := slices.Clone(g.offsets)
+	addArc := func(from, to int32, delay float64) {
+		g.neighbors[next[from]], g.delays[next[from]] = to, delay
+		next[from]++
+	}
+	for _, link := range edges {
+		addArc(link.a, link.b, link.delay)
+		addArc(link.b, link.a, link.delay)
+	}
+	return g
+}
+
+func (g *graph) getPeerCount() int32 { return int32(len(g.peers)) }
+
+func (g *graph) getNeighbors(peer int32) []int32 {
+	return g.neighbors[g.offsets[peer]:g.offsets[peer+1]]
+}
+
+func (g *graph) getDelays(peer int32) []float64 { return g.delays[g.offsets[peer]:g.offsets[peer+1]] }
+
+func (g *graph) getDegree(peer int32) int { return int(g.offsets[peer+1] - g.offsets[peer]) }
+
+// shufflePeers returns the peers in the order of the SHA-256 of "SEED:TRIAL:ID".
+// Adding or removing a peer does not change the relative order of the others.
+func (g *graph) shufflePeers(seed uint64, trial int) []int32 {
+	order, keys := make([]int32, len(g.peers)), make([]uint64, len(g.peers))
+	prefix := fmt.Sprintf("%d:%d:", seed, trial)
+	for index, peer := range g.peers {
+		digest := sha256.Sum256([]byte(prefix + peer.ID))
+		order[index], keys[index] = int32(index), binary.BigEndian.Uint64(digest[:])
+	}
+	slices.SortFunc(order, func(a, b int32) int { return cmp.Compare(keys[a], keys[b]) })
+	return order
+}

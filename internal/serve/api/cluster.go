@@ -1,0 +1,76 @@
+package api
+
+import (
+	_ "embed" // openapi.yaml
+	"errors"
+	"io"
+	"net/http"
+
+	"gossipmap/internal/serve/status"
+	"gossipmap/internal/storage/replica"
+)
+
+//go:embed openapi.yaml
+var openAPIDocument string
+
+func getOpenAPI(w http.ResponseWriter, r *http.Request) error {
+	newDocument([]byte(openAPIDocument), "application/yaml").serve(w, r)
+	return nil
+}
+
+func (s *server) getHealth(w http.ResponseWriter, _ *http.Request) error {
+	select {
+	case <-s.Node.Done():
+		return newStatusError(http.StatusServiceUnavailable, "the replica has stopped")
+	default:
+		return writeJSON(w, http.StatusOK, map[string]string{"status": "ok"})
+	}
+}
+
+// getReadiness requires a quorum and a replica that has caught up.
+func (s *server) getReadiness(w http.ResponseWriter, r *http.Request) error {
+	if err := s.Node.AwaitReadIndex(r.Context()); err != nil {
+		return err
+	}
+	return s.getHealth(w, r)
+}
+
+func (s *server) getMetrics(w http.ResponseWriter, r *http.Request) error {
+	s.metricsHandler.ServeHTTP(w, r)
+	return nil
+}
+
+func (s *server) getNode(w http.ResponseWriter, _ *http.Request) error {
+	return writeJSON(w, http.StatusOK, s.Node.GetStatus())
+}
+
+func (s *server) getCluster(r *http.Request, _ []byte) (any, error) {
+	return s.Controller.GetCluster(r.Context())
+}
+
+func (s *server) setProberDrained(r *http.Request, _ []byte) (any, error) {
+	return nil, s.Controller.SetProberDrained(r.Context(), r.PathValue("name"), r.Method == http.MethodPut)
+}
+
+func (s *server) setMemberAddress(r *http.Request, body []byte) (any, error) {
+	var request struct {
+		Address string `json:"address"`
+	}
+	if err := decodeBody(body, &request); err != nil {
+		return nil, err
+	}
+	if err := s.Access.CheckAddress(request.Address); err != nil {
+		return nil, &statusError{err, http.StatusBadRequest}
+	}
+	err := s.Node.SetMemberAddress(r.Context(), r.PathValue("name"), request.Address)
+	if errors.Is(err, replica.ErrNotLeader) {
+		return nil, &status.NotLeaderError{LeaderURL: s.Archive.GetLeaderURL()}
+	}
+	return nil, err
+}
+
+func (s *server) getBackup(w http.ResponseWriter, r *http.Request) error {
+	return s.backups.run(r.Context(), func() error {
+		return streamFile(w, r, "gossipmap.backup", func(output io.Writer) error { return s.Archive.Backup(r.Context(), output) })
+	})
+}

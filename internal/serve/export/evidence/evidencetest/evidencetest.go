@@ -1,0 +1,106 @@
+// Package evidencetest produces small snapshots that follow from their events.
+package evidencetest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/gossip"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/codec"
+	"gossipmap/internal/sweep"
+	"gossipmap/snapshot"
+)
+
+const (
+	batchPeriod   = 10 * time.Second
+	maxBatchCount = 1000
+)
+
+// Sweep is a finished sweep.
+type Sweep struct {
+	Record   measurement.Sweep
+	Events   []measurement.Event
+	Snapshot *snapshot.Snapshot
+}
+
+// EncodeEvents yields the encoding of each of the sweep's events.
+func (s *Sweep) EncodeEvents(yield func([]byte, error) bool) {
+	for _, event := range s.Events {
+		if !yield(codec.Marshal(event)) {
+			return
+		}
+	}
+}
+
+// RunSweep runs the real sweep engine on a network in which peers 0 and 1 are
+// linked, peers 2 and 3, and so on. No marker travels further than one link, so
+// the observations need no emulator.
+func RunSweep(t testing.TB, id measurement.SweepID, peerIDs ...string) *Sweep {
+	t.Helper()
+	now := time.Date(2027, time.January, int(id), 0, 0, 0, 0, time.UTC)
+	s := &Sweep{Record: measurement.Sweep{ID: id, StartedAt: now, Outcome: measurement.OutcomeRunning, Settings: newSettings()}}
+	engine, err := sweep.New(s.Record, nil, 1)
+	require.NoError(t, err)
+	applyEvent := func(event measurement.Event) {
+		engine.Apply(event)
+		s.Events = append(s.Events, event)
+		now = now.Add(batchPeriod)
+	}
+	applyEvent(measurement.Event{Roster: newRoster(peerIDs, now)})
+	for batchID := measurement.BatchID(1); engine.GetStep() != sweep.StepPublish; batchID++ {
+		require.Less(t, int(batchID), maxBatchCount, "the sweep does not end")
+		if engine.GetStep() == sweep.StepCommitInstant {
+			applyEvent(measurement.Event{Instant: new(now)})
+		} else if plan, exists := engine.PlanBatch(measurement.Constraints{Batch: batchID, Shape: measurement.Shape{LayerCount: 5, SinkRoleLimit: 1}}); exists {
+			batch := &measurement.Batch{Plan: plan, ID: batchID, Sweep: id, PeerCount: len(peerIDs), ReleasedAt: now, CheckedAt: now.Add(batchPeriod / 2)}
+			applyEvent(measurement.Event{Result: executeBatch(batch)})
+		}
+	}
+	s.Snapshot, err = engine.BuildSnapshot(now)
+	require.NoError(t, err)
+	return s
+}
+
+func newSettings() measurement.Settings {
+	return measurement.Settings{
+		Rules:  gossip.Rules{FloodLimit: 10, ReplaceBumpPercent: 10},
+		Budget: 10, MaxLinkDelay: 3 * time.Second, MaxFalseLinks: 1, MaxWindow: 6 * time.Hour,
+	}
+}
+
+func newRoster(peerIDs []string, at time.Time) *measurement.RosterChange {
+	change := &measurement.RosterChange{At: at}
+	for _, id := range peerIDs {
+		change.Joined = append(change.Joined, gossip.DirectoryEntry{ID: id, Region: "europe"})
+	}
+	return change
+}
+
+func executeBatch(batch *measurement.Batch) *measurement.Result {
+	result := &measurement.Result{Batch: batch}
+	for _, prober := range []string{"p0", "p1"} {
+		observation := &measurement.Observation{Sweep: batch.Sweep, Batch: batch.ID, Prober: prober, EpochTime: batch.ReleasedAt}
+		for peer := range measurement.PeerIndex(batch.PeerCount) {
+			observePeer(observation, batch.Layers, peer)
+		}
+		result.Observations = append(result.Observations, observation)
+		batch.Observations = append(batch.Observations, observation.ID())
+	}
+	return result
+}
+
+func observePeer(observation *measurement.Observation, layers []measurement.Layer, peer measurement.PeerIndex) {
+	allLayers := measurement.LayerMask(1<<len(layers) - 1)
+	record := measurement.PeerRecord{Peer: peer, EchoAt: 20_000, Echoed: allLayers, Held: allLayers, RoundTrip: 20_000}
+	for index, layer := range layers {
+		if neighbor := peer ^ 1; slices.Contains(layer.Sinks, peer) && slices.Contains(layer.Sources, neighbor) {
+			record.Held &^= 1 << index
+			observation.Hits = append(observation.Hits, measurement.Hit{Peer: peer, Source: neighbor, Layer: uint8(index), At: 60_000, BeforeCheck: true})
+		}
+	}
+	observation.Peers = append(observation.Peers, record)
+}

@@ -1,0 +1,116 @@
+package evidence
+
+import (
+	"archive/tar"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"gossipmap/snapshot"
+)
+
+// maxEntryBytes bounds the memory that one entry of an untrusted archive can use.
+const maxEntryBytes = 1 << 30
+
+// archiveReader reads the entries of a decompressed archive in order.
+type archiveReader struct {
+	stream     io.Reader
+	archive    *tar.Reader
+	isVersion1 bool
+	// checksumList is the content of SHA256SUMS, once readEvents has ended.
+	checksumList string
+}
+
+func (r *archiveReader) readEntry() (string, []byte, error) {
+	header, err := r.archive.Next()
+	if err != nil {
+		return "", nil, fmt.Errorf("file is truncated, corrupt or not an archive from `gossipmap evidence`: %w", err)
+	}
+	if header.Size < 0 || header.Size > maxEntryBytes {
+		return "", nil, fmt.Errorf("archive entry %q has %d bytes, but the limit is %d", header.Name, header.Size, maxEntryBytes)
+	}
+	data := make([]byte, header.Size)
+	if _, err := io.ReadFull(r.archive, data); err != nil {
+		return "", nil, fmt.Errorf("archive entry %q is truncated or corrupt: %w", header.Name, err)
+	}
+	return header.Name, data, nil
+}
+
+func (r *archiveReader) readNamedEntry(expectedName string) ([]byte, error) {
+	name, data, err := r.readEntry()
+	if err != nil {
+		return nil, err
+	}
+	return data, checkEntryName(name, expectedName)
+}
+
+// readDocument checks the format and returns the snapshot's document.
+func (r *archiveReader) readDocument() ([]byte, error) {
+	marker, err := r.readNamedEntry(formatEntry)
+	if err != nil {
+		return nil, err
+	}
+	r.isVersion1 = string(marker) == formatMarkerVersion1
+	if !r.isVersion1 && string(marker) != formatMarker {
+		return nil, fmt.Errorf("archive format is %.40q, but this program reads up to %q", marker, formatMarker)
+	}
+	return r.readNamedEntry(snapshotEntry)
+}
+
+// readEvents yields the entries up to SHA256SUMS.
+func (r *archiveReader) readEvents(yield func([]byte, error) bool) {
+	for index := 0; ; index++ {
+		name, data, err := r.readEntry()
+		if name == checksumEntry {
+			r.checksumList = string(data)
+			return
+		}
+		if err == nil {
+			err = checkEntryName(name, getEventEntry(index))
+		}
+		if !yield(data, err) || err != nil {
+			return
+		}
+	}
+}
+
+// readEnd compares SHA256SUMS with actual and returns the manifest, or nil for version 1.
+func (r *archiveReader) readEnd(actual Checksums) (*snapshot.Manifest, error) {
+	expectedList := string(actual.formatList())
+	if r.isVersion1 {
+		expectedList = formatChecksumLine(sha256.Sum256([]byte(formatMarkerVersion1)), formatEntry) + expectedList
+	}
+	if r.checksumList != expectedList {
+		return nil, fmt.Errorf("archive entries do not match %s: the archive was modified", checksumEntry)
+	}
+	if r.isVersion1 {
+		return nil, r.checkStreamEnd()
+	}
+	data, err := r.readNamedEntry(manifestEntry)
+	if err != nil {
+		return nil, err
+	}
+	var manifest snapshot.Manifest
+	if err := json.Unmarshal(data, &manifest); err != nil {
+		return nil, fmt.Errorf("archive entry %q: %w", manifestEntry, err)
+	}
+	return &manifest, r.checkStreamEnd()
+}
+
+func (r *archiveReader) checkStreamEnd() error {
+	_, entryErr := r.archive.Next()
+	_, streamErr := io.ReadFull(r.stream, make([]byte, 1))
+	if !errors.Is(entryErr, io.EOF) || !errors.Is(streamErr, io.EOF) {
+		return errors.New("archive is corrupt or has data after its last entry")
+	}
+	return nil
+}
+
+func checkEntryName(name, expected string) error {
+	if name != expected {
+		return fmt.Errorf("archive has entry %q where %q is expected", name, expected)
+	}
+	return nil
+}

@@ -1,0 +1,161 @@
+package evidence
+
+import (
+	"archive/tar"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"iter"
+
+	"github.com/klauspost/compress/zstd"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/codec"
+	"gossipmap/internal/platform/parallel"
+	"gossipmap/internal/verify"
+	"gossipmap/snapshot"
+)
+
+// maxWindowBytes bounds the decompressor's memory for an untrusted archive.
+const maxWindowBytes = 128 << 20
+
+// Report is the result of checking a snapshot against its evidence and its manifest.
+type Report struct {
+	Snapshot uint64 `json:"snapshot"`
+	Verified bool   `json:"verified"`
+	// Reason is empty if Verified is true.
+	Reason    string `json:"reason,omitempty"`
+	LinkCount int    `json:"link_count"`
+	// ObservationCount counts the observations up to the first contradiction.
+	ObservationCount int `json:"observation_count"`
+	// SnapshotSHA256 and EvidenceDigest are computed from the bytes that were read.
+	SnapshotSHA256 string `json:"snapshot_sha256"`
+	EvidenceDigest string `json:"evidence_digest"`
+}
+
+// AddFailure makes the report a failure. The first reason is kept.
+func (r *Report) AddFailure(reason string) {
+	if r.Verified {
+		r.Verified, r.Reason = false, reason
+	}
+}
+
+// VerifyEvents checks a snapshot's document against its sweep's events, and both against
+// manifest. An error means that the input could not be read; a contradiction is in the Report.
+func VerifyEvents(manifest snapshot.Manifest, document []byte, events Events) (Report, error) {
+	v, err := runVerification(document, events)
+	if err != nil {
+		return Report{}, err
+	}
+	return v.buildReport(&manifest), nil
+}
+
+// VerifyArchive is VerifyEvents for the output of WriteArchive.
+func VerifyArchive(r io.Reader) (Report, error) {
+	decompressor, err := zstd.NewReader(r, zstd.WithDecoderMaxWindow(maxWindowBytes))
+	if err != nil {
+		return Report{}, err
+	}
+	defer decompressor.Close()
+	reader := &archiveReader{stream: decompressor, archive: tar.NewReader(decompressor)}
+	document, err := reader.readDocument()
+	if err != nil {
+		return Report{}, err
+	}
+	v, err := runVerification(document, reader.readEvents)
+	if err != nil {
+		return Report{}, err
+	}
+	manifest, err := reader.readEnd(v.checksums)
+	if err != nil {
+		return Report{}, err
+	}
+	return v.buildReport(manifest), nil
+}
+
+// verification is one pass over a document and its events.
+type verification struct {
+	nextEvent        func() ([]byte, error, bool)
+	readErr          error
+	checksums        Checksums
+	observationCount int
+	contradiction    error
+	// actual is the manifest of what was read.
+	actual snapshot.Manifest
+}
+
+// runVerification reads events to their end, even if the check stops earlier.
+func runVerification(document []byte, events Events) (*verification, error) {
+	published, err := snapshot.Decode(document)
+	if err != nil {
+		return nil, err
+	}
+	nextEvent, stop := iter.Pull2(events)
+	defer stop()
+	v := &verification{nextEvent: nextEvent, checksums: Checksums{Document: sha256.Sum256(document)}}
+	v.actual = snapshot.NewManifest(published, len(document), v.checksums.Document)
+	v.contradiction = verify.CheckSnapshot(published, v.decodeEvents)
+	v.readRemainingEvents(func([]byte) bool { return true })
+	v.actual.EvidenceDigest = v.checksums.ComputeDigest()
+	return v, v.readErr
+}
+
+// readRemainingEvents resumes the iteration over the events and records their checksums.
+func (v *verification) readRemainingEvents(yield func([]byte) bool) {
+	for v.readErr == nil {
+		data, err, exists := v.nextEvent()
+		if v.readErr = err; err != nil || !exists {
+			return
+		}
+		v.checksums.Events = append(v.checksums.Events, sha256.Sum256(data))
+		if !yield(data) {
+			return
+		}
+	}
+}
+
+func (v *verification) decodeEvents(yield func(measurement.Event, error) bool) {
+	for event, err := range parallel.Map(v.readRemainingEvents, decodeEvent) {
+		if event.Result != nil {
+			v.observationCount += len(event.Result.Observations)
+		}
+		if !yield(event, err) {
+			return
+		}
+	}
+}
+
+func decodeEvent(data []byte) (measurement.Event, error) {
+	var event measurement.Event
+	err := codec.Unmarshal(data, &event)
+	return event, err
+}
+
+// buildReport compares what was read with recorded, unless that is nil.
+func (v *verification) buildReport(recorded *snapshot.Manifest) Report {
+	report := Report{
+		Snapshot: v.actual.Number, Verified: true, LinkCount: v.actual.LinkCount, ObservationCount: v.observationCount,
+		SnapshotSHA256: v.actual.SHA256, EvidenceDigest: v.actual.EvidenceDigest,
+	}
+	err := v.contradiction
+	if err == nil && recorded != nil {
+		err = compareManifests(v.actual, *recorded)
+	}
+	if err != nil {
+		report.AddFailure(err.Error())
+	}
+	return report
+}
+
+func compareManifests(actual, recorded snapshot.Manifest) error {
+	switch {
+	case actual.SHA256 != recorded.SHA256:
+		return fmt.Errorf("the document has SHA-256 %s, but was published with %q", actual.SHA256, recorded.SHA256)
+	case actual.EvidenceDigest != recorded.EvidenceDigest && recorded.EvidenceDigest != "":
+		return fmt.Errorf("the evidence has digest %s, but was published with %q", actual.EvidenceDigest, recorded.EvidenceDigest)
+	}
+	if actual.EvidenceDigest = recorded.EvidenceDigest; actual != recorded {
+		return fmt.Errorf("the manifest is %+v, but the document gives %+v", recorded, actual)
+	}
+	return nil
+}

@@ -1,0 +1,122 @@
+// Package export converts a snapshot to CSV, GraphML and Parquet. The three
+// formats take their columns from the row types in rows.go.
+package export
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+
+	"gossipmap/snapshot"
+)
+
+// The errors of an export. They are returned wrapped.
+var (
+	ErrInvalidOptions  = errors.New("invalid export")
+	ErrUnrepresentable = errors.New("the format cannot represent the snapshot")
+)
+
+// Format is a file format. Its value is also the file name extension.
+type Format string
+
+// The formats.
+const (
+	FormatJSON    Format = "json"
+	FormatCSV     Format = "csv"
+	FormatGraphML Format = "graphml"
+	FormatParquet Format = "parquet"
+)
+
+// GetContentType returns the media type of f, or "" if f is unknown.
+func (f Format) GetContentType() string {
+	return map[Format]string{
+		FormatJSON:    "application/json",
+		FormatCSV:     "text/csv; charset=utf-8",
+		FormatGraphML: "application/graphml+xml",
+		FormatParquet: "application/vnd.apache.parquet",
+	}[f]
+}
+
+// Table selects the rows of a CSV or Parquet file.
+type Table string
+
+// The tables.
+const (
+	TableLinks     Table = "links"
+	TablePeers     Table = "peers"
+	TableEvidence  Table = "evidence"
+	TableUndecided Table = "undecided"
+)
+
+// Options select one file. Table is empty for JSON and GraphML.
+type Options struct {
+	Format Format
+	Table  Table
+}
+
+// ParseOptions validates format and table. The defaults are json and links.
+func ParseOptions(format, table string) (Options, error) {
+	options := Options{Format: cmp.Or(Format(format), FormatJSON)}
+	switch options.Format {
+	case FormatJSON, FormatGraphML:
+		if table != "" {
+			return options, fmt.Errorf("%w: table %q requires format csv or parquet, not %s", ErrInvalidOptions, table, options.Format)
+		}
+	case FormatCSV, FormatParquet:
+		options.Table = cmp.Or(Table(table), TableLinks)
+		if !slices.Contains([]Table{TableLinks, TablePeers, TableEvidence, TableUndecided}, options.Table) {
+			return options, fmt.Errorf("%w: table %q is not links, peers, evidence or undecided", ErrInvalidOptions, table)
+		}
+	default:
+		return options, fmt.Errorf("%w: format %q is not json, csv, graphml or parquet", ErrInvalidOptions, format)
+	}
+	return options, nil
+}
+
+// GetFileName returns the default file name for the snapshot with the given number.
+func (o Options) GetFileName(number uint64) string {
+	if o.Table == "" {
+		return fmt.Sprintf("snapshot-%d.%s", number, o.Format)
+	}
+	return fmt.Sprintf("snapshot-%d-%s.%s", number, o.Table, o.Format)
+}
+
+// Write writes the valid snapshot s to w. The output is deterministic.
+func Write(w io.Writer, s *snapshot.Snapshot, options Options) error {
+	options, err := ParseOptions(string(options.Format), string(options.Table))
+	switch {
+	case err != nil:
+		return err
+	case options.Format == FormatJSON:
+		return writeJSON(w, s)
+	case options.Format == FormatGraphML:
+		return writeGraphML(w, s)
+	case options.Table == TablePeers:
+		return writeTable(w, options.Format, iteratePeerRows(s))
+	case options.Table == TableEvidence:
+		return writeTable(w, options.Format, iterateEvidenceRows(s))
+	case options.Table == TableUndecided:
+		return writeTable(w, options.Format, iterateUndecidedRows(s))
+	default:
+		return writeTable(w, options.Format, iterateLinkRows(s))
+	}
+}
+
+func writeJSON(w io.Writer, s *snapshot.Snapshot) error {
+	document, err := snapshot.Encode(s)
+	if err != nil {
+		return err
+	}
+	_, err = w.Write(document)
+	return err
+}
+
+func writeTable[Row any](w io.Writer, format Format, rows iter.Seq[Row]) error {
+	if format == FormatCSV {
+		return writeCSV(w, rows)
+	}
+	return writeParquet(w, rows)
+}

@@ -1,0 +1,161 @@
+package export
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"strconv"
+
+	"gossipmap/snapshot"
+)
+
+// snapshotColumns repeat in every link and peer row, so that one file is
+// self-contained and the files of several snapshots can be concatenated.
+type snapshotColumns struct {
+	Snapshot              int64         `parquet:"snapshot"`
+	WindowStart           snapshot.Time `parquet:"window_start,timestamp(microsecond)"`
+	WindowInstant         snapshot.Time `parquet:"window_instant,timestamp(microsecond)"`
+	WindowEnd             snapshot.Time `parquet:"window_end,timestamp(microsecond)"`
+	AbsentPairCount       int64         `parquet:"absent_pair_count"`
+	UndecidedPairCount    int64         `parquet:"undecided_pair_count"`
+	EstimatedHiddenRelays float64       `parquet:"estimated_hidden_relays"`
+	ExpectedFalseLinks    float64       `parquet:"expected_false_links"`
+}
+
+func newSnapshotColumns(s *snapshot.Snapshot) snapshotColumns {
+	return snapshotColumns{
+		Snapshot:              int64(s.Number),
+		WindowStart:           s.Window.Start,
+		WindowInstant:         s.Window.Instant,
+		WindowEnd:             s.Window.End,
+		AbsentPairCount:       s.Coverage.AbsentPairCount,
+		UndecidedPairCount:    s.Coverage.UndecidedPairCount,
+		EstimatedHiddenRelays: s.Coverage.EstimatedHiddenRelays,
+		ExpectedFalseLinks:    s.Coverage.ExpectedFalseLinks,
+	}
+}
+
+type peerColumns struct {
+	Region             string `parquet:"region,dict"`
+	Status             string `parquet:"status,dict"`
+	UndecidedByDefault bool   `parquet:"undecided_by_default"`
+}
+
+func newPeerColumns(peer snapshot.Peer) peerColumns {
+	return peerColumns{Region: peer.Region, Status: string(peer.Status), UndecidedByDefault: peer.UndecidedByDefault}
+}
+
+// linkColumns summarize a link's evidence by its earliest and latest proof.
+type linkColumns struct {
+	Delay              float64       `parquet:"delay_ms"`
+	DelayLower         float64       `parquet:"delay_lower_ms"`
+	DelayUpper         float64       `parquet:"delay_upper_ms"`
+	EvidenceCount      int64         `parquet:"evidence_count"`
+	FirstObservationID string        `parquet:"first_observation_id,dict"`
+	FirstReleasedAt    snapshot.Time `parquet:"first_released_at,timestamp(microsecond)"`
+	FirstObservedAt    snapshot.Time `parquet:"first_observed_at,timestamp(microsecond)"`
+	LastObservationID  string        `parquet:"last_observation_id,dict"`
+	LastReleasedAt     snapshot.Time `parquet:"last_released_at,timestamp(microsecond)"`
+	LastObservedAt     snapshot.Time `parquet:"last_observed_at,timestamp(microsecond)"`
+}
+
+func newLinkColumns(link snapshot.Link) linkColumns {
+	var first, last snapshot.Evidence
+	if len(link.Evidence) > 0 {
+		compareRelease := func(a, b snapshot.Evidence) int { return cmp.Compare(a.ReleasedAt, b.ReleasedAt) }
+		first, last = slices.MinFunc(link.Evidence, compareRelease), slices.MaxFunc(link.Evidence, compareRelease)
+	}
+	return linkColumns{
+		Delay: link.Delay.Estimate, DelayLower: link.Delay.Lower, DelayUpper: link.Delay.Upper,
+		EvidenceCount:      int64(len(link.Evidence)),
+		FirstObservationID: string(first.ObservationID), FirstReleasedAt: first.ReleasedAt, FirstObservedAt: first.ObservedAt,
+		LastObservationID: string(last.ObservationID), LastReleasedAt: last.ReleasedAt, LastObservedAt: last.ObservedAt,
+	}
+}
+
+type pairColumns struct {
+	A string `parquet:"a,dict"`
+	B string `parquet:"b,dict"`
+}
+
+type peerRow struct {
+	ID string `parquet:"id"`
+	peerColumns
+	snapshotColumns
+}
+
+type linkRow struct {
+	pairColumns
+	linkColumns
+	snapshotColumns
+}
+
+type undecidedRow struct {
+	pairColumns
+	Snapshot int64 `parquet:"snapshot"`
+}
+
+type evidenceRow struct {
+	pairColumns
+	ObservationID string        `parquet:"observation_id,dict"`
+	BatchID       string        `parquet:"batch_id,dict"`
+	Prober        string        `parquet:"prober,dict"`
+	ReleasedAt    snapshot.Time `parquet:"released_at,timestamp(microsecond)"`
+	ObservedAt    snapshot.Time `parquet:"observed_at,timestamp(microsecond)"`
+	Layer         int64         `parquet:"layer"`
+	Source        string        `parquet:"source,dict"`
+	Kind          string        `parquet:"kind,dict"`
+	Snapshot      int64         `parquet:"snapshot"`
+}
+
+func mapRows[Value, Row any](values []Value, convert func(Value) Row) iter.Seq[Row] {
+	return func(yield func(Row) bool) {
+		for _, value := range values {
+			if !yield(convert(value)) {
+				return
+			}
+		}
+	}
+}
+
+func iteratePeerRows(s *snapshot.Snapshot) iter.Seq[peerRow] {
+	return mapRows(s.Peers, func(peer snapshot.Peer) peerRow {
+		return peerRow{peer.ID, newPeerColumns(peer), newSnapshotColumns(s)}
+	})
+}
+
+func iterateLinkRows(s *snapshot.Snapshot) iter.Seq[linkRow] {
+	return mapRows(s.Links, func(link snapshot.Link) linkRow {
+		return linkRow{pairColumns{link.A, link.B}, newLinkColumns(link), newSnapshotColumns(s)}
+	})
+}
+
+func iterateUndecidedRows(s *snapshot.Snapshot) iter.Seq[undecidedRow] {
+	return mapRows(s.UndecidedPairs, func(pair [2]string) undecidedRow {
+		return undecidedRow{pairColumns{pair[0], pair[1]}, int64(s.Number)}
+	})
+}
+
+func iterateEvidenceRows(s *snapshot.Snapshot) iter.Seq[evidenceRow] {
+	return func(yield func(evidenceRow) bool) {
+		for _, link := range s.Links {
+			for _, proof := range link.Evidence {
+				row := evidenceRow{
+					pairColumns:   pairColumns{link.A, link.B},
+					ObservationID: string(proof.ObservationID),
+					BatchID:       strconv.FormatUint(uint64(proof.BatchID), 10),
+					Prober:        proof.Prober,
+					ReleasedAt:    proof.ReleasedAt,
+					ObservedAt:    proof.ObservedAt,
+					Layer:         int64(proof.Layer),
+					Source:        proof.Source,
+					Kind:          string(proof.Kind),
+					Snapshot:      int64(s.Number),
+				}
+				if !yield(row) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,175 @@
+// Package query answers questions about decoded snapshots: a peer's neighbors,
+// a pair's state and the difference between two snapshots. It performs no I/O.
+package query
+
+import (
+	"errors"
+	"fmt"
+
+	"gossipmap/snapshot"
+)
+
+// The errors of a query. They are returned wrapped.
+var (
+	ErrUnknownPeer = errors.New("unknown peer")
+	ErrSamePeer    = errors.New("a pair requires two different peers")
+)
+
+// State is what a snapshot states about a pair of peers.
+type State string
+
+// The states of a pair.
+const (
+	StateLinked    State = "linked"
+	StateAbsent    State = "absent"
+	StateUndecided State = "undecided"
+)
+
+// Neighborhood is a peer and its proved links. The list can be incomplete unless
+// the peer's status is measured.
+type Neighborhood struct {
+	Snapshot  uint64        `json:"snapshot"`
+	Peer      snapshot.Peer `json:"peer"`
+	Neighbors []Neighbor    `json:"neighbors"`
+}
+
+// Neighbor is the other end of a link.
+type Neighbor struct {
+	ID     string         `json:"id"`
+	Region string         `json:"region"`
+	Delay  snapshot.Delay `json:"delay_ms"`
+}
+
+// Pair is the state of two peers. Link is nil unless State is StateLinked.
+type Pair struct {
+	Snapshot uint64         `json:"snapshot"`
+	A        string         `json:"a"`
+	B        string         `json:"b"`
+	State    State          `json:"state"`
+	Link     *snapshot.Link `json:"link,omitempty"`
+}
+
+// Graph is a snapshot without evidence. Link i joins Peers[A[i]] and Peers[B[i]].
+type Graph struct {
+	Snapshot uint64          `json:"snapshot"`
+	Peers    []snapshot.Peer `json:"peers"`
+	A        []int32         `json:"a"`
+	B        []int32         `json:"b"`
+	Delays   []float64       `json:"delay_ms"`
+}
+
+// pairKey holds two peer indexes in ascending order.
+type pairKey [2]int32
+
+func newPairKey(a, b int32) pairKey { return pairKey{min(a, b), max(a, b)} }
+
+// Index is a snapshot with lookup tables. It is immutable and safe for concurrent use.
+type Index struct {
+	Snapshot *snapshot.Snapshot
+
+	peerIndexes   map[string]int32
+	linkIndexes   map[pairKey]int32
+	incidentLinks [][]int32
+	undecided     map[pairKey]bool
+}
+
+// NewIndex indexes s, which must be valid and must not change afterwards.
+func NewIndex(s *snapshot.Snapshot) *Index {
+	x := &Index{
+		Snapshot:      s,
+		peerIndexes:   make(map[string]int32, len(s.Peers)),
+		linkIndexes:   make(map[pairKey]int32, len(s.Links)),
+		incidentLinks: make([][]int32, len(s.Peers)),
+		undecided:     make(map[pairKey]bool, len(s.UndecidedPairs)),
+	}
+	for i, peer := range s.Peers {
+		x.peerIndexes[peer.ID] = int32(i)
+	}
+	for i, link := range s.Links {
+		key := newPairKey(x.peerIndexes[link.A], x.peerIndexes[link.B])
+		x.linkIndexes[key] = int32(i)
+		for _, peer := range key {
+			x.incidentLinks[peer] = append(x.incidentLinks[peer], int32(i))
+		}
+	}
+	for _, pair := range s.UndecidedPairs {
+		x.undecided[newPairKey(x.peerIndexes[pair[0]], x.peerIndexes[pair[1]])] = true
+	}
+	return x
+}
+
+// DecodeIndex decodes and indexes a snapshot's JSON document.
+func DecodeIndex(document []byte) (*Index, error) {
+	s, err := snapshot.Decode(document)
+	if err != nil {
+		return nil, err
+	}
+	return NewIndex(s), nil
+}
+
+func (x *Index) findPeer(id string) (int32, error) {
+	index, exists := x.peerIndexes[id]
+	if !exists {
+		return 0, fmt.Errorf("%w %q in snapshot %d", ErrUnknownPeer, id, x.Snapshot.Number)
+	}
+	return index, nil
+}
+
+// GetNeighborhood returns the peer with the given ID and its neighbors.
+func (x *Index) GetNeighborhood(id string) (Neighborhood, error) {
+	index, err := x.findPeer(id)
+	if err != nil {
+		return Neighborhood{}, err
+	}
+	neighbors := make([]Neighbor, 0, len(x.incidentLinks[index]))
+	for _, linkIndex := range x.incidentLinks[index] {
+		link := &x.Snapshot.Links[linkIndex]
+		other := link.A
+		if other == id {
+			other = link.B
+		}
+		neighbors = append(neighbors, Neighbor{ID: other, Region: x.Snapshot.Peers[x.peerIndexes[other]].Region, Delay: link.Delay})
+	}
+	return Neighborhood{Snapshot: x.Snapshot.Number, Peer: x.Snapshot.Peers[index], Neighbors: neighbors}, nil
+}
+
+// GetPair returns the state of the peers with IDs a and b, in either order.
+func (x *Index) GetPair(a, b string) (Pair, error) {
+	indexA, err := x.findPeer(a)
+	if err != nil {
+		return Pair{}, err
+	}
+	indexB, err := x.findPeer(b)
+	if err != nil {
+		return Pair{}, err
+	}
+	if a == b {
+		return Pair{}, fmt.Errorf("%w, but both are %q", ErrSamePeer, a)
+	}
+	pair := Pair{Snapshot: x.Snapshot.Number, A: a, B: b, State: StateAbsent}
+	key := newPairKey(indexA, indexB)
+	if linkIndex, isLinked := x.linkIndexes[key]; isLinked {
+		pair.State, pair.Link = StateLinked, &x.Snapshot.Links[linkIndex]
+	} else if x.undecided[key] || x.isUndecidedByDefault(indexA) || x.isUndecidedByDefault(indexB) {
+		pair.State = StateUndecided
+	}
+	return pair, nil
+}
+
+func (x *Index) isUndecidedByDefault(index int32) bool {
+	peer := &x.Snapshot.Peers[index]
+	return peer.UndecidedByDefault || peer.Status == snapshot.StatusUnknown
+}
+
+// BuildGraph returns the compact form of the snapshot.
+func (x *Index) BuildGraph() Graph {
+	count := len(x.Snapshot.Links)
+	graph := Graph{
+		Snapshot: x.Snapshot.Number, Peers: x.Snapshot.Peers,
+		A: make([]int32, count), B: make([]int32, count), Delays: make([]float64, count),
+	}
+	for i, link := range x.Snapshot.Links {
+		graph.A[i], graph.B[i], graph.Delays[i] = x.peerIndexes[link.A], x.peerIndexes[link.B], link.Delay.Estimate
+	}
+	return graph
+}

@@ -1,0 +1,99 @@
+// Package status defines what a coordinator reports to clients, and the
+// interface through which the HTTP API controls sweeps.
+package status
+
+import (
+	"context"
+	"errors"
+
+	"gossipmap/internal/measurement"
+)
+
+// Errors of a Controller. The API maps each to a status code.
+var (
+	ErrSweepRunning    = errors.New("a sweep is already running")
+	ErrSweepNotRunning = errors.New("the sweep is not running")
+	ErrUnknownProber   = errors.New("unknown prober")
+	ErrInvalidRequest  = errors.New("invalid request")
+)
+
+// NotLeaderError is returned by a Controller on any coordinator but the leader.
+type NotLeaderError struct {
+	// LeaderURL is the base URL of the leader's API. It is empty without a leader.
+	LeaderURL string
+}
+
+func (e *NotLeaderError) Error() string {
+	if e.LeaderURL == "" {
+		return "no leader: the coordinators have no quorum, or an election is in progress"
+	}
+	return "not the leader: the leader is at " + e.LeaderURL
+}
+
+// Controller is implemented by the coordinator.
+type Controller interface {
+	// StartSweep returns the saved record. A sweep that is refused immediately
+	// is returned with that outcome and a nil error.
+	StartSweep(ctx context.Context, request SweepRequest) (measurement.Sweep, error)
+	CancelSweep(ctx context.Context, id measurement.SweepID) error
+	// SetProberDrained moves all peers away from a prober, or allows them back.
+	SetProberDrained(ctx context.Context, name string, drained bool) error
+	GetCluster(ctx context.Context) (Cluster, error)
+}
+
+// SweepRequest overrides the coordinator's settings for one sweep.
+type SweepRequest struct {
+	Planner       string   `json:"planner,omitempty"`
+	Budget        int      `json:"budget,omitempty"`
+	MaxFalseLinks *float64 `json:"max_false_links,omitempty"`
+	// ColdStart plans without the latest snapshot.
+	ColdStart bool `json:"cold_start,omitempty"`
+}
+
+// Cluster is the leader's view of the mapper.
+type Cluster struct {
+	Leader  string   `json:"leader"`
+	Term    uint64   `json:"term"`
+	Probers []Prober `json:"probers"`
+	Budget  Budget   `json:"budget"`
+	// Sweep is nil unless a sweep is running.
+	Sweep *Sweep `json:"sweep,omitempty"`
+}
+
+// Sweep is a sweep's record with, while it runs, its progress.
+type Sweep struct {
+	measurement.Sweep
+	Progress *measurement.Progress `json:"progress,omitempty"`
+}
+
+// ProberState is the leader's assessment of a prober.
+type ProberState string
+
+// The states of a prober.
+const (
+	ProberHealthy      ProberState = "healthy"
+	ProberOverloaded   ProberState = "overloaded"
+	ProberUnresponsive ProberState = "unresponsive"
+	ProberDrained      ProberState = "drained"
+)
+
+// Prober is the load of one prober.
+type Prober struct {
+	Name           string      `json:"name"`
+	Region         string      `json:"region"`
+	State          ProberState `json:"state"`
+	OwnedPeers     int         `json:"owned_peers"`
+	WitnessedPeers int         `json:"witnessed_peers"`
+	Connections    int         `json:"connections"`
+	// LagMilliseconds is the smoothed scheduling delay of the prober's process.
+	LagMilliseconds float64 `json:"lag_ms"`
+}
+
+// Budget is the use of the marked-message budget.
+type Budget struct {
+	Limit int `json:"limit"`
+	// CreditsInUse is the highest number of credits in use at any one peer.
+	CreditsInUse int `json:"credits_in_use"`
+	// LayersPerBatch is the layer count of the next batch.
+	LayersPerBatch int `json:"layers_per_batch"`
+}

@@ -1,0 +1,81 @@
+// Package archive stores sweeps, observations and snapshots in the replicated store.
+//
+// Reads are linearizable on every member. Immutable data that is present
+// locally (a snapshot, an observation, a finished sweep, the events of a
+// published one) is returned without contacting a quorum.
+package archive
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"gossipmap/internal/storage/replica"
+)
+
+// Errors that callers distinguish with errors.Is.
+var (
+	// ErrUnavailable means that there is no quorum, or that a writer's term has ended.
+	ErrUnavailable = replica.ErrUnavailable
+	ErrNotFound    = errors.New("not found")
+	// ErrSweepEnded means that a write needs a running sweep.
+	ErrSweepEnded = errors.New("the sweep has ended")
+)
+
+// Archive reads one member's copy of the data. It is safe for concurrent use.
+type Archive struct {
+	node *replica.Node
+	// publication keeps two publications from interleaving their chunks.
+	publication sync.Mutex
+}
+
+// New returns the archive that node stores.
+func New(node *replica.Node) *Archive { return &Archive{node: node} }
+
+// Writer changes the archive during one leadership. It is safe for concurrent
+// use. A write returns nil after a majority's fsync and the local apply. One
+// that fails with ErrUnavailable or a context's error may still take effect,
+// but only before every later write.
+type Writer struct {
+	archive *Archive
+	term    uint64
+}
+
+// NewWriter returns a writer that is fenced by leadership's term.
+func (a *Archive) NewWriter(leadership *replica.Leadership) *Writer {
+	return &Writer{archive: a, term: leadership.Term}
+}
+
+func (w *Writer) commitTransaction(ctx context.Context, transaction *replica.Transaction) error {
+	return w.archive.node.Write(ctx, w.term, transaction)
+}
+
+// commitRecord commits transaction with one more change, which stores record at key.
+func (w *Writer) commitRecord(ctx context.Context, transaction *replica.Transaction, key string, record any) error {
+	value, err := encodeRecord(record)
+	if err != nil {
+		return err
+	}
+	return w.commitTransaction(ctx, transaction.Put(key, value))
+}
+
+// retryOnConflict repeats a read-modify-write until no other write intervenes.
+func retryOnConflict(attempt func() error) error {
+	for {
+		if err := attempt(); !errors.Is(err, replica.ErrConflict) {
+			return err
+		}
+	}
+}
+
+// Backup writes a consistent, checksummed copy of the whole archive.
+func (a *Archive) Backup(ctx context.Context, destination io.Writer) error {
+	return a.node.Backup(ctx, destination)
+}
+
+// Restore creates a member's store from a backup. It refuses a truncated or
+// damaged backup, and a dataDirectory that already contains a store.
+func Restore(dataDirectory string, backup io.Reader) error {
+	return replica.Restore(dataDirectory, backup)
+}

@@ -1,0 +1,67 @@
+package archive
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/storage/replica/replicatest"
+	"gossipmap/snapshot"
+)
+
+func readBackup(t *testing.T, store *Archive) []byte {
+	var backup bytes.Buffer
+	require.NoError(t, store.Backup(t.Context(), &backup))
+	return backup.Bytes()
+}
+
+func createBackup(t *testing.T) ([]byte, snapshot.Manifest) {
+	store, writer := startArchive(t)
+	manifest := publishSweep(t, writer)
+	return readBackup(t, store), manifest
+}
+
+// restoreCluster restores backup on the first member and starts the others empty.
+func restoreCluster(t *testing.T, memberCount int, backup []byte) *replicatest.Cluster {
+	cluster := replicatest.NewDiskCluster(t, memberCount)
+	require.NoError(t, Restore(cluster.Members[0].Config.DataDirectory, bytes.NewReader(backup)))
+	cluster.Start().AwaitCaughtUp()
+	return cluster
+}
+
+func TestRestoredClusterContinuesNumbersAndTerms(t *testing.T) {
+	t.Parallel()
+	backup, first := createBackup(t)
+	cluster := restoreCluster(t, 3, backup)
+	_, writer := awaitWriter(cluster)
+	require.Greater(t, writer.term, uint64(100_000))
+	second := publishSweep(t, writer)
+	require.Equal(t, first.Number+1, second.Number)
+
+	member := cluster.Members[0]
+	member.Stop()
+	require.ErrorIs(t, Restore(member.Config.DataDirectory, bytes.NewReader(backup)), os.ErrExist)
+	require.NoError(t, os.RemoveAll(member.Config.DataDirectory))
+	require.NoError(t, Restore(member.Config.DataDirectory, bytes.NewReader(backup)))
+	cluster.Start().AwaitCaughtUp()
+	for _, member := range cluster.Members { // the old backup has not replaced later data
+		requirePublished(t, New(member.GetNode()), first)
+		requirePublished(t, New(member.GetNode()), second)
+	}
+}
+
+func TestDamagedBackupIsRefused(t *testing.T) {
+	t.Parallel()
+	backup, _ := createBackup(t)
+	directory := t.TempDir()
+	for offset := len(backup) - 1; offset >= 0; offset -= 37 { // 37 bytes is the length of the checksum frame
+		require.Error(t, Restore(directory, bytes.NewReader(backup[:offset])), "truncated at %d", offset)
+		damaged := bytes.Clone(backup)
+		damaged[offset] ^= 1
+		require.Error(t, Restore(directory, bytes.NewReader(damaged)), "changed at %d", offset)
+	}
+	require.ErrorContains(t, Restore(directory, bytes.NewReader(backup[:len(backup)-37])), "truncated")
+	require.NoError(t, Restore(directory, bytes.NewReader(backup)), "a refused backup leaves no store")
+}

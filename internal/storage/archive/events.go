@@ -1,0 +1,100 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"time"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/parallel"
+	"gossipmap/internal/serve/export/evidence"
+	"gossipmap/internal/storage/replica"
+)
+
+// eventRecord is a measurement.Event whose observations are stored separately.
+type eventRecord struct {
+	Roster  *measurement.RosterChange
+	Batch   *measurement.Batch
+	Instant *time.Time
+	// Checksum covers the event with its observations. It is computed when the event
+	// is saved, so that publication does not read the observations again.
+	Checksum evidence.Checksum
+}
+
+// AppendEvent adds event to the log of a running sweep. Of a result it stores
+// only the batch, whose observations must already be saved.
+func (w *Writer) AppendEvent(ctx context.Context, id measurement.SweepID, event measurement.Event) error {
+	record := eventRecord{Roster: event.Roster, Instant: event.Instant}
+	if event.Result != nil {
+		record.Batch = event.Result.Batch
+	}
+	if record == (eventRecord{}) {
+		return fmt.Errorf("sweep %d: the event has no roster change, batch or instant", id)
+	}
+	var err error
+	if record.Checksum, err = w.archive.computeEventChecksum(ctx, record); err != nil {
+		return fmt.Errorf("sweep %d: %w", id, err)
+	}
+	prefix := makeSweepPrefix(prefixEvent, id)
+	return w.writeWhileRunning(id, func(transaction *replica.Transaction) error {
+		eventCount, err := w.archive.getLastNumber(prefix)
+		if err != nil {
+			return err
+		}
+		key := makeKey(prefix, eventCount+1)
+		return w.commitRecord(ctx, transaction.Require(key, nil), key, record)
+	})
+}
+
+// ReadEvents yields, in order, the events that sweep id had when the iteration
+// started. Results include their observations. An error ends the sequence.
+func (a *Archive) ReadEvents(ctx context.Context, id measurement.SweepID) iter.Seq2[measurement.Event, error] {
+	return iterateEvents(ctx, a, id, a.readEvent)
+}
+
+// iterateEvents yields the result of read for the key of each event of sweep id.
+// It reads the next events while the caller processes the current one.
+func iterateEvents[T any](ctx context.Context, a *Archive, id measurement.SweepID, read func(context.Context, string) (T, error)) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		prefix := makeSweepPrefix(prefixEvent, id)
+		var eventCount uint64
+		_, err := a.GetSweep(ctx, id) // waits for a quorum unless the sweep has ended
+		if err == nil {
+			eventCount, err = a.getLastNumber(prefix)
+		}
+		if err != nil {
+			var zero T
+			yield(zero, err)
+			return
+		}
+		sequences := func(yieldSequence func(uint64) bool) {
+			for sequence := uint64(1); sequence <= eventCount; sequence++ {
+				if !yieldSequence(sequence) {
+					return
+				}
+			}
+		}
+		parallel.Map(sequences, func(sequence uint64) (T, error) {
+			event, err := read(ctx, makeKey(prefix, sequence))
+			return event, annotateError(err, "event %d of sweep %d", sequence, id)
+		})(yield)
+	}
+}
+
+func (a *Archive) readEvent(ctx context.Context, key string) (measurement.Event, error) {
+	record, err := getLocalRecord[eventRecord](a, key)
+	if err != nil || record.Batch == nil {
+		return measurement.Event{Roster: record.Roster, Instant: record.Instant}, err
+	}
+	ids := record.Batch.Observations
+	result := &measurement.Result{Batch: record.Batch, Observations: make([]*measurement.Observation, len(ids))}
+	err = runInParallel(ctx, len(ids), func(index int) (err error) {
+		result.Observations[index], err = a.GetObservation(ctx, ids[index])
+		return err
+	})
+	if err != nil {
+		return measurement.Event{}, err
+	}
+	return measurement.Event{Result: result}, nil
+}

@@ -1,0 +1,112 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/storage/replica"
+)
+
+// CreateSweep stores sweep under the next ID and returns it with that ID.
+func (w *Writer) CreateSweep(ctx context.Context, sweep measurement.Sweep) (measurement.Sweep, error) {
+	err := retryOnConflict(func() error {
+		lastID, err := w.archive.getLastNumber(prefixSweep)
+		if err != nil {
+			return err
+		}
+		sweep.ID = measurement.SweepID(lastID + 1)
+		key := makeKey(prefixSweep, sweep.ID)
+		return w.commitRecord(ctx, new(replica.Transaction).Require(key, nil), key, sweep)
+	})
+	return sweep, annotateError(err, "create sweep")
+}
+
+// UpdateSweep replaces the record of a running sweep. It fails with
+// ErrSweepEnded if the stored record has another outcome.
+func (w *Writer) UpdateSweep(ctx context.Context, sweep measurement.Sweep) error {
+	return w.writeWhileRunning(sweep.ID, func(transaction *replica.Transaction) error {
+		return w.commitRecord(ctx, transaction, makeKey(prefixSweep, sweep.ID), sweep)
+	})
+}
+
+func hasEnded(sweep *measurement.Sweep) bool {
+	return sweep.Outcome != measurement.OutcomeRunning && sweep.Outcome != ""
+}
+
+// writeWhileRunning passes commit a transaction that takes effect only while sweep id is running.
+func (w *Writer) writeWhileRunning(id measurement.SweepID, commit func(*replica.Transaction) error) error {
+	key := makeKey(prefixSweep, id)
+	err := retryOnConflict(func() error {
+		value, err := w.archive.node.GetValue(key)
+		if err != nil {
+			return err
+		}
+		stored, err := decodeRecord[measurement.Sweep](value)
+		if err != nil {
+			return err
+		}
+		if hasEnded(&stored) {
+			return fmt.Errorf("%w with outcome %q", ErrSweepEnded, stored.Outcome)
+		}
+		return commit(new(replica.Transaction).Require(key, value))
+	})
+	return annotateError(err, "sweep %d", id)
+}
+
+// GetSweep returns the record of sweep id.
+func (a *Archive) GetSweep(ctx context.Context, id measurement.SweepID) (measurement.Sweep, error) {
+	key := makeKey(prefixSweep, id)
+	sweep, err := getLocalRecord[measurement.Sweep](a, key)
+	if err != nil || !hasEnded(&sweep) {
+		sweep, err = getCurrentRecord[measurement.Sweep](ctx, a, key)
+	}
+	return sweep, annotateError(err, "sweep %d", id)
+}
+
+// GetLatestSweep returns the record with the highest ID.
+func (a *Archive) GetLatestSweep(ctx context.Context) (measurement.Sweep, error) {
+	sweep, err := getLastRecord[measurement.Sweep](ctx, a, prefixSweep)
+	return sweep, annotateError(err, "latest sweep")
+}
+
+// ListSweeps returns all records in ascending order of ID.
+func (a *Archive) ListSweeps(ctx context.Context) ([]measurement.Sweep, error) {
+	return listRecords[measurement.Sweep](ctx, a, prefixSweep)
+}
+
+// Prune deletes the events, observations and orphaned chunks of the sweeps that
+// ended without a snapshot before the given time. Their records remain.
+func (w *Writer) Prune(ctx context.Context, before time.Time) error {
+	sweeps, err := w.archive.ListSweeps(ctx)
+	if err != nil {
+		return err
+	}
+	for _, sweep := range sweeps {
+		if hasEnded(&sweep) && sweep.Outcome != measurement.OutcomePublished && sweep.EndedAt.Before(before) {
+			if err := w.pruneSweep(ctx, sweep.ID); err != nil {
+				return fmt.Errorf("prune sweep %d: %w", sweep.ID, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (w *Writer) pruneSweep(ctx context.Context, id measurement.SweepID) error {
+	var transaction replica.Transaction
+	hasData := false
+	for _, kind := range []string{prefixEvent, prefixObservation, prefixChunk} {
+		prefix := makeSweepPrefix(kind, id)
+		key, _, err := w.archive.node.GetLast(prefix)
+		if err != nil {
+			return err
+		}
+		hasData = hasData || key != ""
+		transaction.DeletePrefix(prefix)
+	}
+	if !hasData {
+		return nil
+	}
+	return w.commitTransaction(ctx, &transaction)
+}

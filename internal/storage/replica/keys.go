@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"gossipmap/internal/platform/codec"
+)
+
+// The Pebble key space. Keys in [keyClusterID, replicatedEnd) are the same on
+// all members. A state transfer replaces [keyApplied, transferEnd) atomically.
+const (
+	keyApplied       = "a" // position of the last applied entry
+	keyClusterID     = "b" // the ID of the first command, which is random
+	prefixAddress    = "c" // member name -> address set by SetMemberAddress
+	prefixData       = "d" // the caller's key -> value
+	replicatedEnd    = "e"
+	prefixLogSummary = "k" // index -> entrySummary; the first is that of the last compacted entry
+	prefixLogEntry   = "l" // index -> raftpb.Entry
+	transferEnd      = "m"
+	keyMembers       = "n" // map of name to memberRecord
+	keyVote          = "s" // voteRecord
+)
+
+// position identifies a log entry.
+type position struct{ Term, Index uint64 }
+
+// isBefore reports whether a log that ends at p is less up to date than one that ends at other.
+func (p position) isBefore(other position) bool {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index)) < 0
+}
+
+func makeLogKey(prefix string, index uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(prefix), index)
+}
+
+// getPrefixEnd returns the lowest key above all keys with prefix, whose first byte is below 0xff.
+func getPrefixEnd(prefix []byte) []byte {
+	end := bytes.Clone(prefix)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return end
+}
+
+func newPrefixIterator(reader pebble.Reader, prefix string) (*pebble.Iterator, error) {
+	return reader.NewIter(&pebble.IterOptions{LowerBound: []byte(prefix), UpperBound: getPrefixEnd([]byte(prefix))})
+}
+
+// getValue returns a copy of key's value. The result is nil only if key is absent.
+func getValue(reader pebble.Reader, key []byte) ([]byte, error) {
+	value, closer, err := reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return append([]byte{}, value...), closer.Close()
+}
+
+// getRecord decodes key's value. It returns the zero value if key is absent.
+func getRecord[T any](reader pebble.Reader, key []byte) (T, error) {
+	var record T
+	value, err := getValue(reader, key)
+	if value != nil && err == nil {
+		err = codec.Unmarshal(value, &record)
+	}
+	return record, err
+}
+
+func setRecord(writer pebble.Writer, key []byte, record any, options *pebble.WriteOptions) error {
+	value, err := codec.Marshal(record)
+	if err != nil {
+		return err
+	}
+	return writer.Set(key, value, options)
+}

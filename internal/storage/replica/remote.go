@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"gossipmap/internal/platform/codec"
+)
+
+// remote is the loop's state for another member.
+type remote struct {
+	record     memberRecord
+	address    string
+	stopDialer context.CancelFunc
+	// link is the latest connection to address, which may have closed, or nil.
+	// Only frames of the incarnation that answered it are accepted.
+	link              *link
+	hasDroppedMessage bool
+	// cancelTransfer is nil unless a state transfer to the member is running.
+	cancelTransfer context.CancelFunc
+}
+
+// attachLink makes connected the link to member id.
+func (l *loop) attachLink(id uint64, connected *link) error {
+	remote := l.remotes[id]
+	isNewIncarnation := remote.link == nil || remote.link.incarnationID != connected.incarnationID
+	if isNewIncarnation {
+		// Pending messages rely on what the previous incarnation acknowledged, so
+		// they must go to the previous link. The first round can produce more of them.
+		if err := l.processReady(); err != nil {
+			return err
+		}
+		l.resetProgress(id)
+		if err := l.processReady(); err != nil {
+			return err
+		}
+	}
+	if connected.isOpen() {
+		remote.link = connected
+		l.requestReport(id)
+	}
+	return nil
+}
+
+// resetProgress makes a leader forget what member id has acknowledged, without
+// an election. Raft has no such call, so the member is removed from the local
+// configuration and added again. Meanwhile a placeholder that acknowledges
+// nothing keeps the quorum from shrinking.
+func (l *loop) resetProgress(id uint64) {
+	if l.raft.BasicStatus().RaftState != raft.StateLeader {
+		return
+	}
+	placeholderID := uint64(len(l.names) + 1)
+	l.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &placeholderID})
+	l.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &id})
+	l.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &id})
+	l.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &placeholderID})
+}
+
+// isCurrentSender reports whether sender is the process at its member's address.
+func (l *loop) isCurrentSender(sender *hello) bool {
+	current := l.remotes[l.names.getID(sender.Name)].link
+	return current != nil && current.incarnationID == sender.IncarnationID
+}
+
+// decodeFrame returns the event that handles a frame from member id.
+func decodeFrame(id uint64, received frame) (event, error) {
+	switch received.kind {
+	case frameQuery:
+		return func(l *loop) error { return l.sendReport(id) }, nil
+	case frameReport:
+		var decoded report
+		err := codec.Unmarshal(received.payload, &decoded)
+		return func(l *loop) error { return l.raiseTerm(l.recovery.addReport(id, decoded)) }, err
+	case frameRaft:
+		message := new(raftpb.Message)
+		if err := proto.Unmarshal(received.payload, message); err != nil {
+			return nil, err
+		}
+		if message.GetFrom() != id || message.GetType() == raftpb.MsgSnap {
+			return nil, fmt.Errorf("unexpected %s from ID %d on the connection of ID %d", message.GetType(), message.GetFrom(), id)
+		}
+		return func(l *loop) error { return l.stepMessage(message) }, nil
+	default:
+		return nil, fmt.Errorf("unexpected frame kind %d", received.kind)
+	}
+}
+
+func (l *loop) stepMessage(message *raftpb.Message) error {
+	if !l.recovery.allowsMessage(message) {
+		return nil
+	}
+	if err := l.raiseTerm(getPreVoteTerm(message)); err != nil {
+		return err
+	}
+	if err := l.raft.Step(message); err != nil {
+		l.config.Logger.Debug("ignored a Raft message", "type", message.GetType(), "error", err)
+	}
+	return nil
+}
+
+func (l *loop) requestReport(id uint64) {
+	if !l.recovery.isReachedBy(l.log.last) {
+		l.remotes[id].link.sendFrame(frame{kind: frameQuery})
+	}
+}
+
+func (l *loop) sendReport(id uint64) error {
+	if err := l.processReady(); err != nil { // a report states durable values
+		return err
+	}
+	status := l.raft.BasicStatus()
+	payload, err := codec.Marshal(report{
+		Term: status.GetTerm(), Last: l.log.last,
+		IsRecovered: l.recovery.isReachedBy(l.log.last), IsLeader: status.RaftState == raft.StateLeader,
+	})
+	if err == nil {
+		l.remotes[id].link.sendFrame(frame{frameReport, payload})
+	}
+	return err
+}
+
+// sendMessage sends message or drops it. Raft repeats what is lost.
+func (l *loop) sendMessage(message *raftpb.Message) {
+	remote := l.remotes[message.GetTo()]
+	if remote == nil || !l.recovery.allowsMessage(message) {
+		return
+	}
+	if message.GetType() == raftpb.MsgSnap {
+		l.startTransfer(remote, message)
+		return
+	}
+	if payload, err := proto.Marshal(message); err != nil || !remote.link.sendFrame(frame{frameRaft, payload}) {
+		remote.hasDroppedMessage = true
+	}
+}
+
+// reportDroppedMessages makes a leader probe the members that missed a message.
+func (l *loop) reportDroppedMessages() {
+	for id, remote := range l.remotes {
+		if remote.hasDroppedMessage {
+			remote.hasDroppedMessage = false
+			l.raft.ReportUnreachable(id)
+		}
+	}
+}

@@ -1,0 +1,112 @@
+package sweep_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/sweeptest"
+)
+
+func newNetworkWithRelays(peerCount, linkCount, relayCount int, seed uint64) *sweeptest.Network {
+	network := sweeptest.NewRandomNetwork(peerCount, linkCount, seed)
+	for index := range relayCount {
+		network.Peers[index*peerCount/relayCount].Hidden = true
+	}
+	return network
+}
+
+func TestHiddenRelaysLeaveNoFalseLinkAndCostNoRecall(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		relayCount := 1 + int(seed)
+		network := newNetworkWithRelays(150, 750, relayCount, seed)
+		result := finishRun(t, startRun(t, network, seed))
+
+		assert.InDelta(t, 1, checkMap(t, network, result), 0)
+		assert.InEpsilon(t, relayCount, result.Coverage.EstimatedHiddenRelays, 0.6)
+	})
+}
+
+// The added relay's other links are slower than any path to its nearest peer, so it copies
+// that peer whatever the origins are, and no repetition makes its false pairs fail.
+func TestRelayThatAlwaysCopiesOnePeerLeavesNoFalseLink(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		network := sweeptest.NewRandomNetwork(120, 600, seed)
+		relay := network.AddPeer(sweeptest.Peer{Hidden: true}, 400*time.Millisecond, []int{25, 45, 65, 85}[:1+seed]...)
+		network.Links = append(network.Links, sweeptest.Link{A: 10, B: relay, Delay: 10 * time.Millisecond})
+		result := finishRun(t, startRun(t, network, seed))
+		assert.InDelta(t, 1, checkMap(t, network, result), 0)
+
+		openResult := finishRun(t, startOpenRun(t, network, 0.05))
+		assert.Greater(t, len(openResult.Links), len(result.Links), "open batches must be deceived")
+	})
+}
+
+// The relay's pairs first fail after the instant. One of them then becomes a real link.
+func TestRelayDetectedAfterTheInstantCausesANewInstant(t *testing.T) {
+	t.Parallel()
+	network := sweeptest.NewRandomNetwork(120, 600, 1)
+	relay := network.AddPeer(sweeptest.Peer{Hidden: true}, 400*time.Millisecond, 25, 35, 45, 65, 85)
+	network.Links = append(network.Links,
+		sweeptest.Link{A: 10, B: relay, Delay: 10 * time.Millisecond},
+		sweeptest.Link{A: 10, B: 25, Delay: 30 * time.Millisecond, Closed: sweeptest.Interval{End: sweeptest.Forever}})
+	run := startRun(t, network, 1)
+	hasInstant := func(event measurement.Event) bool { return event.Instant != nil }
+	for !slices.ContainsFunc(run.Events, hasInstant) {
+		require.False(t, run.AdvanceUntil(run.Elapsed+time.Second))
+	}
+	network.Links[len(network.Links)-1].Closed.End = run.Elapsed
+	result := finishRun(t, run)
+	assert.InDelta(t, 1, checkMap(t, network, result), 0)
+	assert.True(t, slices.ContainsFunc(run.Events[slices.IndexFunc(run.Events, hasInstant)+1:], hasInstant))
+
+	require.NoError(t, run.ReplaceEngine())
+	assert.Equal(t, result, finishRun(t, run))
+}
+
+func TestDetectionAtAnyTimeLeavesTheMapComplete(t *testing.T) {
+	t.Parallel()
+	for start := 45 * time.Second; start < 65*time.Second; start += 1500 * time.Millisecond {
+		network := sweeptest.NewRandomNetwork(30, 60, 1)
+		network.AddPeer(sweeptest.Peer{Hidden: true, Offline: sweeptest.Interval{End: start}}, 5*time.Millisecond, 0, 3, 6, 9, 12, 15, 18, 21, 24, 27)
+		assert.InDelta(t, 1, checkMap(t, network, finishRun(t, startRun(t, network, 1))), 0, "relay from %s", start)
+	}
+}
+
+func startOpenRun(t *testing.T, network *sweeptest.Network, maxFalseLinks float64) *sweeptest.Run {
+	t.Helper()
+	record := sweeptest.NewRecord()
+	record.Settings.ExclusiveChannels, record.Settings.MaxFalseLinks = false, maxFalseLinks
+	run, err := sweeptest.NewRun(network, record, nil, 1)
+	require.NoError(t, err)
+	return run
+}
+
+func TestNetworkWithoutChannelExpiryIsRefused(t *testing.T) {
+	t.Parallel()
+	network := sweeptest.NewRandomNetwork(50, 150, 1)
+	network.KeepsChannels = true
+	_, err := startRun(t, network, 1).FinishSweep()
+	require.ErrorContains(t, err, "set exclusive_channels to false")
+}
+
+func TestRelaysWithoutExclusiveChannelsAreRefusedUnlessTheLimitIsRaised(t *testing.T) {
+	t.Parallel()
+	network := newNetworkWithRelays(150, 300, 10, 1)
+	refused := startOpenRun(t, network, 0.05)
+	_, err := refused.FinishSweep()
+	assert.Less(t, refused.Elapsed, time.Minute)
+	require.ErrorContains(t, err, "false links, which exceeds max_false_links (0.05)")
+	assert.Greater(t, finishRun(t, startOpenRun(t, network, 100)).Coverage.ExpectedFalseLinks, 0.05)
+}
+
+func TestRepetitionRemovesRelaysThatCopyDifferentPeers(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		network := newNetworkWithRelays(150, 750, 1+int(seed), seed)
+		assert.Greater(t, checkMap(t, network, finishRun(t, startOpenRun(t, network, 100))), 0.9)
+	})
+}

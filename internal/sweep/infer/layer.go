@@ -1,0 +1,171 @@
+package infer
+
+import (
+	"time"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/pairs"
+)
+
+// batch is what proofs need of an applied result.
+type batch struct {
+	id                    measurement.BatchID
+	number                int
+	releasedAt, checkedAt time.Time
+	observers             []observer
+	layers                []*layer
+	// members is nil for an open batch.
+	members *measurement.Membership
+}
+
+func (b *batch) isExclusive() bool { return b.members != nil }
+
+type observer struct {
+	observationID measurement.ObservationID
+	prober        string
+}
+
+// layer is what proofs need of one layer of an applied result.
+type layer struct {
+	batch *batch
+	index int
+	// unaccounted holds the peers that may have held any marker unseen. It grows
+	// when the directory lists a peer that had already joined.
+	unaccounted      pairs.Set
+	unaccountedCount int32
+}
+
+func (l *layer) addUnaccounted(peer measurement.PeerIndex) {
+	if grown := pairs.NewSet(int(peer) + 1); len(grown) > len(l.unaccounted) {
+		copy(grown, l.unaccounted)
+		l.unaccounted = grown
+	}
+	l.unaccounted.Add(peer)
+	l.unaccountedCount++
+}
+
+// marker is the outcome of one probe.
+type marker struct {
+	layer  *layer
+	source measurement.PeerIndex
+	// holders are the peers other than source that echoed the marker.
+	holders []measurement.PeerIndex
+	// independentCount is the length of the prefix of holders that is known to be
+	// pairwise absent.
+	independentCount int
+	// hasNonSinkHolder is true if a peer that was not staged took the marker.
+	hasNonSinkHolder bool
+}
+
+// holding is the marker that one peer echoed in a layer.
+type holding struct {
+	marker *marker
+	// relayedAt is the earliest estimate of when the peer relayed the marker.
+	relayedAt measurement.Microseconds
+	// Two sightings suffice: one of them differs from any one other prober.
+	sightings     [2]sighting
+	sightingCount uint8
+	// isTarget is true if the plan named this probe, and isPossible if the peer is
+	// not absent with the marker's source.
+	isTarget, isPossible bool
+}
+
+// layerOutcome is the working data with which one layer is applied.
+type layerOutcome struct {
+	layer          *layer
+	sources, sinks pairs.Set
+	markers        []*marker
+	// holdingIndexes maps a peer to its element of holdings, or to the empty element 0.
+	holdingIndexes []int32
+	holdings       []holding
+}
+
+func (o *layerOutcome) getHolding(peer measurement.PeerIndex) *holding {
+	return &o.holdings[o.holdingIndexes[peer]]
+}
+
+// newLayerOutcome groups the hits of a layer by marker.
+func newLayerOutcome(applied *layer, roles *measurement.Layer, peerCount int, hits []hit) *layerOutcome {
+	outcome := &layerOutcome{
+		layer:          applied,
+		sources:        pairs.NewSet(peerCount, roles.Sources...),
+		sinks:          pairs.NewSet(peerCount, roles.Sinks...),
+		holdingIndexes: make([]int32, peerCount),
+		holdings:       make([]holding, 1, 1+len(roles.Sinks)),
+	}
+	markers := make(map[measurement.PeerIndex]*marker, len(roles.Sources))
+	for _, echo := range hits {
+		if !outcome.sources.Contains(echo.source) {
+			continue
+		}
+		held := markers[echo.source]
+		if held == nil {
+			held = &marker{layer: applied, source: echo.source}
+			markers[echo.source] = held
+			outcome.markers = append(outcome.markers, held)
+		}
+		outcome.addHit(held, echo)
+	}
+	for _, target := range roles.Targets {
+		if held := markers[target.Source]; held != nil && outcome.sinks.Contains(target.Sink) {
+			if holding := outcome.getHolding(target.Sink); holding.marker == held {
+				holding.isTarget = true
+			}
+		}
+	}
+	return outcome
+}
+
+func (o *layerOutcome) addHit(held *marker, echo hit) {
+	if o.holdingIndexes[echo.peer] == 0 {
+		o.holdingIndexes[echo.peer] = int32(len(o.holdings))
+		o.holdings = append(o.holdings, holding{marker: held, relayedAt: echo.relayedAt})
+		held.holders = append(held.holders, echo.peer)
+		held.hasNonSinkHolder = held.hasNonSinkHolder || !o.sinks.Contains(echo.peer)
+	}
+	holding := o.getHolding(echo.peer)
+	if holding.marker != held {
+		// Markers do not replace each other, so the peer lost its state in between.
+		o.layer.addUnaccounted(echo.peer)
+		return
+	}
+	holding.relayedAt = min(holding.relayedAt, echo.relayedAt)
+	if echo.beforeCheck && int(holding.sightingCount) < len(holding.sightings) {
+		holding.sightings[holding.sightingCount] = echo.sighting
+		holding.sightingCount++
+	}
+}
+
+// findUnaccounted adds to the layer each peer of present that showed neither a
+// marker nor its own final version. A sink's echo of its decoy is not final.
+func (o *layerOutcome) findUnaccounted(present pairs.Set, responses []response) {
+	for peer := range present.All() {
+		shown := responses[peer].held
+		if !o.sinks.Contains(peer) {
+			shown |= responses[peer].echoed
+		}
+		if !shown.Contains(o.layer.index) && o.holdingIndexes[peer] == 0 {
+			o.layer.addUnaccounted(peer)
+		}
+	}
+}
+
+// findAbsences returns the sinks that kept their decoy and the sources that echoed
+// their marker in time. A source must still hold it, or it may have left or evicted
+// the marker before every neighbor had received it.
+func (o *layerOutcome) findAbsences(responses []response, unconfirmed pairs.Set) (sinks, sources pairs.Set) {
+	sinks, sources = pairs.NewSet(len(responses)), pairs.NewSet(len(responses))
+	for sink := range o.sinks.All() {
+		if responses[sink].held.Contains(o.layer.index) && o.holdingIndexes[sink] == 0 {
+			sinks.Add(sink)
+		}
+	}
+	for source := range o.sources.All() {
+		if (responses[source].echoed & responses[source].held).Contains(o.layer.index) {
+			sources.Add(source)
+		}
+	}
+	sinks.Subtract(unconfirmed)
+	sources.Subtract(unconfirmed)
+	return sinks, sources
+}

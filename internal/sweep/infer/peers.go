@@ -1,0 +1,189 @@
+package infer
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/pairs"
+)
+
+const (
+	// joinLag is how long a peer may have relayed before a roster change lists it:
+	// the directory's lag of 5 s and the interval between two readings.
+	joinLag = 7 * time.Second
+	// A listed peer is unreachable once it has answered nothing for both
+	// unreachableTimeout and unreachableBatchCount batches. The count keeps a pause
+	// of the whole cluster from expiring the timeout.
+	unreachableTimeout    = 60 * time.Second
+	unreachableBatchCount = 10
+	// silentBatchCount is the number of consecutive batches in which a peer must
+	// answer two probers and echo to neither before it counts as silent.
+	silentBatchCount = 3
+	// silentAfterEchoBatchCount replaces it for a peer that has echoed before. It exceeds
+	// the batches in flight, whose echoes are all lost if both connections are replaced.
+	silentAfterEchoBatchCount = 16
+)
+
+// Condition describes how a peer responded to the latest batches.
+type Condition uint8
+
+// The conditions of a peer.
+const (
+	// Responsive: it answered in its latest batch, or has not been in one yet.
+	Responsive Condition = iota
+	// Missing: it answered nothing in its latest batch.
+	Missing
+	// Unreachable: it has been missing for so long that it counts as a hidden relay.
+	Unreachable
+	// Silent: it answers queries and relays nothing.
+	Silent
+	// Departed: the directory no longer lists it.
+	Departed
+)
+
+type peerState struct {
+	joinedAt, leftAt time.Time
+	// missedCount is the number of consecutive batches without an answer, of which
+	// the first was released at missingSince.
+	missedCount  int
+	missingSince time.Time
+	unreachable  bool
+	// echolessCount is the number of batches since the last echo in which two
+	// probers recorded the whole batch and received an answer.
+	echolessCount int
+	hasEchoed     bool
+	// wasExempt is true if some batch did not require the peer to be accounted for
+	// although it was listed.
+	wasExempt bool
+	// histories holds the peer's pairs that have one, in ascending order of partner.
+	histories []historyEntry
+}
+
+// GetCondition returns the current condition of peer.
+func (s *State) GetCondition(peer measurement.PeerIndex) Condition {
+	switch state := &s.peers[peer]; {
+	case !s.roster.Listed[peer]:
+		return Departed
+	case state.unreachable:
+		return Unreachable
+	case state.echolessCount >= silentAfterEchoBatchCount, state.echolessCount >= silentBatchCount && !state.hasEchoed:
+		return Silent
+	case state.missedCount > 0:
+		return Missing
+	default:
+		return Responsive
+	}
+}
+
+// IsMeasurable reports whether peer is responsive, or is missing and may come back.
+func (s *State) IsMeasurable(peer measurement.PeerIndex) bool {
+	condition := s.GetCondition(peer)
+	return condition == Responsive || condition == Missing
+}
+
+// HasEchoed reports whether peer has ever been seen to relay.
+func (s *State) HasEchoed(peer measurement.PeerIndex) bool { return s.peers[peer].hasEchoed }
+
+// IsEchoOverdue reports whether peer answered in its latest batch and did not echo.
+// As a sink it would take markers without showing them.
+func (s *State) IsEchoOverdue(peer measurement.PeerIndex) bool {
+	return s.peers[peer].echolessCount > 0
+}
+
+// IsMember reports whether the latest exclusive batch, if there is one, included peer.
+func (s *State) IsMember(peer measurement.PeerIndex) bool { return s.members.Contains(peer) }
+
+// WasUnreachable reports whether any batch treated peer as a hidden relay.
+func (s *State) WasUnreachable(peer measurement.PeerIndex) bool { return s.peers[peer].wasExempt }
+
+// SelectPeers returns the set of peers that satisfy predicate.
+func (s *State) SelectPeers(predicate func(measurement.PeerIndex) bool) pairs.Set {
+	selected := pairs.NewSet(len(s.peers))
+	for peer := range measurement.PeerIndex(len(s.peers)) {
+		if predicate(peer) {
+			selected.Add(peer)
+		}
+	}
+	return selected
+}
+
+func (s *State) applyRosterChange(change *measurement.RosterChange) error {
+	if err := checkPeerIndexes(len(s.peers), change.Left, change.Returned); err != nil {
+		return fmt.Errorf("roster change at %s: %w", change.At.UTC(), err)
+	}
+	s.roster.Apply(*change)
+	s.table.Grow(len(s.roster.Peers))
+	for range change.Joined {
+		s.peers = append(s.peers, peerState{joinedAt: change.At})
+		s.markUnaccountedSince(measurement.PeerIndex(len(s.peers)-1), change.At.Add(-joinLag))
+	}
+	for _, peer := range change.Left {
+		s.peers[peer].leftAt = change.At
+	}
+	for _, peer := range change.Returned {
+		s.markUnaccountedSince(peer, s.peers[peer].leftAt)
+	}
+	s.advanceTime(change.At)
+	return nil
+}
+
+// markUnaccountedSince records that peer may have relayed in applied batches.
+func (s *State) markUnaccountedSince(peer measurement.PeerIndex, since time.Time) {
+	s.generation++
+	for _, applied := range slices.Backward(s.batches) {
+		if applied.checkedAt.Before(since) {
+			return
+		}
+		if !applied.members.Contains(peer) {
+			continue
+		}
+		for _, layer := range applied.layers {
+			layer.addUnaccounted(peer)
+		}
+	}
+}
+
+// updateConditions advances the counters of the peers that the batch included.
+func (s *State) updateConditions(record *measurement.Batch, responses []response) {
+	for peer := range min(record.PeerCount, len(s.peers)) {
+		state, response := &s.peers[peer], &responses[peer]
+		if response.hasEchoed && s.exclusionError == nil && !record.Members.Contains(measurement.PeerIndex(peer)) {
+			s.exclusionError = fmt.Errorf("peer %q relayed batch %d on a channel that should have expired there", s.roster.Peers[peer].ID, record.ID)
+		}
+		// A healthy peer ignores an exclusive batch if the channel has expired there.
+		hasIgnored := record.Members != nil && response.answerCount > 0 && response.held == 0
+		switch {
+		case response.hasEchoed:
+			state.hasEchoed, state.echolessCount = true, 0
+		case response.answerCount >= 2 && !hasIgnored:
+			state.echolessCount++
+		}
+		if response.hasEchoed || response.held != 0 || hasIgnored || !s.roster.Listed[peer] {
+			state.missedCount, state.unreachable = 0, false
+			continue
+		}
+		if state.missedCount == 0 {
+			state.missingSince = record.ReleasedAt
+		}
+		state.missedCount++
+		state.unreachable = state.missedCount >= unreachableBatchCount &&
+			record.ReleasedAt.Sub(state.missingSince) >= unreachableTimeout
+		state.wasExempt = state.wasExempt || state.unreachable
+	}
+}
+
+// selectPresentPeers returns the peers that the batch's proofs must account for.
+func (s *State) selectPresentPeers(record *measurement.Batch) pairs.Set {
+	latestJoin := record.CheckedAt.Add(joinLag)
+	return s.SelectPeers(func(peer measurement.PeerIndex) bool {
+		state := &s.peers[peer]
+		hasJoined := int(peer) < record.PeerCount || !state.joinedAt.After(latestJoin)
+		isExempt := state.unreachable
+		if record.Members != nil {
+			isExempt = !record.Members.Contains(peer)
+		}
+		return hasJoined && !isExempt && (s.roster.Listed[peer] || state.leftAt.After(record.ReleasedAt))
+	})
+}

@@ -1,0 +1,177 @@
+// Package pairs stores the state of every unordered pair of peers in a sweep:
+// undecided, candidate link or absent. Inference writes the table, and the
+// planner reads it as its work list.
+package pairs
+
+import (
+	"slices"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/parallel"
+)
+
+// State is what a sweep knows of one pair.
+type State uint8
+
+// A pair is in exactly one state. A peer paired with itself is Absent.
+const (
+	Undecided State = iota
+	Candidate
+	Absent
+)
+
+// spareWordCount is the room that a row keeps for peers that join later.
+const spareWordCount = 4
+
+// rowsPerTask is the number of rows that MarkAbsent gives to one core at a time.
+const rowsPerTask = 512
+
+// Table holds the state of all pairs in peerCount² bits plus the candidate
+// graph. The zero value is an empty table. Concurrent reads are safe.
+type Table struct {
+	// undecided is a symmetric bit matrix with a clear diagonal. The bits of a
+	// candidate link are clear.
+	undecided []Set
+	// undecidedCounts[p] is the number of members of undecided[p].
+	undecidedCounts []int
+	// neighbors is the symmetric candidate graph. Each list is in ascending order.
+	neighbors      [][]measurement.PeerIndex
+	candidateCount int
+}
+
+// NewTable returns a table of peerCount peers with all pairs undecided.
+func NewTable(peerCount int) *Table {
+	table := &Table{}
+	table.Grow(peerCount)
+	return table
+}
+
+// Grow extends the table to at least peerCount peers. The new pairs are undecided.
+func (t *Table) Grow(peerCount int) {
+	oldCount := t.GetPeerCount()
+	if peerCount <= oldCount {
+		return
+	}
+	addedCount := peerCount - oldCount
+	t.undecided = append(t.undecided, make([]Set, addedCount)...)
+	t.undecidedCounts = append(t.undecidedCounts, make([]int, addedCount)...)
+	t.neighbors = append(t.neighbors, make([][]measurement.PeerIndex, addedCount)...)
+	wordCount := (peerCount + wordSize - 1) / wordSize
+	for peer, row := range t.undecided {
+		if cap(row) < wordCount {
+			row = append(make(Set, 0, wordCount+spareWordCount), row...)
+		}
+		row = row[:wordCount]
+		t.undecided[peer] = row
+		if peer < oldCount {
+			row.addRange(oldCount, peerCount)
+			t.undecidedCounts[peer] += addedCount
+			continue
+		}
+		row.addRange(0, peerCount)
+		row.Remove(measurement.PeerIndex(peer))
+		t.undecidedCounts[peer] = peerCount - 1
+	}
+}
+
+// GetPeerCount returns the number of peers.
+func (t *Table) GetPeerCount() int { return len(t.undecided) }
+
+// GetCandidateCount returns the number of candidate links.
+func (t *Table) GetCandidateCount() int { return t.candidateCount }
+
+// GetState returns the state of the pair a-b.
+func (t *Table) GetState(a, b measurement.PeerIndex) State {
+	if t.undecided[a].Contains(b) {
+		return Undecided
+	}
+	if _, found := slices.BinarySearch(t.neighbors[a], b); found {
+		return Candidate
+	}
+	return Absent
+}
+
+// GetNeighbors returns the peers that have a candidate link with peer, in
+// ascending order. The slice is read-only and valid until the table changes.
+func (t *Table) GetNeighbors(peer measurement.PeerIndex) []measurement.PeerIndex {
+	return t.neighbors[peer]
+}
+
+// GetUndecided returns the peers whose pair with peer is undecided. The set is
+// read-only and valid until the table changes.
+func (t *Table) GetUndecided(peer measurement.PeerIndex) Set { return t.undecided[peer] }
+
+// GetUndecidedCount returns the number of undecided pairs of peer, in constant time.
+func (t *Table) GetUndecidedCount(peer measurement.PeerIndex) int { return t.undecidedCounts[peer] }
+
+// CountUndecidedPairs returns the number of undecided pairs with neither peer in
+// excluded, which may be nil. It reads only the rows of the excluded peers.
+func (t *Table) CountUndecidedPairs(excluded Set) int64 {
+	var endCount int64
+	for _, count := range t.undecidedCounts {
+		endCount += int64(count)
+	}
+	for peer := range excluded.All() {
+		endCount -= int64(2*t.undecidedCounts[peer] - t.undecided[peer].CountCommon(excluded))
+	}
+	return endCount / 2
+}
+
+// SetState sets the state of the pair a-b, whatever it was. It ignores a == b.
+func (t *Table) SetState(a, b measurement.PeerIndex, state State) {
+	oldState := t.GetState(a, b)
+	if a == b || oldState == state {
+		return
+	}
+	t.setRowState(a, b, oldState, state)
+	t.setRowState(b, a, oldState, state)
+	if oldState == Candidate {
+		t.candidateCount--
+	}
+	if state == Candidate {
+		t.candidateCount++
+	}
+}
+
+func (t *Table) setRowState(peer, other measurement.PeerIndex, oldState, state State) {
+	position, _ := slices.BinarySearch(t.neighbors[peer], other)
+	switch oldState {
+	case Undecided:
+		t.undecided[peer].Remove(other)
+		t.undecidedCounts[peer]--
+	case Candidate:
+		t.neighbors[peer] = slices.Delete(t.neighbors[peer], position, position+1)
+	case Absent:
+	}
+	switch state {
+	case Undecided:
+		t.undecided[peer].Add(other)
+		t.undecidedCounts[peer]++
+	case Candidate:
+		t.neighbors[peer] = slices.Insert(t.neighbors[peer], position, other)
+	case Absent:
+	}
+}
+
+// MarkAbsent makes every undecided pair of any of coverages absent. Candidate links
+// keep their state: the caller finds those with GetNeighbors. The matrix exceeds the
+// processor's caches, so one call for all layers of a batch loads each row only once.
+func (t *Table) MarkAbsent(coverages ...*Coverage) {
+	parallel.ProcessRanges(t.GetPeerCount(), rowsPerTask, func(start, end int) {
+		partnerSets := make([]Set, 0, len(coverages))
+		for peer := start; peer < end; peer++ {
+			if t.undecidedCounts[peer] == 0 {
+				continue
+			}
+			partnerSets = partnerSets[:0]
+			for _, tested := range coverages {
+				if partners := tested.GetPartners(measurement.PeerIndex(peer)); partners != nil {
+					partnerSets = append(partnerSets, partners)
+				}
+			}
+			if len(partnerSets) > 0 {
+				t.undecidedCounts[peer] -= t.undecided[peer].subtractUnion(partnerSets)
+			}
+		}
+	})
+}

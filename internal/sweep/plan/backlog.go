@@ -1,0 +1,157 @@
+package plan
+
+import (
+	"math/bits"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/pairs"
+)
+
+// backlog holds the undecided pairs that no planned layer is expected to decide.
+type backlog struct {
+	rows []backlogRow
+}
+
+// backlogRow holds the nonzero words of one peer's row of the pair matrix. A
+// long row is sampled, so that planning time is linear in the number of peers.
+type backlogRow struct {
+	words   []uint64
+	indexes []int32
+	// scale is the number of pairs that one sampled pair represents.
+	scale float32
+	// pairCount estimates the number of pairs in the whole row.
+	pairCount float32
+}
+
+// loadPairs replaces the backlog with the undecided pairs of b's usable peers, less
+// the presumed links and the pairs that the plans in flight will probably decide.
+func (l *backlog) loadPairs(b *batch, likelyHit pairs.Set) {
+	l.clearRows(b.peerCount)
+	if !b.Discover || b.Table.CountUndecidedPairs(nil) == 0 {
+		return
+	}
+	inFlight, sampleOffset := b.predictInFlight(likelyHit), b.random.IntN(b.peerCount)
+	splitRange(b.peerCount, func(first, end int) {
+		var tested []pairs.Set
+		presumed := pairs.NewSet(b.peerCount)
+		for peer := peerIndex(first); int(peer) < end; peer++ {
+			if !b.usable.Contains(peer) || b.Table.GetUndecidedCount(peer) == 0 {
+				continue
+			}
+			tested = append(tested[:0], presumed)
+			for _, layer := range inFlight {
+				if partners := layer.GetPartners(peer); partners != nil {
+					tested = append(tested, partners)
+				}
+			}
+			for _, neighbor := range b.presumed[peer] {
+				presumed.Add(neighbor)
+			}
+			l.rows[peer].samplePairs(b.Table.GetUndecided(peer), b.usable, tested, sampleOffset+int(peer))
+			clear(presumed)
+		}
+	})
+}
+
+// clearRows empties the backlog. The rows share two arrays, which the planner
+// reads in order many times for each layer.
+func (l *backlog) clearRows(peerCount int) {
+	addedCount := peerCount - len(l.rows)
+	words, indexes := make([]uint64, addedCount*sampleWordLimit), make([]int32, addedCount*sampleWordLimit)
+	for index := range addedCount {
+		l.rows = append(l.rows, backlogRow{words: words[index*sampleWordLimit:], indexes: indexes[index*sampleWordLimit:]})
+	}
+	for peer, row := range l.rows {
+		l.rows[peer] = backlogRow{words: row.words[:0], indexes: row.indexes[:0]}
+	}
+}
+
+// samplePairs reads undecided cyclically from word firstIndex until the sample is full.
+func (r *backlogRow) samplePairs(undecided, usable pairs.Set, tested []pairs.Set, firstIndex int) {
+	index, readCount, pairCount := firstIndex%len(undecided), 0, 0
+	for ; readCount < len(undecided) && len(r.words) < sampleWordLimit && pairCount < samplePairLimit; readCount++ {
+		if word := undecided[index] & usable[index]; word != 0 {
+			for _, partners := range tested {
+				word &^= partners[index]
+			}
+			if word != 0 {
+				r.words, r.indexes = append(r.words, word), append(r.indexes, int32(index))
+				pairCount += bits.OnesCount64(word)
+			}
+		}
+		if index++; index == len(undecided) {
+			index = 0
+		}
+	}
+	r.scale = float32(len(undecided)) / float32(readCount)
+	r.pairCount = r.scale * float32(pairCount)
+}
+
+// dropIdleSources turns into blockers the sources of layer that serve no target and
+// test no backlog pair. They could only hit a sink through an unknown link.
+func (l *backlog) dropIdleSources(layer *measurement.Layer) {
+	tested, targetSources := predictCoverage(len(l.rows), layer), pairs.NewSet(len(l.rows))
+	for _, target := range layer.Targets {
+		targetSources.Add(target.Source)
+	}
+	keptCount := 0
+	for index, source := range layer.Sources {
+		row := &l.rows[source]
+		if isSampled := row.scale > 1; isSampled || targetSources.Contains(source) || row.countPairs(tested.GetPartners(source)) > 0 {
+			layer.Sources[keptCount], layer.SourceLevels[keptCount] = source, layer.SourceLevels[index]
+			keptCount++
+		}
+	}
+	layer.Sources, layer.SourceLevels = layer.Sources[:keptCount], layer.SourceLevels[:keptCount]
+}
+
+// removeLayer removes the pairs that layer decides if the sinks in likelyHit are hit.
+func (l *backlog) removeLayer(layer *measurement.Layer, likelyHit pairs.Set) {
+	decided := predictCoverage(len(l.rows), layer, likelyHit)
+	splitRange(len(l.rows), func(first, end int) {
+		for peer := first; peer < end; peer++ {
+			if partners := decided.GetPartners(peerIndex(peer)); partners != nil {
+				l.rows[peer].removePairs(partners)
+			}
+		}
+	})
+}
+
+func (r *backlogRow) removePairs(partners pairs.Set) {
+	pairCount := 0
+	for position, index := range r.indexes {
+		r.words[position] &^= partners[index]
+		pairCount += bits.OnesCount64(r.words[position])
+	}
+	r.pairCount = r.scale * float32(pairCount)
+}
+
+// countPairs estimates the number of the row's pairs with partners.
+func (r *backlogRow) countPairs(partners pairs.Set) float32 {
+	pairCount, words := 0, r.words[:len(r.indexes)]
+	for position, index := range r.indexes {
+		pairCount += bits.OnesCount64(words[position] & partners[index])
+	}
+	return r.scale * float32(pairCount)
+}
+
+// countPairsWithEach is countPairs for two sets of equal length, in one pass. It is the
+// planner's innermost loop.
+func (r *backlogRow) countPairsWithEach(first, second pairs.Set) (firstCount, secondCount float32) {
+	var firstSum, secondSum int
+	words, second := r.words[:len(r.indexes)], second[:len(first)]
+	for position, index := range r.indexes {
+		firstSum += bits.OnesCount64(words[position] & first[index])
+		secondSum += bits.OnesCount64(words[position] & second[index])
+	}
+	return r.scale * float32(firstSum), r.scale * float32(secondSum)
+}
+
+// countPairs estimates the number of pairs in the backlog.
+func (l *backlog) countPairs() float64 {
+	endCount := 0.0
+	for index := range l.rows {
+		endCount += float64(l.rows[index].pairCount)
+	}
+	return endCount / 2
+}

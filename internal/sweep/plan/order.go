@@ -1,0 +1,195 @@
+package plan
+
+import (
+	"container/heap"
+	"slices"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/pairs"
+)
+
+// ordering chooses the sinks of one layer in order. It takes first the peer with
+// the best score: what it gains as a sink, divided by the weight of the peers that
+// it closes. Scores are computed once a round, and a round takes many sinks.
+type ordering struct {
+	draft
+	backlog *backlog
+	demand  *demand
+	// pairPrice is the value of testing one backlog pair.
+	pairPrice float32
+	// hubDegree is the known degree above which a peer counts as a hub.
+	hubDegree int
+	// ranked lists the peers that were open when the round began.
+	ranked []peerIndex
+	// pairCounts holds each ranked peer's backlog pairs with open peers, and
+	// sourcePairCounts those with discoverySinks. A peer gives up the latter as a sink,
+	// because a pair of two sinks is not tested.
+	pairCounts, sourcePairCounts []float32
+	// weights holds what the layer loses when a peer closes.
+	weights []float32
+	// tieBreaks holds a random factor near 1 for each peer.
+	tieBreaks []float32
+	queue     sinkQueue
+	// discoverySinks holds the sinks so far that serve no proof request.
+	discoverySinks pairs.Set
+}
+
+func newOrdering(b *batch, pending *backlog, prices *demand) *ordering {
+	o := &ordering{
+		backlog:          pending,
+		demand:           prices,
+		pairPrice:        float32(1 / max(1, pending.countPairs()*prices.testedShare)),
+		hubDegree:        2 * len(b.adjacency) / max(1, b.peerCount),
+		pairCounts:       make([]float32, b.peerCount),
+		sourcePairCounts: make([]float32, b.peerCount),
+		weights:          make([]float32, b.peerCount),
+		tieBreaks:        make([]float32, b.peerCount),
+		discoverySinks:   pairs.NewSet(b.peerCount),
+		queue:            make(sinkQueue, b.peerCount),
+	}
+	for peer := range b.usable.All() {
+		if pending.rows[peer].pairCount > 0 || prices.ends[peer].load > 0 {
+			o.ranked = append(o.ranked, peer)
+			o.tieBreaks[peer] = 1 + float32(tieBreakShare)*b.random.Float32()
+		}
+	}
+	o.draft = newDraft(b, o.ranked)
+	return o
+}
+
+// chooseSinks adds sinks until the layer is full or no sink gains anything.
+func (o *ordering) chooseSinks() {
+	for !o.isFull() {
+		openWeight := o.updateWeights()
+		if o.rankSinks(openWeight); len(o.queue) == 0 {
+			return
+		}
+		sinkCount := len(o.layer.Sinks)
+		if o.runRound(openWeight); len(o.layer.Sinks) == sinkCount && !o.raiseLevel() {
+			return
+		}
+	}
+}
+
+// runRound takes sinks from the queue until the ranking is stale: roundShare of the
+// open peers, by count or by weight, have closed.
+func (o *ordering) runRound(openWeight float32) {
+	minOpenCount, weightAllowance := int(float64(o.openCount)*(1-roundShare)), openWeight*float32(roundShare)
+	for len(o.queue) > 0 && o.openCount > minOpenCount && weightAllowance > 0 && !o.isFull() {
+		best, openCount := o.queue[0], o.openCount
+		heap.Pop(&o.queue)
+		if o.trySink(best); o.openCount < openCount {
+			weightAllowance -= best.closedWeight
+		}
+	}
+}
+
+// rankSinks fills the queue with the peers that gain something as the next sink.
+func (o *ordering) rankSinks(openWeight float32) {
+	roleCost := float32(sinkRolePrice) * openWeight / float32(max(1, len(o.ranked)))
+	o.queue = o.queue[:len(o.ranked)]
+	splitRange(len(o.ranked), func(first, end int) {
+		for index := first; index < end; index++ {
+			o.queue[index] = o.scoreSink(o.ranked[index], roleCost)
+		}
+	})
+	o.queue = slices.DeleteFunc(o.queue, func(entry scoredSink) bool { return entry.gain == 0 })
+	heap.Init(&o.queue)
+}
+
+// updateWeights updates ranked, pairCounts and weights, and returns the total weight.
+func (o *ordering) updateWeights() float32 {
+	clear(o.weights)
+	o.ranked = slices.AppendSeq(o.ranked[:0], o.open.All())
+	splitRange(len(o.ranked), func(first, end int) {
+		for _, peer := range o.ranked[first:end] {
+			o.recountPairs(peer)
+			o.weights[peer] = o.pairPrice*o.pairCounts[peer] + o.demand.ends[peer].price
+			if !o.starSources.Contains(peer) {
+				o.weights[peer] += o.demand.ends[peer].bottleneckPrice
+			}
+		}
+	})
+	var sum float32
+	for _, peer := range o.ranked {
+		sum += o.weights[peer]
+	}
+	return sum
+}
+
+func (o *ordering) scoreSink(peer peerIndex, roleCost float32) scoredSink {
+	if !o.canBeSink(peer) {
+		return scoredSink{}
+	}
+	gain := max(o.getDiscoveryValue(peer, o.pairCounts[peer]), o.findBestOption(peer).value) - o.pairPrice*o.sourcePairCounts[peer]
+	if gain <= 0 {
+		return scoredSink{}
+	}
+	closedWeight := o.weights[peer]
+	for _, neighbor := range o.getNeighbors(peer) {
+		closedWeight += o.weights[neighbor]
+	}
+	return scoredSink{peer: peer, gain: gain, closedWeight: closedWeight, score: gain / (roleCost + closedWeight) * o.tieBreaks[peer]}
+}
+
+// getDiscoveryValue returns the value of testing pairCount pairs of sink. A hub
+// probably has a link among them, which voids the rest, so it is better as a source.
+func (o *ordering) getDiscoveryValue(sink peerIndex, pairCount float32) float32 {
+	linkShare := float32(max(0, len(o.getNeighbors(sink))-o.hubDegree)) / float32(o.peerCount)
+	return o.pairPrice * pairCount / (1 + float32(hubSaturation)*linkShare*pairCount)
+}
+
+func (o *ordering) recountPairs(peer peerIndex) {
+	o.pairCounts[peer], o.sourcePairCounts[peer] = o.backlog.rows[peer].countPairsWithEach(o.open, o.discoverySinks)
+}
+
+// findBestOption returns the most valuable option that sink can serve, or the zero value.
+func (o *ordering) findBestOption(sink peerIndex) option {
+	var best option
+	for _, candidate := range o.demand.options[sink] {
+		if candidate.value > best.value && o.open.Contains(candidate.source) && o.canServe(sink, candidate) {
+			best = candidate
+		}
+	}
+	return best
+}
+
+// trySink adds entry.peer, unless the sinks added since the ranking have halved its gain.
+func (o *ordering) trySink(entry scoredSink) {
+	sink := entry.peer
+	if !o.canBeSink(sink) {
+		return
+	}
+	o.recountPairs(sink)
+	discoveryValue, best := o.getDiscoveryValue(sink, o.pairCounts[sink]), o.findBestOption(sink)
+	switch {
+	case max(discoveryValue, best.value)-o.pairPrice*o.sourcePairCounts[sink] < entry.gain/2:
+	case discoveryValue >= best.value:
+		if o.makeLevelSafe(sink, sink) {
+			o.addSink(sink)
+			o.discoverySinks.Add(sink)
+		}
+	case o.makeLevelSafe(sink, best.source):
+		o.addTarget(sink, best)
+		o.demand.removeRequest(measurement.Probe{Source: best.source, Sink: sink})
+	}
+}
+
+type scoredSink struct {
+	peer                      peerIndex
+	gain, closedWeight, score float32
+}
+
+// sinkQueue implements heap.Interface with the highest score first. Pop returns nil,
+// which saves an allocation: the caller reads element 0 beforehand.
+type sinkQueue []scoredSink
+
+func (q *sinkQueue) Len() int           { return len(*q) }
+func (q *sinkQueue) Less(i, j int) bool { return (*q)[i].score > (*q)[j].score }
+func (q *sinkQueue) Swap(i, j int)      { (*q)[i], (*q)[j] = (*q)[j], (*q)[i] }
+func (q *sinkQueue) Push(entry any)     { *q = append(*q, entry.(scoredSink)) }
+
+func (q *sinkQueue) Pop() any {
+	*q = (*q)[:len(*q)-1]
+	return nil
+}

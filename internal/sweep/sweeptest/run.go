@@ -1,0 +1,162 @@
+package sweeptest
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"gossipmap/gossip"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep"
+	"gossipmap/snapshot"
+)
+
+const (
+	batchPeriod  = 1500 * time.Millisecond
+	checkDelay   = 4 * time.Second
+	directoryLag = 5 * time.Second
+	// runTimeout is the virtual time after which a sweep counts as endless.
+	runTimeout = time.Hour
+	// controlPeer is no member of the first exclusive batch.
+	controlPeer measurement.PeerIndex = 0
+)
+
+// NewRecord returns the record of a sweep with the default settings.
+func NewRecord() measurement.Sweep {
+	return measurement.Sweep{
+		ID:        1,
+		StartedAt: time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC),
+		Settings:  measurement.Settings{MaxLinkDelay: 3 * time.Second, MaxFalseLinks: 0.05, ExclusiveChannels: true},
+	}
+}
+
+// Run is one sweep of a Network in virtual time.
+type Run struct {
+	// Events holds the applied events, and Progress the engine's report after each period.
+	Events   []measurement.Event
+	Progress []measurement.Progress
+	// Elapsed is the virtual time since the start of the sweep.
+	Elapsed time.Duration
+
+	network *Network
+	record  measurement.Sweep
+	engine  *sweep.Engine
+	random  *rand.Rand
+	roster  measurement.Roster
+	// positions maps a roster index to a position in Network.Peers.
+	positions     []int
+	inFlight      []*measurement.Result
+	lastBatch     measurement.BatchID
+	hasRunControl bool
+}
+
+// NewRun prepares a sweep of network. previous may be nil.
+func NewRun(network *Network, record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (*Run, error) {
+	engine, err := sweep.New(record, previous, seed)
+	return &Run{network: network, record: record, engine: engine, random: rand.New(rand.NewPCG(seed, 2))}, err
+}
+
+// FinishSweep runs the sweep to its end and returns its snapshot or its refusal.
+func (r *Run) FinishSweep() (*snapshot.Snapshot, error) {
+	if !r.AdvanceUntil(runTimeout) {
+		return nil, fmt.Errorf("the sweep did not end within %s of virtual time", runTimeout)
+	}
+	return r.engine.BuildSnapshot(r.getTime())
+}
+
+// ReplaceEngine imitates a leader change: the batches in flight are lost, and a new
+// engine replays the events.
+func (r *Run) ReplaceEngine() error {
+	engine, err := sweep.New(r.record, nil, r.random.Uint64())
+	if err != nil {
+		return err
+	}
+	for _, event := range r.Events {
+		engine.Apply(event)
+	}
+	r.engine, r.inFlight = engine, nil
+	return nil
+}
+
+// AdvanceUntil runs the sweep up to the given elapsed time, and reports whether it ended.
+func (r *Run) AdvanceUntil(elapsed time.Duration) bool {
+	for ; r.Elapsed < elapsed; r.Elapsed += batchPeriod {
+		r.readDirectory()
+		for len(r.inFlight) > 0 && r.inFlight[0].Batch.CheckedAt.Before(r.getTime()) {
+			r.applyEvent(measurement.Event{Result: r.inFlight[0]})
+			r.inFlight = r.inFlight[1:]
+		}
+		r.Progress = append(r.Progress, r.engine.GetProgress())
+		switch step := r.engine.GetStep(); {
+		case step == sweep.StepPublish:
+			return true
+		case step == sweep.StepProbe:
+			r.startBatch()
+		case len(r.inFlight) == 0:
+			r.applyEvent(measurement.Event{Instant: new(r.getTime())})
+		}
+	}
+	return false
+}
+
+func (r *Run) getTime() time.Time { return r.record.StartedAt.Add(r.Elapsed) }
+
+func (r *Run) applyEvent(event measurement.Event) {
+	r.Events = append(r.Events, event)
+	r.engine.Apply(event)
+}
+
+func (r *Run) readDirectory() {
+	var directory gossip.Directory
+	for position, peer := range r.network.Peers {
+		if !peer.Hidden && !peer.Offline.contains(max(0, r.Elapsed-directoryLag)) {
+			directory.Peers = append(directory.Peers, gossip.DirectoryEntry{ID: strconv.Itoa(position), Region: peer.Region})
+		}
+	}
+	change := r.roster.Compare(directory, r.getTime())
+	if change.IsEmpty() {
+		return
+	}
+	r.roster.Apply(change)
+	for _, joined := range change.Joined {
+		position, _ := strconv.Atoi(joined.ID) // formatted above
+		r.positions = append(r.positions, position)
+	}
+	r.applyEvent(measurement.Event{Roster: &change})
+}
+
+// listUnavailable returns the peers that no prober could reach at one of the elapsed times.
+func (r *Run) listUnavailable(times ...time.Duration) []measurement.PeerIndex {
+	var unavailable []measurement.PeerIndex
+	for index, position := range r.positions {
+		if peer := r.network.Peers[position]; slices.ContainsFunc(times, peer.Offline.contains) || slices.ContainsFunc(times, peer.Disconnected.contains) {
+			unavailable = append(unavailable, measurement.PeerIndex(index))
+		}
+	}
+	return unavailable
+}
+
+func (r *Run) startBatch() {
+	r.lastBatch++
+	batch := &measurement.Batch{
+		ID: r.lastBatch, Sweep: r.record.ID, PeerCount: len(r.positions), Unconfirmed: r.listUnavailable(r.Elapsed),
+		ReleasedAt: r.getTime(), CheckedAt: r.getTime().Add(checkDelay),
+	}
+	if openedAt := r.Elapsed - gossip.ChannelExpiry; openedAt >= 0 && r.engine.NeedsExclusiveBatches() {
+		batch.Members = &measurement.Membership{PeerCount: batch.PeerCount, Excluded: r.listUnavailable(openedAt)}
+		batch.Unconfirmed = r.listUnavailable(openedAt, r.Elapsed)
+		if !r.hasRunControl && !slices.Contains(batch.Unconfirmed, controlPeer) {
+			batch.Members.Excluded, batch.Unconfirmed = slices.Insert(batch.Members.Excluded, 0, controlPeer), slices.Insert(batch.Unconfirmed, 0, controlPeer)
+			r.hasRunControl = true
+		}
+	}
+	var isUseful bool
+	batch.Plan, isUseful = r.engine.PlanBatch(measurement.Constraints{
+		Batch: batch.ID, Shape: measurement.Shape{LayerCount: 5, SinkRoleLimit: 1}, IsExclusive: batch.Members != nil, Unavailable: batch.Unconfirmed,
+	})
+	if isUseful {
+		r.inFlight = append(r.inFlight, r.executeBatch(batch))
+	}
+}

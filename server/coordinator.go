@@ -1,0 +1,137 @@
+package server
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"gossipmap/internal/coordinator"
+	"gossipmap/internal/platform/security"
+	"gossipmap/internal/serve/api"
+	"gossipmap/internal/storage/archive"
+	"gossipmap/internal/storage/replica"
+)
+
+const (
+	defaultAPIAddress    = "127.0.0.1:7400"
+	defaultProberAddress = "127.0.0.1:7401"
+)
+
+type coordinatorOptions struct {
+	identity
+	config                    coordinator.Config
+	replica                   replica.Config
+	apiAddress, proberAddress string
+	publicRead                bool
+}
+
+// NewCoordinatorCommand returns the command that runs a coordinator. peersExpireChannels
+// describes the program's peer protocol, and is the default of --exclusive-channels.
+func NewCoordinatorCommand(peersExpireChannels bool) *cobra.Command {
+	var o coordinatorOptions
+	command := &cobra.Command{
+		Use:   "coordinator",
+		Short: "Run a coordinator",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return o.run(command) },
+	}
+	o.addFlags(command)
+	flags, settings := command.Flags(), &o.config.Settings
+	flags.StringVar(&o.replica.DataDirectory, "data-directory", "", "directory of the replicated store (required)")
+	flags.StringToStringVar(&o.replica.Members, "members", nil, "NAME=HOST:PORT Raft addresses of all coordinators (required)")
+	flags.StringVar(&o.replica.ListenAddress, "raft-listen", "", "address for other coordinators (default: this member's address in --members)")
+	flags.BoolVar(&o.replica.TrustDisk, "trust-disk", false, "skip the restart check once; see docs/storage.md for when that is safe")
+	flags.StringVar(&o.proberAddress, "prober-listen", defaultProberAddress, "address for probers")
+	flags.StringVar(&o.apiAddress, "api-listen", defaultAPIAddress, "address of the HTTP API and the web page")
+	flags.StringVar(&o.config.APIURL, "api-url", "", "URL at which other coordinators reach the API (default: from --api-listen)")
+	flags.BoolVar(&o.publicRead, "public-read", false, "serve maps without a token")
+	flags.StringVar(&o.config.DirectoryURL, "directory-url", "", "URL of the peer directory (required)")
+	flags.DurationVar(&o.config.SweepInterval, "sweep-interval", 6*time.Hour, "period of scheduled sweeps; 0 disables them")
+	flags.DurationVar(&o.config.Retention, "retention", 7*24*time.Hour, "how long observations of unpublished sweeps are kept")
+	flags.IntVar(&o.config.MinProbers, "min-probers", 2, "refuse a sweep with fewer working probers")
+	flags.IntVar(&o.config.MaxProberConnections, "max-prober-connections", 8000, "refuse a sweep that needs more peer connections per prober")
+	flags.IntVar(&settings.FloodLimit, "flood-limit", 10, "the network's limit on marked messages per second and connection")
+	flags.IntVar(&settings.ReplaceBumpPercent, "replace-bump-percent", 10, "the network's rank increase for a replacement")
+	flags.IntVar(&settings.Budget, "budget", 0, "marked messages per second that a peer may get (default: --flood-limit)")
+	flags.DurationVar(&settings.MaxLinkDelay, "max-link-delay", 3*time.Second, "longest assumed link delay; a slower link may be missed")
+	flags.Float64Var(&settings.MaxFalseLinks, "max-false-links", 0.05, "refuse a map with a higher expected number of false links")
+	flags.BoolVar(&settings.ExclusiveChannels, "exclusive-channels", peersExpireChannels,
+		"prove links on channels that have expired at hidden relays; needs peers that expire channels after 60s")
+	flags.DurationVar(&settings.MaxWindow, "max-window", 6*time.Hour, "refuse a sweep that takes longer")
+	flags.StringVar(&settings.Planner, "planner", "", "planning strategy (default: adaptive)")
+	flags.StringVar(&settings.RelayModel, "relay-model", "", "how peers relay, for delay estimates (default: immediately)")
+	for _, name := range []string{"data-directory", "members", "directory-url"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	return command
+}
+
+func (o *coordinatorOptions) run(command *cobra.Command) error {
+	credentials, err := o.loadCredentials(security.RoleCoordinator)
+	if err != nil {
+		return err
+	}
+	o.config.Settings.Budget = cmp.Or(o.config.Settings.Budget, o.config.Settings.FloodLimit)
+	if err := o.config.Validate(); err != nil {
+		return err
+	}
+	o.replica.ListenAddress = cmp.Or(o.replica.ListenAddress, o.replica.Members[o.name])
+	if o.replica.ListenAddress == "" {
+		return errors.New("--members does not contain --name " + o.name)
+	}
+	addresses := slices.AppendSeq([]string{o.apiAddress, o.proberAddress, o.replica.ListenAddress}, maps.Values(o.replica.Members))
+	if err := checkAddresses(credentials, addresses...); err != nil {
+		return err
+	}
+	o.replica.Name, o.replica.Logger = o.name, o.newLogger(command)
+	o.replica.ServerTLS, o.replica.ClientTLS = credentials.ServerTLS(security.RoleCoordinator), credentials.ClientTLS()
+	node, err := replica.Open(o.replica)
+	if err != nil {
+		return err
+	}
+	if err = o.serve(command, node, credentials); command.Context().Err() != nil {
+		err = nil // a signal requested the shutdown
+	}
+	return errors.Join(cmp.Or(node.Err(), err), node.Close())
+}
+
+func (o *coordinatorOptions) serve(command *cobra.Command, node *replica.Node, credentials *security.Credentials) error {
+	group, ctx := errgroup.WithContext(command.Context())
+	apiListener, err := openListener(ctx, "api-listen", o.apiAddress, credentials.APITLS())
+	if err != nil {
+		return err
+	}
+	proberListener, err := openListener(ctx, "prober-listen", o.proberAddress, credentials.ServerTLS(security.RoleProber))
+	if err != nil {
+		return errors.Join(err, apiListener.Close())
+	}
+	o.config.APIURL = cmp.Or(o.config.APIURL, buildAPIURL(apiListener.Addr().String(), o.replica.Members[o.name], credentials != nil))
+	store, registry, logger := archive.New(node), newRegistry(), o.replica.Logger
+	member := coordinator.New(o.config, node, store, logger, registry)
+	handler := api.NewHandler(api.Config{
+		Archive: store, Node: node, Controller: member, Access: credentials.GetAccess(o.publicRead), Metrics: registry, Logger: logger,
+	})
+	logger.Info("coordinator started", "api_url", o.config.APIURL, "prober_address", proberListener.Addr().String())
+	group.Go(func() error { return serveHTTP(ctx, apiListener, handler, logger) })
+	group.Go(func() error { return member.Run(ctx, proberListener) })
+	return group.Wait()
+}
+
+// buildAPIURL returns the URL of listenAddress. If that is a wildcard, it takes
+// the host of memberAddress, which the other coordinators are known to reach.
+func buildAPIURL(listenAddress, memberAddress string, usesTLS bool) string {
+	host, port, _ := net.SplitHostPort(listenAddress) // both addresses are validated
+	if net.ParseIP(host).IsUnspecified() {
+		host, _, _ = net.SplitHostPort(memberAddress)
+	}
+	if usesTLS {
+		return "https://" + net.JoinHostPort(host, port)
+	}
+	return "http://" + net.JoinHostPort(host, port)
+}

@@ -1,0 +1,116 @@
+// Package snapshot defines the published map.
+package snapshot
+
+import "gossipmap/internal/measurement"
+
+// FormatVersion is the version of the snapshot document.
+const FormatVersion = 1
+
+// Snapshot is one immutable map.
+type Snapshot struct {
+	FormatVersion int                  `json:"format_version"`
+	Number        uint64               `json:"number"`
+	Sweep         measurement.SweepID  `json:"sweep"`
+	Window        Window               `json:"window"`
+	Settings      measurement.Settings `json:"settings"`
+	Coverage      Coverage             `json:"coverage"`
+	// Peers is in roster order, so a measurement.PeerIndex indexes it.
+	Peers []Peer `json:"peers"`
+	Links []Link `json:"links"`
+	// UndecidedPairs lists the undecided pairs in which neither peer has
+	// Peer.UndecidedByDefault. Other unlinked pairs of such peers are absent.
+	UndecidedPairs [][2]string `json:"undecided_pairs"`
+}
+
+// Window is the period that contains all evidence. Every link has a proof on
+// each side of Instant.
+type Window struct {
+	Start   Time `json:"start"`
+	Instant Time `json:"instant"`
+	End     Time `json:"end"`
+}
+
+// Coverage states what the map leaves open.
+type Coverage struct {
+	AbsentPairCount       int64   `json:"absent_pair_count"`
+	UndecidedPairCount    int64   `json:"undecided_pair_count"`
+	EstimatedHiddenRelays float64 `json:"estimated_hidden_relays"`
+	ExpectedFalseLinks    float64 `json:"expected_false_links"`
+}
+
+// PeerStatus states how completely a peer was measured.
+type PeerStatus string
+
+// The statuses of a peer.
+const (
+	// StatusMeasured: its pairs are decided, except with UndecidedByDefault peers.
+	StatusMeasured PeerStatus = "measured"
+	// StatusPartial: some of its pairs are decided.
+	StatusPartial PeerStatus = "partial"
+	// StatusUnknown: none of its pairs is decided.
+	StatusUnknown PeerStatus = "unknown"
+)
+
+// Peer is a peer that the directory listed during the window.
+type Peer struct {
+	ID     string     `json:"id"`
+	Region string     `json:"region"`
+	Status PeerStatus `json:"status"`
+	// UndecidedByDefault makes every unlinked pair of the peer undecided. It is set
+	// for unknown peers, and for partial peers with too many undecided pairs to list.
+	UndecidedByDefault bool `json:"undecided_by_default,omitempty"`
+}
+
+// Link is a proved link between the peers with IDs A and B.
+type Link struct {
+	A        string     `json:"a"`
+	B        string     `json:"b"`
+	Delay    Delay      `json:"delay_ms"`
+	Evidence []Evidence `json:"evidence"`
+}
+
+// Delay is a one-way link delay and its error bounds, in milliseconds.
+type Delay struct {
+	Estimate float64 `json:"estimate"`
+	Lower    float64 `json:"lower"`
+	Upper    float64 `json:"upper"`
+}
+
+// ProofKind is the rule under which a probe proves a link.
+type ProofKind string
+
+// The kinds of proof. docs/method.md defines them.
+const (
+	ProofStrict ProofKind = "strict"
+	ProofStar   ProofKind = "star"
+)
+
+// Evidence is one proof of a link.
+type Evidence struct {
+	// ObservationID names the observation with the sink's echo.
+	ObservationID measurement.ObservationID `json:"observation_id"`
+	BatchID       measurement.BatchID       `json:"batch_id,string"`
+	Prober        string                    `json:"prober"`
+	ReleasedAt    Time                      `json:"released_at"`
+	ObservedAt    Time                      `json:"observed_at"`
+	Layer         int                       `json:"layer"`
+	// Source is the ID of the end that held the marker.
+	Source string    `json:"source"`
+	Kind   ProofKind `json:"kind"`
+}
+
+// Manifest describes a stored snapshot without its content.
+type Manifest struct {
+	Number    uint64              `json:"number"`
+	Sweep     measurement.SweepID `json:"sweep"`
+	Window    Window              `json:"window"`
+	Coverage  Coverage            `json:"coverage"`
+	PeerCount int                 `json:"peer_count"`
+	LinkCount int                 `json:"link_count"`
+	// Size and SHA256 (hexadecimal) describe the JSON document.
+	Size   int64  `json:"size"`
+	SHA256 string `json:"sha256"`
+	// EvidenceDigest (hexadecimal) covers the document and every event of the sweep.
+	// It is empty if the publishing version recorded none.
+	EvidenceDigest string `json:"evidence_digest,omitempty"`
+}
