@@ -14,6 +14,8 @@ type Snapshot struct {
 	Window        Window               `json:"window"`
 	Settings      measurement.Settings `json:"settings"`
 	Coverage      Coverage             `json:"coverage"`
+	// Quality is zero in maps of earlier releases.
+	Quality Quality `json:"quality,omitzero"`
 	// Peers is in roster order, so a measurement.PeerIndex indexes it.
 	Peers []Peer `json:"peers"`
 	Links []Link `json:"links"`
@@ -36,6 +38,24 @@ type Coverage struct {
 	UndecidedPairCount    int64   `json:"undecided_pair_count"`
 	EstimatedHiddenRelays float64 `json:"estimated_hidden_relays"`
 	ExpectedFalseLinks    float64 `json:"expected_false_links"`
+	// AbsenceHorizonMs is the link delay up to which every absence holds. It is 0 in maps of
+	// earlier releases, whose absences hold up to Settings.MaxLinkDelay.
+	AbsenceHorizonMs float64 `json:"absence_horizon_ms,omitempty"`
+}
+
+// Grade states whether a map has a weakness that a study must consider.
+type Grade string
+
+// The grades of a map.
+const (
+	GradeGood     Grade = "good"
+	GradeDegraded Grade = "degraded"
+)
+
+// Quality is the grade of a map. A degraded map has at least one reason.
+type Quality struct {
+	Grade   Grade    `json:"grade"`
+	Reasons []string `json:"reasons"`
 }
 
 // PeerStatus states how completely a peer was measured.

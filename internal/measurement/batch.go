@@ -101,6 +101,10 @@ type Batch struct {
 	CheckedAt time.Time
 	// Observations are the saved observations with which the batch was closed.
 	Observations []ObservationID
+	// HorizonBatches lists, in ascending order, the earlier batches whose decoys the check
+	// queried again, at least Settings.AbsenceHorizon after their release had spread. An
+	// earlier batch that no result has listed by then never will be.
+	HorizonBatches []BatchID `cbor:",omitempty"`
 }
 
 // Membership is the set of peers that can relay on an exclusive channel.

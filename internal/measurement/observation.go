@@ -29,6 +29,17 @@ type Observation struct {
 	EpochTime time.Time    `json:"epoch_time"`
 	Peers     []PeerRecord `json:"peers"`
 	Hits      []Hit        `json:"hits"`
+	// Horizons holds the answers for Batch.HorizonBatches.
+	Horizons []HorizonRecord `json:"horizons,omitempty"`
+}
+
+// HorizonRecord lists the sinks of an earlier batch that still held a decoy at the horizon.
+type HorizonRecord struct {
+	_     struct{}    `cbor:",toarray"`
+	Batch BatchID     `json:"batch_id,string"`
+	Peers []PeerIndex `json:"peers"`
+	// Held is parallel to Peers, and holds the layers of those decoys.
+	Held []LayerMask `json:"held"`
 }
 
 // ID returns the identifier with which the observation is acknowledged.

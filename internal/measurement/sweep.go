@@ -39,6 +39,12 @@ type Settings struct {
 	// ExclusiveChannels requires each second proof to come from an exclusive batch.
 	// It needs peers that expire a channel after gossip.ChannelExpiry.
 	ExclusiveChannels bool `json:"exclusive_channels,omitempty"`
+	// AbsenceHorizon is the age at which a batch's decoys are queried again. With 0, as in
+	// sweeps of earlier releases, the first check is final.
+	AbsenceHorizon time.Duration `json:"absence_horizon_ns,omitempty"`
+	// Calibrated is true if the sweep relies only on the rules in its Calibration events.
+	// Otherwise every peer is assumed to follow Rules.
+	Calibrated bool `json:"calibrated,omitempty"`
 }
 
 // Sweep is the stored record of one attempt to map the network.
@@ -67,6 +73,8 @@ type Event struct {
 	Roster  *RosterChange
 	Result  *Result
 	Instant *time.Time
+	// Calibration precedes every batch that relies on it.
+	Calibration *Calibration `cbor:",omitempty"`
 }
 
 // Progress describes a running sweep.
