@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"time"
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/parallel"
@@ -14,9 +13,9 @@ import (
 
 // eventRecord is a measurement.Event whose observations are stored separately.
 type eventRecord struct {
-	Roster  *measurement.RosterChange
-	Batch   *measurement.Batch
-	Instant *time.Time
+	// Event.Result is always nil. Batch replaces it.
+	measurement.Event
+	Batch *measurement.Batch
 	// Checksum covers the event with its observations. It is computed when the event
 	// is saved, so that publication does not read the observations again.
 	Checksum evidence.Checksum
@@ -25,12 +24,12 @@ type eventRecord struct {
 // AppendEvent adds event to the log of a running sweep. Of a result it stores
 // only the batch, whose observations must already be saved.
 func (w *Writer) AppendEvent(ctx context.Context, id measurement.SweepID, event measurement.Event) error {
-	record := eventRecord{Roster: event.Roster, Instant: event.Instant}
+	record := eventRecord{Event: event}
 	if event.Result != nil {
-		record.Batch = event.Result.Batch
+		record.Batch, record.Result = event.Result.Batch, nil
 	}
 	if record == (eventRecord{}) {
-		return fmt.Errorf("sweep %d: the event has no roster change, batch or instant", id)
+		return fmt.Errorf("sweep %d: the event is empty", id)
 	}
 	var err error
 	if record.Checksum, err = w.archive.computeEventChecksum(ctx, record); err != nil {
@@ -85,7 +84,7 @@ func iterateEvents[T any](ctx context.Context, a *Archive, id measurement.SweepI
 func (a *Archive) readEvent(ctx context.Context, key string) (measurement.Event, error) {
 	record, err := getLocalRecord[eventRecord](a, key)
 	if err != nil || record.Batch == nil {
-		return measurement.Event{Roster: record.Roster, Instant: record.Instant}, err
+		return record.Event, err
 	}
 	ids := record.Batch.Observations
 	result := &measurement.Result{Batch: record.Batch, Observations: make([]*measurement.Observation, len(ids))}
@@ -96,5 +95,6 @@ func (a *Archive) readEvent(ctx context.Context, key string) (measurement.Event,
 	if err != nil {
 		return measurement.Event{}, err
 	}
-	return measurement.Event{Result: result}, nil
+	record.Result = result
+	return record.Event, nil
 }

@@ -11,16 +11,7 @@ import (
 	"gossipmap/internal/serve/export/evidence"
 )
 
-// rawEventRecord is an eventRecord whose fields are not decoded.
-type rawEventRecord struct{ Roster, Batch, Instant cbor.RawMessage }
-
-// rawEvent encodes as a measurement.Event. It is assembled from stored bytes, so its
-// encoding does not change when a later version adds a field to a record.
-type rawEvent struct {
-	Roster, Instant cbor.RawMessage
-	Result          *rawResult
-}
-
+// rawResult encodes as a measurement.Result.
 type rawResult struct {
 	Batch        cbor.RawMessage
 	Observations []cbor.RawMessage
@@ -40,19 +31,24 @@ func (a *Archive) readEncodedEvent(ctx context.Context, key string) ([]byte, err
 }
 
 // assembleEvent joins the encoding of an eventRecord with its batch's stored observations.
+// It copies stored bytes, so its result does not change when a later version adds a field.
 func (a *Archive) assembleEvent(ctx context.Context, encodedRecord []byte) ([]byte, error) {
-	var record rawEventRecord
-	if err := codec.Unmarshal(encodedRecord, &record); err != nil {
+	var fields map[string]cbor.RawMessage
+	if err := codec.Unmarshal(encodedRecord, &fields); err != nil {
 		return nil, err
 	}
+	encodedBatch := fields["Batch"]
+	delete(fields, "Batch")
+	delete(fields, "Checksum")
+	fields["Result"] = nil
 	var batch *struct{ Observations []measurement.ObservationID }
-	if err := codec.Unmarshal(record.Batch, &batch); err != nil {
+	if err := codec.Unmarshal(encodedBatch, &batch); err != nil {
 		return nil, err
 	}
 	if batch == nil {
-		return codec.Marshal(rawEvent{Roster: record.Roster, Instant: record.Instant})
+		return codec.Marshal(fields)
 	}
-	result := &rawResult{Batch: record.Batch, Observations: make([]cbor.RawMessage, len(batch.Observations))}
+	result := &rawResult{Batch: encodedBatch, Observations: make([]cbor.RawMessage, len(batch.Observations))}
 	err := runInParallel(ctx, len(batch.Observations), func(index int) error {
 		key, err := makeObservationKey(batch.Observations[index])
 		if err == nil {
@@ -63,7 +59,12 @@ func (a *Archive) assembleEvent(ctx context.Context, encodedRecord []byte) ([]by
 	if err != nil {
 		return nil, err
 	}
-	return codec.Marshal(rawEvent{Result: result})
+	event := make(map[string]any, len(fields))
+	for name, value := range fields {
+		event[name] = value
+	}
+	event["Result"] = result
+	return codec.Marshal(event)
 }
 
 // computeEventChecksum returns the checksum of the event that record will store.
