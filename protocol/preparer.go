@@ -1,0 +1,31 @@
+package protocol
+
+import "context"
+
+// Preparer runs in the leading coordinator, for a protocol whose messages depend on the
+// state of the network or have a cost. It is safe for concurrent use.
+type Preparer interface {
+	// PrepareSweep precedes a sweep's first message. An error is the reason of a refusal.
+	PrepareSweep(ctx context.Context) (Preparation, error)
+	// FinishSweep follows the end of a prepared sweep, whatever its outcome. A change of
+	// leader can omit the call.
+	FinishSweep(ctx context.Context) error
+}
+
+// Preparation is saved with its sweep, so it survives a change of leader.
+type Preparation struct {
+	// Parameters is passed to the SweepConfigurer of every prober.
+	Parameters []byte
+	// ChannelLimit is the number of channels that the sweep may use, or 0 for any number.
+	ChannelLimit int
+	// KeyCost is the cost of each release and each layer, in CostUnit. A sweep is refused
+	// before its cost exceeds CostLimit, unless that is 0.
+	KeyCost, CostLimit uint64
+	CostUnit           string
+}
+
+// SweepConfigurer is implemented by a Dialer that needs Preparation.Parameters.
+type SweepConfigurer interface {
+	// ConfigureSweep precedes every other call of a sweep. It must not block.
+	ConfigureSweep(parameters []byte) error
+}
