@@ -5,16 +5,22 @@ package sweep
 
 import (
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/sweep/delay"
 	"gossipmap/internal/sweep/infer"
 	"gossipmap/internal/sweep/plan"
 	"gossipmap/snapshot"
 )
+
+// GuardGap separates the instant from the evidence on both sides of it.
+const GuardGap = 50 * time.Millisecond
 
 // Step is what the driver of an Engine must do next.
 type Step uint8
@@ -61,6 +67,12 @@ type plannedBatch struct {
 	isExclusive bool
 }
 
+// ValidateSettings returns an error if settings names an unknown planner or relay model.
+func ValidateSettings(settings measurement.Settings) error {
+	_, err := plan.New(settings.Planner, 0)
+	return errors.Join(err, delay.ValidateRelayModel(settings.RelayModel))
+}
+
 // New returns the engine of a sweep. The links of previous, which may be nil, guide
 // planning and are never evidence. The seed affects only planning.
 func New(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (*Engine, error) {
@@ -100,7 +112,7 @@ func (e *Engine) Apply(event measurement.Event) {
 		e.applyWarmStart()
 	case event.Result != nil:
 		e.inFlight = slices.DeleteFunc(e.inFlight, func(planned plannedBatch) bool { return planned.id <= event.Result.Batch.ID })
-	default:
+	case event.Instant != nil:
 		e.stall, e.isInstantDue = stallDetector{}, false
 	}
 }
@@ -136,6 +148,11 @@ func (e *Engine) GetStep() Step {
 		return StepCommitInstant
 	}
 	return StepProbe
+}
+
+// ChooseInstant returns the instant to commit at the cluster time now.
+func (e *Engine) ChooseInstant(now time.Time) time.Time {
+	return clock.GetLater(now.Add(-GuardGap), e.state.GetTime().Add(GuardGap))
 }
 
 func (e *Engine) applyWarmStart() {

@@ -4,6 +4,7 @@
 package pairs
 
 import (
+	"iter"
 	"slices"
 
 	"gossipmap/internal/measurement"
@@ -100,6 +101,15 @@ func (t *Table) GetNeighbors(peer measurement.PeerIndex) []measurement.PeerIndex
 // GetUndecided returns the peers whose pair with peer is undecided. The set is
 // read-only and valid until the table changes.
 func (t *Table) GetUndecided(peer measurement.PeerIndex) Set { return t.undecided[peer] }
+
+// IsUndecided reports whether the pair a-b is undecided.
+func (t *Table) IsUndecided(a, b measurement.PeerIndex) bool { return t.undecided[a].Contains(b) }
+
+// UndecidedAmong iterates, in ascending order, over the members of within whose pair with
+// peer is undecided. The table must not change meanwhile.
+func (t *Table) UndecidedAmong(peer measurement.PeerIndex, within Set) iter.Seq[measurement.PeerIndex] {
+	return t.undecided[peer].Common(within)
+}
 
 // GetUndecidedCount returns the number of undecided pairs of peer, in constant time.
 func (t *Table) GetUndecidedCount(peer measurement.PeerIndex) int { return t.undecidedCounts[peer] }
