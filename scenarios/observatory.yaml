@@ -29,16 +29,24 @@ network:
   churn:                      # shares that are replaced per hour
     links_per_hour: 0.05
     peers_per_hour: 0.0
+    delisted_per_hour: 0.0    # become unreachable, keep their links and are not replaced
   unreachable_fraction: 0.0   # relay, but are unlisted and refuse probers
   silent_fraction: 0.0        # are listed and store messages, but never relay
-  replace_bump_percent: 10    # the mapper is told these two rules and nothing else above
+  replace_bump_percent: 10
   flood_limit: 10
+  channel_expiry: 60s         # 0s disables expiry
+  peer_classes: []            # other values of these three rules; see mixed-clients.yaml
+  directory:
+    dead_fraction: 0.0        # entries without a peer, as a share of all entries
+    alias_fraction: 0.0       # reachable peers with a second ID
 
 mapper:
   coordinators: 3
   probers: 60
   sweeps: 1
-  max_link_delay: 3s          # a slower link can be reported absent
+  flood_limit: null           # null configures the network's value
+  replace_bump_percent: null
+  max_link_delay: 3s          # the link delay that the operator assumes
   max_false_links: 0.05       # a map with a higher expected count is refused
   exclusive_channels: true    # keeps hidden relays out of the proofs
   planner: ""                 # empty selects the default planner

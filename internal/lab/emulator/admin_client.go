@@ -63,6 +63,11 @@ func (c *AdminClient) ResumeProbers(ctx context.Context, names ...string) error 
 	return c.sendRequest(ctx, http.MethodDelete, "/v1/stalls", url.Values{"prober": names}, io.Discard)
 }
 
+// BeginSweep renews the exempt seconds that truth.Counters describes.
+func (c *AdminClient) BeginSweep(ctx context.Context) error {
+	return c.sendRequest(ctx, http.MethodPost, "/v1/sweeps", nil, io.Discard)
+}
+
 // GetReport returns counters that include every frame delivered before the call.
 func (c *AdminClient) GetReport(ctx context.Context) (Report, error) {
 	return getJSON[Report](ctx, c, "/v1/report")

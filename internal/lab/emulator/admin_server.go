@@ -20,6 +20,7 @@ func (d *Directory) newAdminHandler() http.Handler {
 	mux.Handle("GET /v1/truth", d.requireRunning(d.handleTruth))
 	mux.Handle("PUT /v1/stalls", d.requireRunning(d.handleStalls))
 	mux.Handle("DELETE /v1/stalls", d.requireRunning(d.handleStalls))
+	mux.Handle("POST /v1/sweeps", d.requireRunning(d.handleSweep))
 	return mux
 }
 
@@ -75,6 +76,13 @@ func (d *Directory) handleStalls(writer http.ResponseWriter, request *http.Reque
 			delete(d.stalledProbers, name)
 		}
 	}
+	d.mutex.Unlock()
+	d.synchronizeHosts(writer, request)
+}
+
+func (d *Directory) handleSweep(writer http.ResponseWriter, request *http.Request) {
+	d.mutex.Lock()
+	d.sweepNumber++
 	d.mutex.Unlock()
 	d.synchronizeHosts(writer, request)
 }

@@ -24,12 +24,17 @@ func (d *Directory) assignPeers() {
 		assignments[host] = &control.Assignment{
 			Mesh:      mesh.Config{RunID: runID, Grid: grid, Index: index, Addresses: addresses},
 			StartedAt: d.startedAt.Sub(d.origin), HostTimeout: d.config.HostTimeout,
-			Seed: config.Seed, Rules: config.Network.GetRules(), Delay: config.Network.Delay,
+			Seed: config.Seed, Delay: config.Network.Delay,
+			FloodLimit: config.Network.FloodLimit, MapperFloodLimit: config.GetMapperRules().FloodLimit,
 		}
 	}
 	for _, peer := range d.network.Peers {
 		assignment := assignments[d.getHost(peer.Index)]
 		assignment.Peers = append(assignment.Peers, peer)
+	}
+	for index, dead := range d.network.DeadEntries {
+		assignment := assignments[d.getHost(int32(index))]
+		assignment.DeadEntries = append(assignment.DeadEntries, dead)
 	}
 	for _, link := range d.network.Links {
 		a, b := assignments[d.getHost(link.A)], assignments[d.getHost(link.B)]
@@ -79,7 +84,7 @@ func (d *Directory) findAffectedHosts(event network.Event) map[*hostSession]bool
 	for _, link := range slices.Concat(event.Closed, event.Opened) {
 		hosts[d.getHost(link.A)], hosts[d.getHost(link.B)] = true, true
 	}
-	for _, peer := range []*network.Peer{event.Left, event.Joined} {
+	for _, peer := range []*network.Peer{event.Left, event.Joined, event.Delisted} {
 		if peer != nil {
 			hosts[d.getHost(peer.Index)] = true
 		}
@@ -100,7 +105,10 @@ func (d *Directory) listFailedHosts() []int {
 // sendFaults sends a new revision of the faults to all hosts. The caller holds d.mutex.
 func (d *Directory) sendFaults() {
 	d.revision++
-	faults := &control.Faults{Revision: d.revision, FailedHosts: d.listFailedHosts(), StalledProbers: slices.Sorted(maps.Keys(d.stalledProbers))}
+	faults := &control.Faults{
+		Revision: d.revision, SweepNumber: d.sweepNumber,
+		FailedHosts: d.listFailedHosts(), StalledProbers: slices.Sorted(maps.Keys(d.stalledProbers)),
+	}
 	d.announcedFailureCount = len(faults.FailedHosts)
 	for _, host := range d.hosts {
 		host.sendMessage(control.DirectoryMessage{Update: &control.Update{Faults: faults}})

@@ -60,6 +60,7 @@ type Directory struct {
 	// revision is that of the last control.Faults sent, which listed announcedFailureCount hosts.
 	revision, announcedFailureCount int
 	stalledProbers                  map[string]struct{}
+	sweepNumber                     int
 	listing                         listing
 }
 

@@ -2,7 +2,6 @@ package emulator
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -10,9 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"gossipmap/gossip"
 	"gossipmap/internal/lab/network"
-	"gossipmap/internal/lab/truth"
 )
 
 // listing is an encoded gossip.Directory.
@@ -40,24 +37,24 @@ func (d *Directory) getListing() listing {
 	at := max(time.Since(d.startedAt)-network.DirectoryLag, 0)
 	indexes := make([]int32, 0, len(d.listing.peerIndexes))
 	for _, peer := range d.network.Peers {
-		if peer.Kind != truth.KindUnreachable && peer.Joined <= at && at < min(peer.Left, d.getHost(peer.Index).failedAt) {
+		if peer.IsReachable(at) && at < d.getHost(peer.Index).failedAt {
 			indexes = append(indexes, peer.Index)
 		}
 	}
 	if d.listing.document == nil || !slices.Equal(indexes, d.listing.peerIndexes) {
-		d.listing = d.encodeListing(indexes)
+		d.listing = d.encodeListing(at, indexes)
 	}
 	return d.listing
 }
 
-func (d *Directory) encodeListing(peerIndexes []int32) listing {
-	entries := make([]gossip.DirectoryEntry, 0, len(peerIndexes))
-	for _, index := range peerIndexes {
-		peer := &d.network.Peers[index]
-		entries = append(entries, gossip.DirectoryEntry{ID: peer.ID, Address: d.getHost(index).join.ProberAddress, Region: peer.Region.String()})
-	}
-	slices.SortFunc(entries, func(a, b gossip.DirectoryEntry) int { return cmp.Compare(a.ID, b.ID) })
-	document, _ := json.Marshal(gossip.Directory{Peers: entries}) // strings always encode
+func (d *Directory) encodeListing(at time.Duration, peerIndexes []int32) listing {
+	directory := d.network.BuildDirectory(at, func(index int32, _ string) string {
+		if host := d.getHost(index); at < host.failedAt {
+			return host.join.ProberAddress
+		}
+		return ""
+	})
+	document, _ := json.Marshal(directory) // strings always encode
 	checksum := sha256.Sum256(document)
 	return listing{peerIndexes: peerIndexes, document: document, entityTag: fmt.Sprintf(`"%x"`, checksum[:16])}
 }

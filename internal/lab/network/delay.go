@@ -8,9 +8,6 @@ import (
 	"gossipmap/internal/lab/scenario"
 )
 
-// DirectoryLag is the time by which the directory follows joins and departures.
-const DirectoryLag = 5 * time.Second
-
 // GetBaseDelay returns the one-way base delay between two regions.
 func GetBaseDelay(a, b scenario.Region) time.Duration {
 	milliseconds := [scenario.RegionCount][scenario.RegionCount]uint8{

@@ -20,12 +20,16 @@ const Never = time.Duration(math.MaxInt64)
 type Peer struct {
 	// Index is the position in Network.Peers. Neither it nor ID depends on the
 	// peer's position in the topology.
-	Index  int32
-	ID     string
+	Index int32
+	ID    string
+	// Alias is a second ID in the directory, or "".
+	Alias  string
 	Region scenario.Region
-	Kind   truth.Kind
-	// Joined is 0 for an initial peer. Left is Never until a departure is drawn.
-	Joined, Left time.Duration
+	// Kind is the kind with which the peer joined.
+	Kind  truth.Kind
+	Rules scenario.PeerRules
+	// Joined is 0 for an initial peer. Left and Delisted are Never until such an event is drawn.
+	Joined, Left, Delisted time.Duration
 }
 
 // Link is one lifetime of a link.
@@ -44,8 +48,9 @@ type Link struct {
 // Network is the history of a network up to the last event that was drawn.
 // Peers and Links only grow, so an index is never reused.
 type Network struct {
-	Peers []Peer
-	Links []Link
+	Peers       []Peer
+	Links       []Link
+	DeadEntries []DeadEntry
 
 	config scenario.Network
 	random *rand.Rand
@@ -54,19 +59,23 @@ type Network struct {
 	model       *model
 	graph       *graph
 	nextEventAt time.Duration
+	// Delisting has its own random stream, so that its rate does not alter other churn.
+	delistingRandom *rand.Rand
+	nextDelistingAt time.Duration
 	// occupants maps a vertex of the model to the index of its current peer. The
-	// replacement of a departed peer takes over its vertex, region and kind.
+	// replacement of a departed peer takes over its vertex, region, kind and rules.
 	occupants []int32
 }
 
 // New generates the initial network of a valid scenario.
 func New(config *scenario.Scenario) (*Network, error) {
 	n := &Network{
-		config:   config.Network,
-		random:   newRandom(config.Seed, "topology"),
-		idRandom: newRandom(config.Seed, "peer ids"),
-		graph:    newGraph(config.Network.Peers, config.Network.Links),
-		Links:    make([]Link, 0, config.Network.Links),
+		config:          config.Network,
+		random:          newRandom(config.Seed, "topology"),
+		idRandom:        newRandom(config.Seed, "peer ids"),
+		delistingRandom: newRandom(config.Seed, "delisting"),
+		graph:           newGraph(config.Network.Peers, config.Network.Links),
+		Links:           make([]Link, 0, config.Network.Links),
 	}
 	n.model = newModel(&n.config, n.createPeers(), n.random)
 	for index := range n.config.Links {
@@ -77,7 +86,10 @@ func New(config *scenario.Scenario) (*Network, error) {
 		}
 		n.openLink(ends, 0)
 	}
+	n.assignClasses(newRandom(config.Seed, "classes"))
+	n.drawDirectory(newRandom(config.Seed, "directory"))
 	n.scheduleEvent()
+	n.scheduleDelisting()
 	return n, nil
 }
 
@@ -105,14 +117,22 @@ func (n *Network) createPeers() []scenario.Region {
 		} else if rank < unreachableCount+silentCount {
 			kind = truth.KindSilent
 		}
-		n.addPeer(int32(vertex), regions[vertex], kind, 0)
+		n.addPeer(int32(vertex), Peer{Region: regions[vertex], Kind: kind, Rules: n.config.GetClassRules(scenario.PeerClass{})}, 0)
 	}
 	return regions
 }
 
-func (n *Network) addPeer(vertex int32, region scenario.Region, kind truth.Kind, at time.Duration) Peer {
-	id := fmt.Sprintf("n%016x", n.idRandom.Uint64()) // the letter keeps spreadsheets from reading a number
-	peer := Peer{Index: int32(len(n.Peers)), ID: id, Region: region, Kind: kind, Joined: at, Left: Never}
+func (n *Network) drawID() string {
+	return fmt.Sprintf("n%016x", n.idRandom.Uint64()) // the letter keeps spreadsheets from reading a number
+}
+
+// addPeer adds a peer that differs from template in its IDs and its lifetime.
+func (n *Network) addPeer(vertex int32, template Peer, at time.Duration) Peer {
+	peer := template
+	peer.Index, peer.ID, peer.Joined, peer.Left, peer.Delisted = int32(len(n.Peers)), n.drawID(), at, Never, Never
+	if template.Alias != "" {
+		peer.Alias = n.drawID()
+	}
 	n.Peers = append(n.Peers, peer)
 	n.occupants[vertex] = peer.Index
 	return peer
@@ -147,7 +167,17 @@ func (n *Network) BuildTruth(start time.Time, until time.Duration) *truth.Truth 
 		if peer.Joined > until {
 			break
 		}
-		row := truth.Peer{ID: peer.ID, Region: peer.Region.String(), Kind: peer.Kind, Left: convertTime(peer.Left)}
+		row := truth.Peer{
+			ID: peer.ID, Region: peer.Region.String(), Kind: peer.Kind, Aliases: append([]string(nil), peer.ListIDs()[1:]...),
+			Left: convertTime(peer.Left), Delisted: convertTime(peer.Delisted),
+			Rules: truth.Rules{
+				FloodLimit: peer.Rules.FloodLimit, ReplaceBumpPercent: peer.Rules.ReplaceBumpPercent,
+				ChannelExpirySeconds: peer.Rules.ChannelExpiry.Seconds(),
+			},
+		}
+		if peer.Delisted <= until {
+			row.Kind = truth.KindUnreachable
+		}
 		if peer.Joined > 0 {
 			row.Joined = convertTime(peer.Joined)
 		}

@@ -13,8 +13,8 @@ const initialChannelCapacity = 8
 // channel holds at most one version for each sequence. keys and payloads are
 // parallel and ordered by sequence. Rejecting a version usually reads only keys.
 type channel struct {
-	id           uint64
-	lastStoredAt time.Duration
+	id        uint64
+	expiresAt time.Duration
 	// releasedCount is the lowest missing sequence. Versions at lower indexes have
 	// been relayed, and the others are staged.
 	releasedCount int
@@ -39,8 +39,6 @@ func newChannel(id uint64, spare channel) channel {
 		payloads: slices.Grow(spare.payloads[:0], initialChannelCapacity),
 	}
 }
-
-func (c *channel) getExpiryTime() time.Duration { return c.lastStoredAt + gossip.ChannelExpiry }
 
 // findSequence returns the index of sequence, or the index at which to insert it.
 func (c *channel) findSequence(sequence uint32) (index int, isHeld bool) {

@@ -33,7 +33,7 @@ func (p *Peer) ComputeDigest() Digest {
 		return Digest{}
 	}
 	latest := &p.channels[len(p.channels)-1]
-	digest := Digest{channel: latest.id, expiresAt: latest.getExpiryTime()}
+	digest := Digest{channel: latest.id, expiresAt: latest.expiresAt}
 	for index, key := range latest.keys {
 		if key.sequence >= digestSequenceCount {
 			break

@@ -70,6 +70,19 @@ type Limiter struct {
 // Meter enforces the flood limits for a group of peers and keeps their counters.
 type Meter struct {
 	Counters truth.Counters
+	// MapperLimit is the flood limit that the mapper was told. Peers with a lower one have exempt seconds.
+	MapperLimit int
+	// SweepNumber must increase before each sweep, to renew the exempt seconds.
+	SweepNumber int
+}
+
+// Injections is the state that all prober connections of one peer share. The zero
+// value belongs to a new peer.
+type Injections struct {
+	window Window
+	// exemptUntil is the end of the exempt second of the sweep exemptSweepNumber, or 0.
+	exemptUntil       time.Duration
+	exemptSweepNumber int
 }
 
 // NewMeter returns a meter that accepts floodLimit marked messages per window.
@@ -77,18 +90,53 @@ func NewMeter(floodLimit int) *Meter {
 	return &Meter{Counters: truth.Counters{FloodLimit: floodLimit}}
 }
 
-// AdmitMessages counts a frame of count marked messages with the scheduled
-// arrival time at. The first acceptedCount messages pass. Dropped messages count
-// toward the window too.
+// AdmitMessages is AdmitLinkMessages with the limit of NewMeter.
 func (m *Meter) AdmitMessages(limiter *Limiter, at time.Duration, count int) (acceptedCount int, mustClose bool) {
+	return m.AdmitLinkMessages(limiter, m.Counters.FloodLimit, at, count)
+}
+
+// AdmitLinkMessages counts a frame of count marked messages that a peer with the
+// given flood limit receives from another at the scheduled time at. The first
+// acceptedCount messages pass. Dropped messages count toward the window too.
+func (m *Meter) AdmitLinkMessages(limiter *Limiter, limit int, at time.Duration, count int) (acceptedCount int, mustClose bool) {
+	acceptedCount, mustClose = m.admitMessages(limiter, limit, at, count, false)
+	m.Counters.LinkFloodDrops += count - acceptedCount
+	return acceptedCount, mustClose
+}
+
+// AdmitProberMessages is AdmitLinkMessages for a prober connection. The joint rate
+// of the peer's prober connections is counted, but drops nothing.
+func (m *Meter) AdmitProberMessages(
+	limiter *Limiter, injections *Injections, limit int, at time.Duration, count int,
+) (acceptedCount int, mustClose bool) {
+	rate := injections.window.addArrivals(at, count)
+	m.Counters.InjectedMessageCount += int64(count)
+	m.Counters.PeakInjectionRate = max(m.Counters.PeakInjectionRate, rate)
+	if rate > limit && limit < m.MapperLimit && (injections.exemptUntil == 0 || injections.exemptSweepNumber < m.SweepNumber) {
+		injections.exemptUntil, injections.exemptSweepNumber = at+gossip.FloodWindow, m.SweepNumber
+		m.Counters.ExemptSecondCount++
+	}
+	isExempt := at < injections.exemptUntil
+	if !isExempt {
+		m.Counters.PeakInjectionExcess = max(m.Counters.PeakInjectionExcess, rate-limit)
+	}
+	return m.admitMessages(limiter, limit, at, count, isExempt)
+}
+
+func (m *Meter) admitMessages(limiter *Limiter, limit int, at time.Duration, count int, isExempt bool) (acceptedCount int, mustClose bool) {
 	m.Counters.MessageCount += int64(count)
 	rate := limiter.window.addArrivals(at, count)
 	m.Counters.PeakConnectionRate = max(m.Counters.PeakConnectionRate, rate)
-	dropCount := min(count, rate-m.Counters.FloodLimit)
-	if dropCount <= 0 {
+	if rate <= limit {
 		return count, false
 	}
-	return count - dropCount, m.recordDrops(limiter, at, dropCount)
+	dropCount := min(count, rate-limit)
+	if isExempt {
+		m.Counters.ExemptFloodDrops += dropCount
+	} else {
+		m.Counters.PeakConnectionExcess = max(m.Counters.PeakConnectionExcess, rate-limit)
+	}
+	return count - dropCount, dropCount > 0 && m.recordDrops(limiter, at, dropCount)
 }
 
 // AdmitQuery counts one Ping or Has frame.

@@ -2,8 +2,7 @@
 // emulator and the simulator both run it. docs/network-rules.md states the rules.
 //
 // For each arriving frame the caller must:
-//  1. pass its message count to Meter.AdmitMessages, and to
-//     Meter.CountInjection if a prober sent it;
+//  1. pass its message count to Meter.AdmitLinkMessages or Meter.AdmitProberMessages;
 //  2. pass the accepted prefix to Peer.Receive;
 //  3. send Relay.SelectMessages on each of the peer's connections;
 //  4. close the connection and call Gate.Ban if the Meter demands it.
@@ -17,6 +16,9 @@ import (
 	"time"
 
 	"gossipmap/gossip"
+	"gossipmap/internal/lab/network"
+	"gossipmap/internal/lab/scenario"
+	"gossipmap/internal/lab/truth"
 )
 
 // ignoreDuration is how long a peer ignores an expired channel from which it relayed.
@@ -28,10 +30,10 @@ type ConnectionID uint32
 
 // Peer is the message pool of one peer.
 type Peer struct {
-	// channels is ordered by lastStoredAt. Lookups start at the end, where the
+	// channels is ordered by expiresAt. Lookups start at the end, where the
 	// active channels are; expiry and eviction remove from the start.
 	channels  []channel
-	rules     gossip.Rules
+	rules     scenario.PeerRules
 	isSilent  bool
 	heldCount int
 	// now is the latest time that the caller has passed.
@@ -49,9 +51,26 @@ type ignoredChannel struct {
 	until time.Duration
 }
 
-// New returns a peer with an empty pool. A silent peer stores but never relays.
+// New returns a peer with an empty pool and the default channel expiry. A silent
+// peer stores but never relays.
 func New(rules gossip.Rules, isSilent bool) *Peer {
-	return &Peer{rules: rules, isSilent: isSilent}
+	return &Peer{rules: scenario.PeerRules{Rules: rules, ChannelExpiry: gossip.ChannelExpiry}, isSilent: isSilent}
+}
+
+// NewGenerated returns the empty pool of a generated peer.
+func NewGenerated(generated *network.Peer) Peer {
+	return Peer{rules: generated.Rules, isSilent: generated.Kind == truth.KindSilent}
+}
+
+// GetRules returns the peer's flood limit and replacement bump.
+func (p *Peer) GetRules() gossip.Rules { return p.rules.Rules }
+
+// GetExpiryTime returns when a channel expires whose last store was at storedAt.
+func (p *Peer) GetExpiryTime(storedAt time.Duration) time.Duration {
+	if p.rules.ChannelExpiry == 0 {
+		return network.Never
+	}
+	return storedAt + p.rules.ChannelExpiry
 }
 
 // Receive applies the storage rules to the messages of one frame, in order, and
@@ -122,7 +141,7 @@ func (p *Peer) findChannel(id uint64) int {
 }
 
 func (p *Peer) markActive(channelIndex int) {
-	p.channels[channelIndex].lastStoredAt = p.now
+	p.channels[channelIndex].expiresAt = p.GetExpiryTime(p.now)
 	if lastIndex := len(p.channels) - 1; channelIndex < lastIndex {
 		active := p.channels[channelIndex]
 		copy(p.channels[channelIndex:], p.channels[channelIndex+1:])
@@ -141,7 +160,7 @@ func (p *Peer) advanceTime(now time.Duration) {
 	p.now = max(p.now, now)
 	for p.nextExpiryAt <= p.now && len(p.channels) > 0 {
 		oldest := &p.channels[0]
-		if p.nextExpiryAt = oldest.getExpiryTime(); p.nextExpiryAt > p.now {
+		if p.nextExpiryAt = oldest.expiresAt; p.nextExpiryAt > p.now {
 			return
 		}
 		if oldest.releasedCount > 0 && !p.isSilent {

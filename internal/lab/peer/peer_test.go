@@ -69,7 +69,7 @@ func TestRelayExcludesEverySenderOfSameVersion(t *testing.T) {
 }
 
 func TestSilentPeerStoresWithoutRelaying(t *testing.T) {
-	p, versions := New(newTestPeer().rules, true), newSequences(1, 0, 1)
+	p, versions := New(newTestPeer().GetRules(), true), newSequences(1, 0, 1)
 	assert.Empty(t, p.Receive(0, 1, versions).Messages)
 	assert.True(t, p.Has(0, &versions[1]))
 }
@@ -156,7 +156,7 @@ func TestPeerAndDigestMatchReference(t *testing.T) {
 		for range 30 {
 			sender, messages := ConnectionID(rapid.IntRange(0, 2).Draw(t, "sender")), rapid.SliceOfN(messageGenerator, 1, 3).Draw(t, "frame")
 			var relay Relay
-			if digest := p.ComputeDigest(); !usesDigest || !digest.IsRedundant(p.rules, 0, messages) {
+			if digest := p.ComputeDigest(); !usesDigest || !digest.IsRedundant(p.GetRules(), 0, messages) {
 				relay = p.Receive(0, sender, messages)
 			}
 			expected := reference.receiveFrame(sender, messages)
@@ -171,10 +171,10 @@ func TestDigestCoversOnlyItsChannelUntilExpiry(t *testing.T) {
 	p, versions := newTestPeer(), newSequences(1, 0, 12)
 	p.Receive(0, 1, versions)
 	digest := p.ComputeDigest()
-	assert.True(t, digest.IsRedundant(p.rules, time.Second, versions[:digestSequenceCount]))
-	assert.False(t, digest.IsRedundant(p.rules, time.Second, versions))
-	assert.False(t, digest.IsRedundant(p.rules, gossip.ChannelExpiry, versions[:1]))
-	assert.False(t, digest.IsRedundant(p.rules, time.Second, newSequences(2, 0, 0)))
+	assert.True(t, digest.IsRedundant(p.GetRules(), time.Second, versions[:digestSequenceCount]))
+	assert.False(t, digest.IsRedundant(p.GetRules(), time.Second, versions))
+	assert.False(t, digest.IsRedundant(p.GetRules(), gossip.ChannelExpiry, versions[:1]))
+	assert.False(t, digest.IsRedundant(p.GetRules(), time.Second, newSequences(2, 0, 0)))
 }
 
 // BenchmarkBatch is the work of a peer of degree 17 for one batch of six layers.

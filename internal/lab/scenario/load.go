@@ -99,6 +99,9 @@ func (s *Scenario) applyNode(node *yaml.Node) error {
 	if err := node.Decode(s); err != nil {
 		return err
 	}
+	if len(s.Network.PeerClasses) == 0 {
+		s.Network.PeerClasses = nil // an empty list equals the default
+	}
 	if !isDistribution(s.Network.Regions) {
 		maps.Copy(merged, s.Network.Regions)
 		s.Network.Regions = merged

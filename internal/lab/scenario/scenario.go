@@ -2,11 +2,7 @@
 // a network, a mapper and a list of faults. docs/scenarios.md lists the keys.
 package scenario
 
-import (
-	"time"
-
-	"gossipmap/gossip"
-)
+import "time"
 
 // Scenario is one experiment. The mapper must not see Seed or Network.
 type Scenario struct {
@@ -31,11 +27,18 @@ type Network struct {
 	SilentFraction      float64            `yaml:"silent_fraction"`
 	ReplaceBumpPercent  int                `yaml:"replace_bump_percent"`
 	FloodLimit          int                `yaml:"flood_limit"`
+	// ChannelExpiry is 0 if channels never expire.
+	ChannelExpiry time.Duration `yaml:"channel_expiry"`
+	PeerClasses   []PeerClass   `yaml:"peer_classes"`
+	Directory     Directory     `yaml:"directory"`
 }
 
-// GetRules returns the public rules of the network.
-func (n *Network) GetRules() gossip.Rules {
-	return gossip.Rules{FloodLimit: n.FloodLimit, ReplaceBumpPercent: n.ReplaceBumpPercent}
+// Directory describes the errors of the directory.
+type Directory struct {
+	// DeadFraction is the share of all entries at which no peer exists.
+	DeadFraction float64 `yaml:"dead_fraction"`
+	// AliasFraction is the share of reachable peers that have a second ID.
+	AliasFraction float64 `yaml:"alias_fraction"`
 }
 
 // Model names a topology generator.
@@ -76,6 +79,8 @@ type Delay struct {
 type Churn struct {
 	LinksPerHour float64 `yaml:"links_per_hour"`
 	PeersPerHour float64 `yaml:"peers_per_hour"`
+	// DelistedPerHour is the share of peers that become unreachable and keep their links.
+	DelistedPerHour float64 `yaml:"delisted_per_hour"`
 }
 
 // Mapper describes the measuring cluster and its settings.
@@ -85,6 +90,10 @@ type Mapper struct {
 	Sweeps        int           `yaml:"sweeps"`
 	MaxLinkDelay  time.Duration `yaml:"max_link_delay"`
 	MaxFalseLinks float64       `yaml:"max_false_links"`
+	// FloodLimit and ReplaceBumpPercent are nil if the operator configures the
+	// network's values. Scenario.GetMapperRules resolves them.
+	FloodLimit         *int `yaml:"flood_limit,omitempty"`
+	ReplaceBumpPercent *int `yaml:"replace_bump_percent,omitempty"`
 	// ExclusiveChannels is the coordinator's --exclusive-channels.
 	ExclusiveChannels bool `yaml:"exclusive_channels"`
 	// Planner names the planning strategy. The empty string selects the default.
@@ -110,6 +119,7 @@ func NewDefault() *Scenario {
 			Churn:              Churn{LinksPerHour: 0.05},
 			ReplaceBumpPercent: 10,
 			FloodLimit:         10,
+			ChannelExpiry:      time.Minute,
 		},
 		Mapper: Mapper{Coordinators: 3, Probers: 60, Sweeps: 1, MaxLinkDelay: 3 * time.Second, MaxFalseLinks: 0.05, ExclusiveChannels: true},
 	}

@@ -17,6 +17,8 @@ const (
 	maxProberCount      = 1000
 	maxCoordinatorCount = 9
 	maxSweepCount       = 1000
+	maxClassCount       = 100
+	maxEntryCount       = 2_000_000
 	maxFaultCount       = 1000
 	maxDocumentBytes    = 1 << 20
 	maxEdgeListBytes    = 256 << 20
@@ -68,13 +70,19 @@ func (n *Network) validate(v *validator) {
 	checkRange(v, "network.delay.slow_link_max", n.Delay.SlowLinkMax, 0, time.Minute)
 	checkRange(v, "network.churn.links_per_hour", n.Churn.LinksPerHour, 0, 100)
 	checkRange(v, "network.churn.peers_per_hour", n.Churn.PeersPerHour, 0, 100)
+	checkRange(v, "network.churn.delisted_per_hour", n.Churn.DelistedPerHour, 0, 100)
 	checkRange(v, "network.unreachable_fraction", n.UnreachableFraction, 0, 1)
 	checkRange(v, "network.silent_fraction", n.SilentFraction, 0, 1)
 	if sum := n.UnreachableFraction + n.SilentFraction; sum > 1 {
 		v.addError("network.unreachable_fraction and network.silent_fraction sum to %.4g; expected at most 1", sum)
 	}
-	checkRange(v, "network.replace_bump_percent", n.ReplaceBumpPercent, 1, 1000)
-	checkRange(v, "network.flood_limit", n.FloodLimit, 1, 10_000)
+	checkRange(v, "network.directory.dead_fraction", n.Directory.DeadFraction, 0, 0.99)
+	checkRange(v, "network.directory.alias_fraction", n.Directory.AliasFraction, 0, 1)
+	if count := float64(n.Peers) * (1 + n.Directory.AliasFraction) / (1 - n.Directory.DeadFraction); n.Directory.DeadFraction > 0 && count > maxEntryCount {
+		v.addError("network.directory gives up to %.0f entries; expected at most %d", count, maxEntryCount)
+	}
+	validateRules(v, "network", &n.FloodLimit, &n.ReplaceBumpPercent, &n.ChannelExpiry)
+	n.validateClasses(v)
 }
 
 func (n *Network) validateTopology(v *validator) {
@@ -119,6 +127,7 @@ func (m *Mapper) validate(v *validator) {
 	checkRange(v, "mapper.coordinators", m.Coordinators, 1, maxCoordinatorCount)
 	checkRange(v, "mapper.probers", m.Probers, 1, maxProberCount)
 	checkRange(v, "mapper.sweeps", m.Sweeps, 1, maxSweepCount)
+	validateRules(v, "mapper", m.FloodLimit, m.ReplaceBumpPercent, nil)
 	checkRange(v, "mapper.max_link_delay", m.MaxLinkDelay, time.Millisecond, 30*time.Second)
 	checkRange(v, "mapper.max_false_links", m.MaxFalseLinks, 0, 1e18)
 }

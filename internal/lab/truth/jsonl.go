@@ -15,11 +15,14 @@ import (
 )
 
 type peerRow struct {
-	ID     string         `json:"id"`
-	Region string         `json:"region"`
-	Kind   Kind           `json:"kind"`
-	Joined *snapshot.Time `json:"joined,omitempty"`
-	Left   *snapshot.Time `json:"left,omitempty"`
+	ID       string         `json:"id"`
+	Region   string         `json:"region"`
+	Kind     Kind           `json:"kind"`
+	Joined   *snapshot.Time `json:"joined,omitempty"`
+	Left     *snapshot.Time `json:"left,omitempty"`
+	Delisted *snapshot.Time `json:"delisted,omitempty"`
+	Aliases  []string       `json:"aliases,omitempty"`
+	Rules    Rules          `json:"rules,omitzero"`
 }
 
 type linkRow struct {
@@ -43,7 +46,9 @@ func (t *Truth) Write(writer io.Writer) error {
 		row := struct {
 			rowHeader
 			peerRow
-		}{rowHeader{"peer"}, peerRow{peer.ID, peer.Region, peer.Kind, encodeTime(peer.Joined), encodeTime(peer.Left)}}
+		}{rowHeader{"peer"}, peerRow{
+			peer.ID, peer.Region, peer.Kind, encodeTime(peer.Joined), encodeTime(peer.Left), encodeTime(peer.Delisted), peer.Aliases, peer.Rules,
+		}}
 		if err := encoder.Encode(row); err != nil {
 			return err
 		}
@@ -109,7 +114,9 @@ func (t *Truth) appendRow(line []byte) error {
 		if row.ID == "" || !slices.Contains([]Kind{KindNormal, KindUnreachable, KindSilent}, row.Kind) {
 			return fmt.Errorf("peer has id %q and kind %q; expected an id and normal, unreachable or silent", row.ID, row.Kind)
 		}
-		t.Peers = append(t.Peers, Peer{row.ID, row.Region, row.Kind, decodeTime(row.Joined), decodeTime(row.Left)})
+		t.Peers = append(t.Peers, Peer{
+			row.ID, row.Region, row.Kind, decodeTime(row.Joined), decodeTime(row.Left), decodeTime(row.Delisted), row.Aliases, row.Rules,
+		})
 	case "link":
 		if row.A == "" || row.B == "" || row.Up == nil {
 			return fmt.Errorf("link has a %q, b %q and up %v; all three are required", row.A, row.B, row.Up)

@@ -29,6 +29,20 @@ type Peer struct {
 	Kind   Kind
 	// Joined is zero for an initial peer, and Left for a peer that has not left.
 	Joined, Left time.Time
+	// Delisted is when a reachable peer became KindUnreachable, or zero.
+	Delisted time.Time
+	// Aliases are the further IDs under which the directory lists the peer. Links use ID.
+	Aliases []string
+	// Rules is zero in a file that does not state them.
+	Rules Rules
+}
+
+// Rules are the values that a peer applies to what it receives.
+type Rules struct {
+	FloodLimit         int `json:"flood_limit"`
+	ReplaceBumpPercent int `json:"replace_bump_percent"`
+	// ChannelExpirySeconds is 0 if channels never expire.
+	ChannelExpirySeconds float64 `json:"channel_expiry_seconds"`
 }
 
 // Link is one lifetime of a link between the peers with IDs A and B.
@@ -54,9 +68,21 @@ type Counters struct {
 	FloodDisconnects   int `json:"flood_disconnects"`
 	PeakConnectionRate int `json:"peak_connection_rate"`
 	// PeakInjectionRate is the peak over all prober connections of one peer together.
-	PeakInjectionRate int     `json:"peak_injection_rate"`
-	FloodLimit        int     `json:"flood_limit"`
-	LagP99Ms          float64 `json:"lag_p99_ms"`
+	PeakInjectionRate int `json:"peak_injection_rate"`
+	// FloodLimit is the limit of a peer without a class.
+	FloodLimit int     `json:"flood_limit"`
+	LagP99Ms   float64 `json:"lag_p99_ms"`
+	// LinkFloodDrops is the part of FloodDrops on links between peers.
+	LinkFloodDrops int `json:"link_flood_drops"`
+	// ExemptFloodDrops is the part of FloodDrops in exempt seconds. A peer whose limit
+	// is lower than the mapper was told has one such second in each sweep. It starts
+	// when probers first exceed that limit, and covers only their marked messages.
+	ExemptFloodDrops  int `json:"exempt_flood_drops"`
+	ExemptSecondCount int `json:"exempt_second_count"`
+	// PeakConnectionExcess and PeakInjectionExcess are the most by which each rate
+	// exceeded the receiving peer's own limit outside exempt seconds.
+	PeakConnectionExcess int `json:"peak_connection_excess"`
+	PeakInjectionExcess  int `json:"peak_injection_excess"`
 	// MessageCount counts the marked messages that arrived at peers, and
 	// InjectedMessageCount those of them that probers sent.
 	MessageCount         int64 `json:"message_count"`
@@ -72,6 +98,11 @@ func (c *Counters) Merge(other Counters) {
 	c.PeakInjectionRate = max(c.PeakInjectionRate, other.PeakInjectionRate)
 	c.FloodLimit = max(c.FloodLimit, other.FloodLimit)
 	c.LagP99Ms = max(c.LagP99Ms, other.LagP99Ms)
+	c.LinkFloodDrops += other.LinkFloodDrops
+	c.ExemptFloodDrops += other.ExemptFloodDrops
+	c.ExemptSecondCount += other.ExemptSecondCount
+	c.PeakConnectionExcess = max(c.PeakConnectionExcess, other.PeakConnectionExcess)
+	c.PeakInjectionExcess = max(c.PeakInjectionExcess, other.PeakInjectionExcess)
 	c.MessageCount += other.MessageCount
 	c.InjectedMessageCount += other.InjectedMessageCount
 }

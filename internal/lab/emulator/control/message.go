@@ -6,7 +6,6 @@ package control
 import (
 	"time"
 
-	"gossipmap/gossip"
 	"gossipmap/internal/lab/emulator/mesh"
 	"gossipmap/internal/lab/network"
 	"gossipmap/internal/lab/scenario"
@@ -15,7 +14,7 @@ import (
 
 const (
 	// Version covers this protocol and the one between hosts.
-	Version = 1
+	Version = 2
 	// HeartbeatInterval is the period of a host's clock requests.
 	HeartbeatInterval = time.Second
 )
@@ -59,10 +58,12 @@ type Assignment struct {
 	StartedAt   time.Duration
 	HostTimeout time.Duration
 	Seed        uint64
-	Rules       gossip.Rules
-	Delay       scenario.Delay
-	Peers       []network.Peer
-	Links       []network.Link
+	// FloodLimit is that of the network, and MapperFloodLimit what the mapper was told.
+	FloodLimit, MapperFloodLimit int
+	Delay                        scenario.Delay
+	Peers                        []network.Peer
+	Links                        []network.Link
+	DeadEntries                  []network.DeadEntry
 }
 
 // Update follows the Assignment.
@@ -79,6 +80,8 @@ type Faults struct {
 	Revision       int
 	FailedHosts    []int
 	StalledProbers []string
+	// SweepNumber counts the sweeps that were announced to the directory.
+	SweepNumber int
 }
 
 // Report is the state of a host. All counters are cumulative.

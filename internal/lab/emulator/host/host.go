@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"gossipmap/gossip"
 	"gossipmap/gossip/wire"
 	"gossipmap/internal/lab/emulator/control"
 	"gossipmap/internal/lab/emulator/mesh"
@@ -31,7 +30,6 @@ const (
 // network unless they are described as local.
 type host struct {
 	index, hostCount int
-	rules            gossip.Rules
 	delayModel       scenario.Delay
 	random           *rand.Rand
 	logger           *slog.Logger
@@ -45,6 +43,7 @@ type host struct {
 
 	peers            map[int32]*hostedPeer
 	reachablePeers   map[string]*hostedPeer
+	deadEntries      map[string]network.Failure
 	linkEnds         map[linkEndID]*linkEnd
 	lastConnectionID peer.ConnectionID
 	// stalled has a key for each stalled prober, and lists its connections that have a backlog.
@@ -67,7 +66,7 @@ type host struct {
 func newHost(assignment *control.Assignment, clock *clock, reports chan<- *control.Report, logger *slog.Logger) *host {
 	h := &host{
 		index: assignment.Mesh.Index, hostCount: assignment.Mesh.Grid.HostCount,
-		rules: assignment.Rules, delayModel: assignment.Delay, logger: logger,
+		delayModel: assignment.Delay, logger: logger,
 		clock: clock, startedAt: assignment.StartedAt, reports: reports,
 		random:         rand.New(rand.NewPCG(assignment.Seed, uint64(assignment.Mesh.Index))),
 		peers:          map[int32]*hostedPeer{},
@@ -75,7 +74,12 @@ func newHost(assignment *control.Assignment, clock *clock, reports chan<- *contr
 		linkEnds:       map[linkEndID]*linkEnd{},
 		stalled:        map[string][]*proberConnection{},
 		remoteHosts:    make([]remoteHost, assignment.Mesh.Grid.HostCount),
-		meter:          peer.NewMeter(assignment.Rules.FloodLimit),
+		meter:          peer.NewMeter(assignment.FloodLimit),
+		deadEntries:    map[string]network.Failure{},
+	}
+	h.meter.MapperLimit = assignment.MapperFloodLimit
+	for _, dead := range assignment.DeadEntries {
+		h.deadEntries[dead.ID] = dead.Failure
 	}
 	for _, initial := range assignment.Peers {
 		h.addPeer(initial)
@@ -152,7 +156,11 @@ func (h *host) applyChurn(churn network.Event) {
 		h.removeLinkEnd(id.getOpposite())
 	}
 	if churn.Left != nil {
-		h.removePeer(churn.Left.Index, churn.At)
+		h.delistPeer(churn.Left, churn.At)
+		delete(h.peers, churn.Left.Index)
+	}
+	if churn.Delisted != nil {
+		h.delistPeer(churn.Delisted, churn.At)
 	}
 	if churn.Joined != nil && control.GetHostIndex(churn.Joined.Index, h.hostCount) == h.index {
 		h.addPeer(*churn.Joined)
@@ -169,6 +177,7 @@ func (h *host) applyFaults(faults *control.Faults, at time.Duration) {
 	for _, failed := range faults.FailedHosts {
 		h.removeHost(failed)
 	}
+	h.meter.SweepNumber = faults.SweepNumber
 	h.setStalledProbers(faults.StalledProbers, at)
 	h.report.Revision, h.nextReportAt = faults.Revision, 0
 }

@@ -17,16 +17,17 @@ import (
 	"gossipmap/internal/lab/emulator/reactor"
 	"gossipmap/internal/lab/network"
 	"gossipmap/internal/lab/peer"
+	"gossipmap/internal/lab/scenario"
 )
 
 const linkDelay = 100 * time.Millisecond
 
 // newTestHost returns the only host of the peers a, b and c. Link 0 joins a and b.
 func newTestHost() *host {
+	rules := scenario.NewDefault().Network.GetClassRules(scenario.PeerClass{})
 	return newHost(&control.Assignment{
 		Mesh:  mesh.Config{Grid: mesh.NewGrid(1)},
-		Rules: gossip.Rules{FloodLimit: 10, ReplaceBumpPercent: 10},
-		Peers: []network.Peer{{Index: 0, ID: "a"}, {Index: 1, ID: "b"}, {Index: 2, ID: "c"}},
+		Peers: []network.Peer{{Index: 0, ID: "a", Rules: rules}, {Index: 1, ID: "b", Rules: rules}, {Index: 2, ID: "c", Rules: rules}},
 		Links: []network.Link{{A: 0, B: 1, Delay: linkDelay}},
 	}, &clock{origin: time.Now()}, nil, slog.New(slog.DiscardHandler))
 }

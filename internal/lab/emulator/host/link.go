@@ -95,7 +95,7 @@ func (h *host) receiveLinkFrame(end *linkEnd, at time.Duration, messages []gossi
 		h.removeLinkEnd(end.id)
 		return
 	}
-	acceptedCount, mustClose := h.meter.AdmitMessages(&end.limiter, at, len(messages))
+	acceptedCount, mustClose := h.meter.AdmitLinkMessages(&end.limiter, end.peer.pool.GetRules().FloodLimit, at, len(messages))
 	h.deliverMessages(end.peer, at, end.connectionID, messages[:acceptedCount])
 	if mustClose {
 		end.peer.gate.Ban(at, end.getSenderName())

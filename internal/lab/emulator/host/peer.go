@@ -15,34 +15,36 @@ import (
 type hostedPeer struct {
 	pool peer.Peer
 	// lastRelayAt keeps relay times in order when a frame from another host is late.
-	lastRelayAt     time.Duration
-	links           []*linkEnd
-	probers         []*proberConnection
-	injectionWindow peer.Window
-	gate            peer.Gate
-	id              string
-	region          scenario.Region
+	lastRelayAt time.Duration
+	links       []*linkEnd
+	probers     []*proberConnection
+	injections  peer.Injections
+	gate        peer.Gate
+	region      scenario.Region
 }
 
 func (h *host) addPeer(added network.Peer) {
-	p := &hostedPeer{pool: *peer.New(h.rules, added.Kind == truth.KindSilent), id: added.ID, region: added.Region}
+	p := &hostedPeer{pool: peer.NewGenerated(&added), region: added.Region}
 	h.peers[added.Index] = p
 	if added.Kind != truth.KindUnreachable {
-		h.reachablePeers[added.ID] = p
+		for _, id := range added.ListIDs() {
+			h.reachablePeers[id] = p
+		}
 	}
 }
 
-// removePeer ignores a peer of another host. The caller closes the peer's links.
-func (h *host) removePeer(index int32, at time.Duration) {
-	p := h.peers[index]
+// delistPeer closes and refuses a peer's prober connections. It ignores a peer of another host.
+func (h *host) delistPeer(delisted *network.Peer, at time.Duration) {
+	p := h.peers[delisted.Index]
 	if p == nil {
 		return
 	}
 	for _, c := range slices.Clone(p.probers) {
 		c.closeAtPeer(at, reasonPeerLeft)
 	}
-	delete(h.peers, index)
-	delete(h.reachablePeers, p.id)
+	for _, id := range delisted.ListIDs() {
+		delete(h.reachablePeers, id)
+	}
 }
 
 // deliverMessages passes messages that the flood limit admitted to p, and sends what p relays.

@@ -100,7 +100,7 @@ func (c *proberConnection) scheduleHello(hello wire.Hello, sentAt time.Duration)
 	if p := c.host.reachablePeers[hello.PeerID]; p != nil {
 		c.toPeer.delay, c.toProber.delay = network.DrawProberDelays(c.host.delayModel, c.host.random, region, p.region)
 	} else {
-		c.closeAtPeer(sentAt, fmt.Sprintf("no peer with id %q at this address", hello.PeerID))
+		c.failHandshake(sentAt, hello.PeerID)
 	}
 	c.scheduleDelivery(&c.toPeer, sentAt, func(at time.Duration) { c.receiveHello(at, hello.PeerID) })
 	return nil

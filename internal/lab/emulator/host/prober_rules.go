@@ -7,6 +7,7 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/gossip/wire"
+	"gossipmap/internal/lab/network"
 )
 
 const reasonPeerLeft = "the peer has left the network"
@@ -27,9 +28,22 @@ func (c *proberConnection) receiveHello(at time.Duration, peerID string) {
 	c.scheduleDelivery(&c.toProber, at, func(time.Duration) { c.writeFrame(wire.Frame{Type: wire.TypeAccept}) })
 }
 
+// failHandshake handles a hello for an ID at which no peer is reachable.
+func (c *proberConnection) failHandshake(at time.Duration, peerID string) {
+	switch c.host.deadEntries[peerID] {
+	case network.FailureMute:
+		c.detachPeer()
+	case network.FailureReset:
+		c.detachPeer()
+		c.socket.Reset()
+	default:
+		c.closeAtPeer(at, fmt.Sprintf("no peer with id %q at this address", peerID))
+	}
+}
+
 func (c *proberConnection) receiveMessages(at time.Duration, messages []gossip.Message) {
-	c.host.meter.CountInjection(&c.peer.injectionWindow, at, len(messages))
-	acceptedCount, mustClose := c.host.meter.AdmitMessages(&c.messageLimiter, at, len(messages))
+	limit := c.peer.pool.GetRules().FloodLimit
+	acceptedCount, mustClose := c.host.meter.AdmitProberMessages(&c.messageLimiter, &c.peer.injections, limit, at, len(messages))
 	c.host.deliverMessages(c.peer, at, c.id, messages[:acceptedCount])
 	if mustClose {
 		c.banProber(at, "flood")

@@ -108,6 +108,12 @@ func (s *Socket) closeWithError(err error) {
 	}
 }
 
+// Reset is Close with a TCP reset.
+func (s *Socket) Reset() {
+	_ = unix.SetsockoptLinger(s.descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) // fails only after Close
+	s.Close()
+}
+
 // Close discards queued output and closes the socket. It is idempotent.
 func (s *Socket) Close() {
 	if s.descriptor < 0 {

@@ -10,18 +10,19 @@ import (
 	"gossipmap/internal/lab/network"
 	"gossipmap/internal/lab/peer"
 	"gossipmap/internal/lab/scenario"
-	"gossipmap/internal/lab/truth"
 )
 
 // Reasons for which a peer refuses or closes a connection.
 var (
 	ErrPeerUnreachable = errors.New("the peer is unreachable")
+	ErrConnectionReset = errors.New("connection reset by peer")
 	ErrFloodLimit      = errors.New("the connection exceeded the flood limit")
 	ErrIdleTimeout     = errors.New("the connection reached the idle timeout")
 )
 
 // Client describes the prober's end of a connection. All callbacks are optional.
 type Client struct {
+	// Name is what a peer bans.
 	Name   string
 	Region scenario.Region
 	// HandleOpen is called when the peer's acceptance arrives.
@@ -34,9 +35,9 @@ type Client struct {
 
 // Connection is a prober connection.
 type Connection struct {
+	endpoint
 	network                      *Network
 	client                       Client
-	node                         *node
 	id                           peer.ConnectionID
 	toPeer, toProber             path
 	messageLimiter, queryLimiter peer.Limiter
@@ -45,11 +46,26 @@ type Connection struct {
 	lastFrameAt time.Duration
 }
 
-// Dial starts to connect to the peer with the given ID, which must have joined.
-// The caller may send at once, because the connection is FIFO.
-func (n *Network) Dial(peerID string, client Client) *Connection {
-	c := &Connection{network: n, client: client, node: n.nodesByID[peerID]}
-	c.toPeer.delay, c.toProber.delay = network.DrawProberDelays(n.config.Delay, n.random, client.Region, n.history.Peers[c.node.index].Region)
+// endpoint is what an ID leads to. node is nil for a dead entry or an unknown ID.
+type endpoint struct {
+	node    *node
+	region  scenario.Region
+	failure network.Failure
+}
+
+// DialEntry is Dial for a directory entry. An address other than the listed one refuses the connection.
+func (n *Network) DialEntry(entry gossip.DirectoryEntry, client Client) *Connection {
+	if entry.Address != formatAddress(entry.ID) {
+		return n.Dial("", client)
+	}
+	return n.Dial(entry.ID, client)
+}
+
+// Dial starts to connect to an ID or an alias. The caller may send at once, because
+// the connection is FIFO. It needs a timeout, because a mute entry causes no callback.
+func (n *Network) Dial(id string, client Client) *Connection {
+	c := &Connection{network: n, client: client, endpoint: n.endpoints[id]}
+	c.toPeer.delay, c.toProber.delay = network.DrawProberDelays(n.config.Delay, n.random, client.Region, c.region)
 	c.sendOn(&c.toPeer, c.acceptOrRefuse)
 	return c
 }
@@ -62,8 +78,8 @@ func (c *Connection) SendMessages(messages []gossip.Message) {
 		}
 		n := c.network
 		c.lastFrameAt = n.now
-		n.meter.CountInjection(&c.node.injections, n.now, len(messages))
-		acceptedCount, mustClose := n.meter.AdmitMessages(&c.messageLimiter, n.now, len(messages))
+		limit := c.node.pool.GetRules().FloodLimit
+		acceptedCount, mustClose := n.meter.AdmitProberMessages(&c.messageLimiter, &c.node.injections, limit, n.now, len(messages))
 		n.receiveFrame(c.node, c.id, messages[:acceptedCount])
 		if mustClose {
 			c.closeForFlooding()
@@ -112,7 +128,12 @@ func (c *Connection) sendEcho(frame []gossip.Message) {
 
 func (c *Connection) acceptOrRefuse() {
 	err := ErrPeerUnreachable
-	if !c.node.hasLeft && c.network.history.Peers[c.node.index].Kind != truth.KindUnreachable {
+	switch {
+	case c.failure == network.FailureMute:
+		return
+	case c.failure == network.FailureReset:
+		err = ErrConnectionReset
+	case c.node != nil && c.network.history.Peers[c.node.index].IsReachable(c.network.now):
 		err = c.node.gate.AdmitProber(c.network.now, c.client.Name)
 	}
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/lab/network"
 	"gossipmap/internal/lab/peer"
+	"gossipmap/internal/lab/scenario"
 )
 
 // path is one direction of a FIFO connection.
@@ -62,11 +63,11 @@ func (n *Network) receiveFrame(receiver *node, sender peer.ConnectionID, message
 }
 
 func (n *Network) sendFrame(link *outboundLink, frame []gossip.Message) {
-	arrival := n.drawArrival(&link.path)
-	acceptedCount, mustClose := n.meter.AdmitMessages(&link.limiter, arrival, len(frame))
-	accepted, filter := frame[:acceptedCount], &n.filters[link.receiverIndex]
+	arrival, filter := n.drawArrival(&link.path), &n.filters[link.receiverIndex]
+	acceptedCount, mustClose := n.meter.AdmitLinkMessages(&link.limiter, filter.rules.FloodLimit, arrival, len(frame))
+	accepted := frame[:acceptedCount]
 	// A disconnect can lose the frame that made another one redundant. Drops precede it.
-	if n.meter.Counters.FloodDrops == 0 && !n.deliversAllFrames && filter.isRedundant(n.config.GetRules(), arrival, accepted) {
+	if n.meter.Counters.LinkFloodDrops == 0 && !n.deliversAllFrames && filter.isRedundant(arrival, accepted) {
 		return
 	}
 	receiver, linkIndex := n.nodes[link.receiverIndex], link.linkIndex
@@ -94,14 +95,15 @@ type frameFilter struct {
 	releaseChannel uint64
 	releaseAt      time.Duration
 	releaseRank    uint32
+	rules          scenario.PeerRules
 	digest         peer.Digest
 }
 
-func (f *frameFilter) isRedundant(rules gossip.Rules, arrival time.Duration, frame []gossip.Message) bool {
+func (f *frameFilter) isRedundant(arrival time.Duration, frame []gossip.Message) bool {
 	if f.isPreceded(arrival, &frame[0]) {
 		frame = frame[1:]
 	}
-	return f.digest.IsRedundant(rules, arrival, frame)
+	return f.digest.IsRedundant(f.rules.Rules, arrival, frame)
 }
 
 func (f *frameFilter) recordScheduledFrame(arrival time.Duration, frame []gossip.Message) {
@@ -114,5 +116,5 @@ func (f *frameFilter) recordScheduledFrame(arrival time.Duration, frame []gossip
 // same rank. Rank 0 is exempt, because it replaces itself.
 func (f *frameFilter) isPreceded(arrival time.Duration, message *gossip.Message) bool {
 	return message.Sequence == 0 && message.Channel == f.releaseChannel && message.Rank == f.releaseRank && message.Rank > 0 &&
-		f.releaseAt <= arrival && arrival < f.releaseAt+gossip.ChannelExpiry
+		f.releaseAt <= arrival && (f.rules.ChannelExpiry == 0 || arrival < f.releaseAt+f.rules.ChannelExpiry)
 }

@@ -5,7 +5,6 @@
 package virtual
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -27,9 +26,10 @@ type Network struct {
 	// filters and nodes have the indexes of history.Peers.
 	filters   []frameFilter
 	nodes     []*node
-	nodesByID map[string]*node
-	// directory is ordered by ID, and replaced on every change.
-	directory []gossip.DirectoryEntry
+	endpoints map[string]endpoint
+	// directory caches the entries of directoryTime. It is replaced on every change.
+	directory     gossip.Directory
+	directoryTime time.Duration
 	// deliversAllFrames disables the omission of redundant frames, for tests.
 	deliversAllFrames bool
 }
@@ -41,10 +41,9 @@ type node struct {
 	links       []outboundLink
 	connections []*Connection
 	gate        peer.Gate
-	injections  peer.Window
+	injections  peer.Injections
 	// acceptedCount is the number of prober connections that the peer has ever accepted.
 	acceptedCount int
-	hasLeft       bool
 }
 
 // New starts the network of a valid scenario at virtual time 0.
@@ -55,15 +54,18 @@ func New(config *scenario.Scenario) (*Network, error) {
 	}
 	n := &Network{
 		config: config.Network, history: history, random: rand.New(rand.NewPCG(config.Seed, 1)),
-		meter: peer.NewMeter(config.Network.FloodLimit), nodesByID: map[string]*node{},
+		meter: peer.NewMeter(config.Network.FloodLimit), endpoints: map[string]endpoint{},
 	}
+	n.meter.MapperLimit = config.GetMapperRules().FloodLimit
 	for _, initial := range history.Peers {
 		n.addNode(initial)
 	}
 	for _, link := range history.Links {
 		n.openLink(link)
 	}
-	n.updateDirectory("", history.Peers...)
+	for _, dead := range history.DeadEntries {
+		n.endpoints[dead.ID] = endpoint{region: dead.Region, failure: dead.Failure}
+	}
 	return n, nil
 }
 
@@ -82,7 +84,17 @@ func convertToWall(at time.Duration) time.Time {
 func (n *Network) GetWallTime() time.Time { return convertToWall(n.now) }
 
 // GetDirectory returns the listed peers. The caller must not modify them.
-func (n *Network) GetDirectory() gossip.Directory { return gossip.Directory{Peers: n.directory} }
+func (n *Network) GetDirectory() gossip.Directory {
+	if n.directory.Peers == nil {
+		n.directory = n.history.BuildDirectory(n.directoryTime, func(_ int32, id string) string { return formatAddress(id) })
+	}
+	return n.directory
+}
+
+func formatAddress(id string) string { return id + ".invalid:1" }
+
+// BeginSweep renews the exempt seconds that truth.Counters describes.
+func (n *Network) BeginSweep() { n.meter.SweepNumber++ }
 
 // GetCounters returns the flood counters since the start.
 func (n *Network) GetCounters() truth.Counters { return n.meter.Counters }
@@ -102,9 +114,13 @@ func (n *Network) applyChurn(event network.Event) {
 		n.removeLink(link)
 	}
 	if event.Left != nil {
-		n.removeNode(n.nodes[event.Left.Index])
+		departed := n.nodes[event.Left.Index]
+		n.disconnectProbers(departed)
+		*departed = node{index: departed.index}
 		n.addNode(*event.Joined)
-		n.ScheduleAfter(network.DirectoryLag, func() { n.updateDirectory(event.Left.ID, *event.Joined) })
+	}
+	if event.Delisted != nil {
+		n.disconnectProbers(n.nodes[event.Delisted.Index])
 	}
 	for _, link := range event.Opened {
 		n.openLink(link)
@@ -112,25 +128,18 @@ func (n *Network) applyChurn(event network.Event) {
 }
 
 func (n *Network) addNode(joined network.Peer) {
-	added := &node{index: joined.Index, pool: *peer.New(n.config.GetRules(), joined.Kind == truth.KindSilent)}
-	n.filters = append(n.filters, frameFilter{})
-	n.nodes, n.nodesByID[joined.ID] = append(n.nodes, added), added
+	added := &node{index: joined.Index, pool: peer.NewGenerated(&joined)}
+	n.nodes, n.filters = append(n.nodes, added), append(n.filters, frameFilter{rules: joined.Rules})
+	for _, id := range joined.ListIDs() {
+		n.endpoints[id] = endpoint{node: added, region: joined.Region}
+	}
 }
 
-func (n *Network) removeNode(departed *node) {
-	for _, connection := range slices.Clone(departed.connections) {
+// disconnectProbers handles a peer that has left or is delisted.
+func (n *Network) disconnectProbers(unreachable *node) {
+	for _, connection := range slices.Clone(unreachable.connections) {
 		connection.closeFromPeer(ErrPeerUnreachable)
 	}
-	*departed = node{index: departed.index, hasLeft: true}
-}
-
-func (n *Network) updateDirectory(removedID string, added ...network.Peer) {
-	entries := slices.DeleteFunc(slices.Clone(n.directory), func(entry gossip.DirectoryEntry) bool { return entry.ID == removedID })
-	for _, joined := range added {
-		if joined.Kind != truth.KindUnreachable {
-			entries = append(entries, gossip.DirectoryEntry{ID: joined.ID, Region: joined.Region.String()})
-		}
-	}
-	slices.SortFunc(entries, func(a, b gossip.DirectoryEntry) int { return cmp.Compare(a.ID, b.ID) })
-	n.directory = entries
+	changedAt := n.now
+	n.ScheduleAfter(network.DirectoryLag, func() { n.directory, n.directoryTime = gossip.Directory{}, changedAt })
 }

@@ -132,7 +132,7 @@ func TestDirectoryLagsChurnAndOmitsUnreachablePeers(t *testing.T) {
 		var expected []gossip.DirectoryEntry
 		for _, peer := range n.history.Peers {
 			if at := max(0, n.now-network.DirectoryLag); peer.Joined <= at && at < peer.Left && peer.Kind != truth.KindUnreachable {
-				expected = append(expected, gossip.DirectoryEntry{ID: peer.ID, Region: peer.Region.String()})
+				expected = append(expected, gossip.DirectoryEntry{ID: peer.ID, Address: formatAddress(peer.ID), Region: peer.Region.String()})
 			}
 		}
 		require.ElementsMatch(t, expected, n.GetDirectory().Peers)
