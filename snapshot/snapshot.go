@@ -133,4 +133,12 @@ type Manifest struct {
 	// EvidenceDigest (hexadecimal) covers the document and every event of the sweep.
 	// It is empty if the publishing version recorded none.
 	EvidenceDigest string `json:"evidence_digest,omitempty"`
+	// Withdrawal is set if an operator has withdrawn the snapshot. No checksum covers it.
+	Withdrawal Withdrawal `json:"withdrawal,omitzero" cbor:"-"`
+}
+
+// Withdrawal is an operator's statement that a snapshot must not be relied on.
+type Withdrawal struct {
+	Reason string `json:"reason"`
+	At     Time   `json:"at"`
 }

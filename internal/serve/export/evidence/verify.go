@@ -154,7 +154,7 @@ func compareManifests(actual, recorded snapshot.Manifest) error {
 	case actual.EvidenceDigest != recorded.EvidenceDigest && recorded.EvidenceDigest != "":
 		return fmt.Errorf("the evidence has digest %s, but was published with %q", actual.EvidenceDigest, recorded.EvidenceDigest)
 	}
-	if actual.EvidenceDigest = recorded.EvidenceDigest; actual != recorded {
+	if actual.EvidenceDigest, actual.Withdrawal = recorded.EvidenceDigest, recorded.Withdrawal; actual != recorded {
 		return fmt.Errorf("the manifest is %+v, but the document gives %+v", recorded, actual)
 	}
 	return nil
