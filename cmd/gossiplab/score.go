@@ -29,17 +29,13 @@ func newScoreCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(2),
 		RunE:    flags.runCommand,
 	}
-	command.Flags().StringVar(&flags.reportPath, "report", "", "the run's report.json; adds the conditions on flooding")
+	command.Flags().StringVar(&flags.reportPath, "report", "", "the run's report.json; adds the conditions on flooding and on the window")
 	command.Flags().StringVar(&flags.scenarioName, "scenario", "", "the run's scenario; adds the conditions that depend on it")
 	command.Flags().BoolVar(&flags.printJSON, "json", false, "print JSON instead of a table")
 	return command
 }
 
 func (f *scoreFlags) runCommand(command *cobra.Command, arguments []string) error {
-	options, err := f.loadOptions()
-	if err != nil {
-		return err
-	}
 	document, err := os.ReadFile(arguments[0])
 	if err != nil {
 		return err
@@ -47,6 +43,10 @@ func (f *scoreFlags) runCommand(command *cobra.Command, arguments []string) erro
 	published, err := snapshot.Decode(document)
 	if err != nil {
 		return fmt.Errorf("%s: %w", arguments[0], err)
+	}
+	options, err := f.loadOptions(published.Number)
+	if err != nil {
+		return err
 	}
 	history, err := truth.ReadFile(arguments[1])
 	if err != nil {
@@ -64,7 +64,7 @@ func (f *scoreFlags) runCommand(command *cobra.Command, arguments []string) erro
 	return err
 }
 
-func (f *scoreFlags) loadOptions() (options score.Options, err error) {
+func (f *scoreFlags) loadOptions(number uint64) (options score.Options, err error) {
 	if f.scenarioName != "" {
 		if options.Scenario, err = scenarios.Load(f.scenarioName); err != nil {
 			return options, err
@@ -78,13 +78,28 @@ func (f *scoreFlags) loadOptions() (options score.Options, err error) {
 		return options, err
 	}
 	var report struct {
-		Network *truth.Counters `json:"network"`
+		Network   *truth.Counters `json:"network"`
+		CoreCount int             `json:"core_count"`
+		Sweeps    []struct {
+			score.Period
+			Snapshot uint64 `json:"snapshot"`
+		} `json:"sweeps"`
 	}
 	if err := json.Unmarshal(document, &report); err != nil {
 		return options, fmt.Errorf("--report %s: %w", f.reportPath, err)
 	}
 	if options.Counters = report.Network; options.Counters == nil {
 		return options, fmt.Errorf("--report %s has no \"network\" object", f.reportPath)
+	}
+	options.CoreCount = report.CoreCount
+	for _, sweep := range report.Sweeps {
+		if sweep.Snapshot == number {
+			options.Period = sweep.Period
+			return options, nil
+		}
+	}
+	if len(report.Sweeps) > 0 {
+		return options, fmt.Errorf("--report %s lists no sweep that published snapshot %d", f.reportPath, number)
 	}
 	return options, nil
 }

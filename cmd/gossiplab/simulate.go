@@ -1,32 +1,41 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/pprof"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/verify"
 	"gossipmap/scenarios"
 )
 
 type simulateFlags struct {
 	options                      simulator.Options
 	seed                         uint64
-	seedCount                    int
+	seedCount, parallelCount     int
 	planner                      string
 	maxFalseLinks                float64
 	overrides                    []string
 	outputDirectory, profilePath string
 	printProgress                bool
+	// verifyMaps finds a map that is true but unproved. It is off by default because it keeps
+	// every observation in memory; set it after a change of inference (journal/lab-checks.md).
+	verifyMaps bool
 }
 
 func newSimulateCommand() *cobra.Command {
@@ -46,6 +55,8 @@ func newSimulateCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.Uint64Var(&f.seed, "seed", 0, "first seed (default: the scenario's)")
 	flags.IntVar(&f.seedCount, "seeds", 1, "number of consecutive seeds to run")
+	flags.IntVar(&f.parallelCount, "parallel", runtime.GOMAXPROCS(0), "number of seeds to run simultaneously")
+	flags.BoolVar(&f.verifyMaps, "verify", false, "verify each map against its events, which are all kept in memory")
 	flags.StringVar(&f.planner, "planner", "", "planning strategy (default: the scenario's)")
 	flags.Float64Var(&f.maxFalseLinks, "max-false-links", 0, "expected false links above which a map is refused (default: the scenario's)")
 	flags.StringArrayVar(&f.overrides, "set", nil, "override a scenario key, as in network.peers=2000; repeatable")
@@ -64,16 +75,12 @@ func (f *simulateFlags) runCommand(command *cobra.Command, arguments []string) e
 	if err != nil {
 		return err
 	}
-	if f.seedCount < 1 {
-		return fmt.Errorf("--seeds is %d; expected at least 1", f.seedCount)
+	if f.seedCount < 1 || f.parallelCount < 1 {
+		return fmt.Errorf("--seeds is %d and --parallel is %d; expected at least 1 each", f.seedCount, f.parallelCount)
 	}
+	fmt.Fprintf(command.OutOrStdout(), "Simulating %q: %d peers, %d links.\n", config.Name, config.Network.Peers, config.Network.Links)
 	if len(config.Faults) > 0 {
 		command.PrintErrf("The scenario's %d faults are not simulated. Use `gossiplab run` to apply them.\n", len(config.Faults))
-	}
-	if f.printProgress {
-		f.options.HandleEvent = func(event measurement.Event, sweep *simulator.Sweep) {
-			printSimulatedBatch(command.ErrOrStderr(), event.Result, sweep)
-		}
 	}
 	if f.profilePath != "" {
 		profile, err := os.Create(f.profilePath)
@@ -107,23 +114,82 @@ func (f *simulateFlags) loadScenario(command *cobra.Command, nameOrPath string) 
 }
 
 func (f *simulateFlags) runSeeds(command *cobra.Command, config *scenario.Scenario) error {
+	var mutex sync.Mutex
 	var failures []error
-	for range f.seedCount {
-		startedAt := time.Now()
-		result, err := simulator.Run(command.Context(), config, f.options)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(result.WriteSummary(command.OutOrStdout()), f.writeOutput(result)); err != nil {
-			return err
-		}
-		command.PrintErrf("The simulation took %.1f s of real time.\n", time.Since(startedAt).Seconds())
-		if broken := result.ListBrokenPromises(); len(broken) > 0 {
-			failures = append(failures, fmt.Errorf("seed %d broke a promise: %s", config.Seed, strings.Join(broken, "; ")))
-		}
-		config.Seed++
+	totals := aggregate{failedSeeds: map[string][]uint64{}}
+	group, ctx := errgroup.WithContext(command.Context())
+	group.SetLimit(f.parallelCount)
+	for index := 0; index < f.seedCount && ctx.Err() == nil; index++ {
+		group.Go(func() error {
+			seeded, startedAt := *config, time.Now()
+			seeded.Seed += uint64(index)
+			result, broken, err := f.runSeed(ctx, &seeded, func(result *measurement.Result, sweep *simulator.Sweep) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				printSimulatedBatch(command.ErrOrStderr(), seeded.Seed, result, sweep)
+			})
+			if err != nil {
+				return fmt.Errorf("seed %d: %w", seeded.Seed, err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			totals.addResult(result)
+			if len(broken) > 0 {
+				failures = append(failures, fmt.Errorf("seed %d broke a promise: %s", seeded.Seed, strings.Join(broken, "; ")))
+			}
+			defer command.PrintErrf("The simulation took %.1f s of real time.\n", time.Since(startedAt).Seconds())
+			return errors.Join(result.WriteSummary(command.OutOrStdout()), f.writeOutput(result))
+		})
 	}
-	return errors.Join(failures...)
+	err := cmp.Or(group.Wait(), command.Context().Err())
+	if err == nil && f.seedCount > 1 {
+		totals.writeSummary(command.OutOrStdout())
+	}
+	return errors.Join(append(failures, err)...)
+}
+
+// runSeed returns the result of one simulation and its broken promises.
+func (f *simulateFlags) runSeed(ctx context.Context, config *scenario.Scenario,
+	printBatch func(*measurement.Result, *simulator.Sweep),
+) (*simulator.Result, []string, error) {
+	logs, sweepIndex := make([]eventLog, config.Mapper.Sweeps), -1
+	var current *simulator.Sweep
+	options := f.options
+	options.HandleEvent = func(event measurement.Event, sweep *simulator.Sweep) {
+		if sweep != current {
+			current, sweepIndex = sweep, sweepIndex+1
+		}
+		if f.verifyMaps {
+			logs[sweepIndex] = append(logs[sweepIndex], event)
+		}
+		if f.printProgress && event.Result != nil {
+			printBatch(event.Result, sweep)
+		}
+	}
+	result, err := simulator.Run(ctx, config, options)
+	if err != nil {
+		return nil, nil, err
+	}
+	broken := result.ListBrokenPromises()
+	for index, sweep := range result.Sweeps {
+		if !f.verifyMaps || sweep.Snapshot == nil {
+			continue
+		}
+		if err := verify.CheckSnapshot(sweep.Snapshot, logs[index].yieldEvents); err != nil {
+			broken = append(broken, fmt.Sprintf("verify snapshot %d: %v", sweep.SnapshotNumber, err))
+		}
+	}
+	return result, broken, nil
+}
+
+type eventLog []measurement.Event
+
+func (l eventLog) yieldEvents(yield func(measurement.Event, error) bool) {
+	for _, event := range l {
+		if !yield(event, nil) {
+			return
+		}
+	}
 }
 
 func (f *simulateFlags) writeOutput(result *simulator.Result) error {
@@ -137,12 +203,9 @@ func (f *simulateFlags) writeOutput(result *simulator.Result) error {
 	}
 }
 
-func printSimulatedBatch(writer io.Writer, result *measurement.Result, sweep *simulator.Sweep) {
-	if result == nil {
-		return
-	}
+func printSimulatedBatch(writer io.Writer, seed uint64, result *measurement.Result, sweep *simulator.Sweep) {
 	progress := sweep.Progress
-	fmt.Fprintf(writer, "%7.1f s  batch=%d layers=%d origins=%d unconfirmed=%d phase=%s fraction=%.2f undecided=%d candidates=%d proved_once=%d proved_twice=%d\n",
+	fmt.Fprintf(writer, "%7.1f s  batch=%d layers=%d origins=%d unconfirmed=%d phase=%s fraction=%.2f undecided=%d candidates=%d proved_once=%d proved_twice=%d seed=%d\n",
 		sweep.DurationSeconds, result.Batch.ID, len(result.Batch.Layers), len(result.Batch.Origins), len(result.Batch.Unconfirmed),
-		progress.Phase, progress.Fraction, progress.UndecidedPairs, progress.CandidateLinks, progress.ProvedOnce, progress.ProvedTwice)
+		progress.Phase, progress.Fraction, progress.UndecidedPairs, progress.CandidateLinks, progress.ProvedOnce, progress.ProvedTwice, seed)
 }

@@ -77,7 +77,9 @@ func (e *experiment) scoreMaps(ctx context.Context, recorded *history.History, a
 		if err != nil {
 			return fmt.Errorf("decode snapshot %d: %w", number, err)
 		}
-		mapScore := score.Evaluate(published, actual, score.Options{Counters: &recorded.Counters, Scenario: e.scenario})
+		mapScore := score.Evaluate(published, actual, score.Options{
+			Counters: &recorded.Counters, Scenario: e.scenario, Period: e.report.Sweeps[index].Period, CoreCount: e.report.CoreCount,
+		})
 		e.report.Sweeps[index].Score = mapScore
 		recorded.Maps = append(recorded.Maps, history.Map{Snapshot: published, Score: mapScore})
 	}

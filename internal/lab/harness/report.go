@@ -11,6 +11,7 @@ import (
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/score"
 	"gossipmap/internal/measurement"
+	"gossipmap/snapshot"
 )
 
 // formatVersion is the version of report.json and history.json.
@@ -21,6 +22,8 @@ type Report struct {
 	FormatVersion int    `json:"format_version"`
 	Scenario      string `json:"scenario"`
 	Seed          uint64 `json:"seed"`
+	// CoreCount is set if the whole lab ran on one machine.
+	CoreCount int `json:"core_count,omitempty"`
 	// Failures lists the broken promises, and failures to finish or to recover.
 	Failures []string        `json:"failures,omitempty"`
 	Promises []PromiseReport `json:"promises"`
@@ -56,6 +59,7 @@ type SweepReport struct {
 	ID      measurement.SweepID `json:"id"`
 	Outcome measurement.Outcome `json:"outcome"`
 	Reason  string              `json:"reason"`
+	score.Period
 	// Snapshot is 0 and Score is nil unless the sweep published a map.
 	Snapshot           uint64            `json:"snapshot"`
 	DurationSeconds    float64           `json:"duration_seconds"`
@@ -86,6 +90,7 @@ func newSweepReport(result measure.SweepResult) SweepReport {
 		ID: record.ID, Outcome: record.Outcome, Reason: record.Reason, Snapshot: record.Snapshot,
 		DurationSeconds: result.EndedAt.Sub(result.RequestedAt).Seconds(), BatchCount: record.BatchCount,
 		LayerCount: record.LayerCount, PeakProbesInFlight: record.PeakProbesInFlight, Progress: result.Advances,
+		Period: score.Period{RequestedAt: snapshot.NewTime(result.RequestedAt), EndedAt: snapshot.NewTime(result.EndedAt)},
 	}
 }
 

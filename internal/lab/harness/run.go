@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 
 	"gossipmap/client"
@@ -24,6 +25,7 @@ func Run(ctx context.Context, config Config, launch cluster.Launch) (*Report, er
 		return nil, err
 	}
 	defer e.Close()
+	e.report.CoreCount = runtime.NumCPU()
 	local, ctx, err := cluster.New(ctx, e.output.buildClusterConfig(config.Scenario, launch))
 	if err != nil {
 		return nil, err

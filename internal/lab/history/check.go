@@ -114,6 +114,7 @@ func checkStatements(h *History) []string {
 		}
 		violations = append(violations, published.describeViolations("false absences", published.Score.FalseAbsences)...)
 		violations = append(violations, published.describeViolations("misreported peers", published.Score.MisreportedPeers)...)
+		violations = append(violations, published.describeViolations("window errors", published.Score.WindowErrors)...)
 	}
 	for _, sweep := range h.Sweeps {
 		if sweep.Outcome == measurement.OutcomeRefused && sweep.Reason == "" {

@@ -67,6 +67,7 @@ func TestCheckReportsExactlyTheBrokenPromise(t *testing.T) {
 		"permitted false link":     {func(h *History) { h.Maps[0].Score.FalseLinks.Count, h.MaxFalseLinks = 1, 1 }, nil},
 		"false absence":            {func(h *History) { h.Maps[0].Score.FalseAbsences.Count = 1 }, ErrGuess},
 		"misreported peer":         {func(h *History) { h.Maps[0].Score.MisreportedPeers.Count = 1 }, ErrGuess},
+		"wrong window":             {func(h *History) { h.Maps[0].Score.WindowErrors.Count = 1 }, ErrGuess},
 		"refusal without a reason": {func(h *History) { h.Sweeps[0].Outcome = measurement.OutcomeRefused }, ErrGuess},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,18 +1,30 @@
 package score
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"reflect"
 	"strconv"
+	"strings"
 	"text/tabwriter"
 
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/truth"
+	"gossipmap/snapshot"
 )
 
-// maxLagMs is the emulator lag up to which the delay accuracy is evaluated.
-const maxLagMs = 5
+const (
+	minAbsenceHorizonMs = 10_000
+	// The median delay error may reach minErrorLimitMs or the mean jitter, and the median
+	// half-width halfWidthFactor times that. The latter applies from minHalfWidthLinkCount links.
+	minErrorLimitMs       = 2
+	halfWidthFactor       = 3
+	minHalfWidthLinkCount = 1000
+	// Both limits double for more than largePeerCount peers on at most smallCoreCount cores.
+	largePeerCount = 5000
+	smallCoreCount = 8
+)
 
 // Condition is one requirement on a map.
 type Condition struct {
@@ -26,30 +38,61 @@ type Condition struct {
 	examples  []string
 }
 
-func (r *Report) evaluateConditions(options Options) {
+func (r *Report) evaluateConditions(coverage snapshot.Coverage, options Options) {
 	r.Conditions = []Condition{
 		requireNoViolations("false links", r.FalseLinks),
 		requireNoViolations("false absences", r.FalseAbsences),
 		requireNoViolations("links with invalid evidence", r.InvalidEvidence),
 		requireNoViolations("misreported peers", r.MisreportedPeers),
+		requireNoViolations("window errors", r.WindowErrors),
 	}
 	counters, config, defaults := options.Counters, options.Scenario, scenario.NewDefault()
 	if counters != nil {
 		r.Conditions = append(r.Conditions, evaluateBudget(*counters)...)
 	}
 	isObservatory := config != nil && len(config.Faults) == 0 && reflect.DeepEqual(config.Network, defaults.Network)
-	hasLowNoise := config != nil && counters != nil &&
-		config.Network.Delay.Jitter <= defaults.Network.Delay.Jitter && counters.LagP99Ms <= maxLagMs
+	errorLimitMs := options.computeErrorLimitMs()
 	r.Conditions = append(r.Conditions,
-		requireMinRatio("recall of stable links", r.Recall.Stable, 999),
+		requireAbsenceHorizon(coverage.AbsenceHorizonMs),
+		requireStableRecall(r.Recall),
 		requireMinRatio("recall, lowest-degree quarter", r.Recall.LowDegree, 990),
 		requireMinRatio("recall, top 1% by degree", r.Recall.HighDegree, 990),
 		requireMinRatio("recall, inter-region links", r.Recall.InterRegion, 990),
 		requireMinRatio("recall, slow links", r.Recall.Slow, 990),
 		requireMinRatio("recall of all links at the instant", r.Recall.AtInstant, 995).applyIf(isObservatory),
 		requireMinRatio("delay coverage", r.Delay.Coverage, 950),
-		requireMaxMilliseconds("median delay error", r.Delay.MedianErrorMs, 2).applyIf(hasLowNoise),
-		requireMaxMilliseconds("median delay half-width", r.Delay.MedianHalfWidthMs, 6).applyIf(hasLowNoise))
+		requireMaxMilliseconds("median delay error", r.Delay.MedianErrorMs, errorLimitMs).applyIf(config != nil),
+		requireMaxMilliseconds("median delay half-width", r.Delay.MedianHalfWidthMs, halfWidthFactor*errorLimitMs).
+			applyIf(config != nil && max(r.LinkCount, r.Recall.AtInstant.Total) >= minHalfWidthLinkCount),
+		Condition{Name: fmt.Sprintf("broadcast time to %d%%", broadcastReachedPercent), Measured: r.Broadcast.String(), Passed: true})
+}
+
+func (o Options) computeErrorLimitMs() float64 {
+	if o.Scenario == nil {
+		return 0
+	}
+	limitMs := max(minErrorLimitMs, float64(o.Scenario.Network.Delay.Jitter.Microseconds())/1000)
+	if o.Scenario.Network.Peers > largePeerCount && o.CoreCount > 0 && o.CoreCount <= smallCoreCount {
+		return 2 * limitMs
+	}
+	return limitMs
+}
+
+func requireAbsenceHorizon(horizonMs float64) Condition {
+	if horizonMs == 0 {
+		return Condition{Name: "absence horizon", Measured: "none, so no link is exempt", Passed: true}
+	}
+	return Condition{
+		Name: "absence horizon", Measured: fmt.Sprintf("%.0f ms", horizonMs), Required: fmt.Sprintf("at least %d ms", minAbsenceHorizonMs),
+		Passed: horizonMs >= minAbsenceHorizonMs,
+	}
+}
+
+// requireStableRecall fails if there are links but no stable one, because no recall is shown then.
+func requireStableRecall(recall Recall) Condition {
+	condition := requireMinRatio("recall of stable links", recall.Stable, 999)
+	condition.Passed = condition.Passed && (recall.Stable.Total > 0 || recall.AtInstant.Total == 0)
+	return condition
 }
 
 func evaluateBudget(counters truth.Counters) []Condition {
@@ -140,5 +183,6 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 			fmt.Fprintf(table, "  %s: %s\n", condition.Name, example)
 		}
 	}
+	fmt.Fprintf(table, "  Quality grade: %s\n", strings.Join(append([]string{cmp.Or(string(r.Quality.Grade), "none")}, r.Quality.Reasons...), "; "))
 	return table.Flush()
 }

@@ -52,7 +52,7 @@ func (c *evidenceChecker) checkProof(link *snapshot.Link, proof *snapshot.Eviden
 		return errors.New("a proof has observed_at before released_at")
 	case proof.ReleasedAt < window.Start || proof.ObservedAt > window.End:
 		return errors.New("a proof is outside the window")
-	case proof.Kind != snapshot.ProofStrict && proof.Kind != snapshot.ProofStar:
+	case proof.Kind != snapshot.ProofStrict && proof.Kind != snapshot.ProofStar && proof.Kind != "rechecked-star":
 		return errors.New("a proof is neither strict nor a star")
 	case proof.Source != link.A && proof.Source != link.B:
 		return errors.New("the source of a proof is not an end of the link")
@@ -66,8 +66,8 @@ func (c *evidenceChecker) checkIndependence(first, second *snapshot.Evidence) er
 		return errors.New("both proofs are from the same batch")
 	case first.Prober == second.Prober:
 		return errors.New("the same prober observed both proofs")
-	case first.Kind != snapshot.ProofStrict && second.Kind != snapshot.ProofStrict:
-		return errors.New("neither proof is strict")
+	case second.Kind == snapshot.ProofStar:
+		return errors.New("the second proof is neither strict nor a rechecked star")
 	}
 	return nil
 }

@@ -2,10 +2,12 @@ package score
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"gossipmap/internal/lab/truth"
 	"gossipmap/internal/serve/query"
+	"gossipmap/snapshot"
 )
 
 // Recall holds the published share of several sets of true links.
@@ -27,13 +29,15 @@ type peerProfile struct {
 	isObservable, isLowDegree, isHighDegree bool
 }
 
-func (r *Report) checkRecall(index *query.Index, history *truth.Truth) {
-	window := index.Snapshot.Window
-	alive := slices.DeleteFunc(slices.Clone(history.Links), func(link truth.Link) bool {
-		return !link.IsAliveThroughout(window.Instant.Time(), window.Instant.Time())
-	})
-	profiles := buildProfiles(history.Peers, alive)
-	maxDelayMs := index.Snapshot.Settings.MaxLinkDelay.Seconds() * 1000
+// getAbsenceHorizonMs returns the delay above which a link may be stated absent. A map
+// that states no horizon has no exemption.
+func getAbsenceHorizonMs(coverage snapshot.Coverage) float64 {
+	return max(cmp.Or(coverage.AbsenceHorizonMs, math.Inf(1)), minAbsenceHorizonMs)
+}
+
+func (r *Report) checkRecall(index *query.Index, peers []truth.Peer, alive []truth.Link) {
+	window, maxDelayMs := index.Snapshot.Window, getAbsenceHorizonMs(index.Snapshot.Coverage)
+	profiles := buildProfiles(peers, alive)
 	for _, link := range alive {
 		pair, err := index.GetPair(link.A, link.B) // an error means that the snapshot lacks an end
 		isPublished := err == nil && pair.State == query.StateLinked

@@ -16,11 +16,14 @@ import (
 // maxExampleCount is the number of violations of one kind that a report describes.
 const maxExampleCount = 5
 
-// Options holds the optional context of a run. A condition that needs a nil field
+// Options holds the optional context of a run. A condition that needs a zero field
 // is not evaluated.
 type Options struct {
 	Counters *truth.Counters
 	Scenario *scenario.Scenario
+	Period   Period
+	// CoreCount is the number of cores that run the whole lab, if that is one machine.
+	CoreCount int
 }
 
 // Report is the score of one snapshot.
@@ -32,15 +35,19 @@ type Report struct {
 	// NeverLinkedCount is the number of false links that did not exist at any time.
 	NeverLinkedCount int `json:"never_linked_count"`
 	// FalseAbsences are stated absent, but were linked throughout the window with a
-	// delay within max_link_delay.
+	// delay within the absence horizon.
 	FalseAbsences Violations `json:"false_absences"`
 	// InvalidEvidence are links without two independent proofs.
 	InvalidEvidence Violations `json:"invalid_evidence"`
 	// MisreportedPeers are not in the truth, or cannot be observed and are not "unknown".
-	MisreportedPeers Violations    `json:"misreported_peers"`
-	Recall           Recall        `json:"recall"`
-	Delay            DelayAccuracy `json:"delay"`
-	Conditions       []Condition   `json:"conditions"`
+	MisreportedPeers Violations `json:"misreported_peers"`
+	// WindowErrors are times of the window at which the sweep did not run.
+	WindowErrors Violations       `json:"window_errors"`
+	Quality      snapshot.Quality `json:"quality,omitzero"`
+	Broadcast    BroadcastTime    `json:"broadcast"`
+	Recall       Recall           `json:"recall"`
+	Delay        DelayAccuracy    `json:"delay"`
+	Conditions   []Condition      `json:"conditions"`
 }
 
 // Violations counts the errors of one kind and describes the first few.
@@ -71,6 +78,9 @@ func (r Ratio) GetFraction() float64 {
 
 // String returns the percentage and both counts.
 func (r Ratio) String() string {
+	if r.Total == 0 {
+		return "no such link"
+	}
 	return fmt.Sprintf("%.3f%% (%d of %d)", 100*r.GetFraction(), r.Count, r.Total)
 }
 
@@ -95,12 +105,16 @@ func newPairKey(a, b string) pairKey { return pairKey{min(a, b), max(a, b)} }
 
 // Evaluate scores published against history, which must extend to the end of its window.
 func Evaluate(published *snapshot.Snapshot, history *truth.Truth, options Options) *Report {
-	report := &Report{Snapshot: published.Number, LinkCount: len(published.Links)}
+	report := &Report{Snapshot: published.Number, LinkCount: len(published.Links), Quality: published.Quality}
+	instant := published.Window.Instant.Time()
+	alive := slices.DeleteFunc(slices.Clone(history.Links), func(link truth.Link) bool { return !link.IsAliveThroughout(instant, instant) })
+	report.checkWindow(published.Window, history, options.Period)
 	report.checkPeers(published, history)
 	report.checkLinks(published, history)
 	report.checkEvidence(published)
-	report.checkRecall(query.NewIndex(published), history)
-	report.evaluateConditions(options)
+	report.checkRecall(query.NewIndex(published), history.Peers, alive)
+	report.compareBroadcastTimes(published, history.Peers, alive)
+	report.evaluateConditions(published.Coverage, options)
 	return report
 }
 

@@ -1,6 +1,7 @@
 package score
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -13,12 +14,16 @@ import (
 	"gossipmap/snapshot"
 )
 
+const hour = snapshot.Time(time.Hour / time.Microsecond)
+
 // fixture is a correct map of five peers, for the window 100, 200, 300.
 type fixture struct {
 	published snapshot.Snapshot
 	history   truth.Truth
 	counters  truth.Counters
 	config    *scenario.Scenario
+	period    Period
+	coreCount int
 	// first and second are the proofs of the first link.
 	first, second *snapshot.Evidence
 }
@@ -27,7 +32,7 @@ func convertTime(at snapshot.Time) time.Time { return at.Time() }
 
 func newFixture() *fixture {
 	f := &fixture{counters: truth.Counters{FloodLimit: 10, PeakConnectionRate: 10, PeakInjectionRate: 10}, config: scenario.NewDefault()}
-	f.published.Window, f.published.Settings.MaxLinkDelay = snapshot.Window{Start: 100, Instant: 200, End: 300}, time.Second
+	f.published.Window, f.published.Coverage.AbsenceHorizonMs = snapshot.Window{Start: 100, Instant: 200, End: 300}, 12_000
 	for _, id := range []string{"a", "b", "c", "d", "e"} {
 		f.history.Peers = append(f.history.Peers, truth.Peer{ID: id, Region: "europe", Kind: truth.KindNormal})
 		f.published.Peers = append(f.published.Peers, snapshot.Peer{ID: id, Status: snapshot.StatusMeasured})
@@ -38,8 +43,8 @@ func newFixture() *fixture {
 		f.published.Links = append(f.published.Links, snapshot.Link{
 			A: a, B: b, Delay: snapshot.Delay{Estimate: 41, Lower: 37, Upper: 45},
 			Evidence: []snapshot.Evidence{
-				{ObservationID: "1-1-p0", BatchID: 1, Prober: "p0", ReleasedAt: 110, ObservedAt: 120, Source: a, Kind: snapshot.ProofStrict},
-				{ObservationID: "1-2-p1", BatchID: 2, Prober: "p1", ReleasedAt: 210, ObservedAt: 220, Source: a, Kind: snapshot.ProofStar},
+				{ObservationID: "1-1-p0", BatchID: 1, Prober: "p0", ReleasedAt: 110, ObservedAt: 120, Source: a, Kind: snapshot.ProofStar},
+				{ObservationID: "1-2-p1", BatchID: 2, Prober: "p1", ReleasedAt: 210, ObservedAt: 220, Source: a, Kind: snapshot.ProofStrict},
 			},
 		})
 	}
@@ -48,7 +53,7 @@ func newFixture() *fixture {
 }
 
 func (f *fixture) buildReport() *Report {
-	return Evaluate(&f.published, &f.history, Options{Counters: &f.counters, Scenario: f.config})
+	return Evaluate(&f.published, &f.history, Options{Counters: &f.counters, Scenario: f.config, Period: f.period, CoreCount: f.coreCount})
 }
 
 func (f *fixture) setDelays(estimate, lower, upper float64) {
@@ -59,6 +64,14 @@ func (f *fixture) setDelays(estimate, lower, upper float64) {
 
 func (f *fixture) addUnpublishedLink(up snapshot.Time) {
 	f.history.Links = append(f.history.Links, truth.Link{A: "a", B: "e", DelayMs: 40, Up: up.Time()})
+}
+
+// addHiddenLinks raises the network's link count to that from which the half-width is judged.
+func (f *fixture) addHiddenLinks() {
+	f.config.Network.Links = minHalfWidthLinkCount
+	for index := range minHalfWidthLinkCount - len(f.history.Links) {
+		f.history.Links = append(f.history.Links, truth.Link{A: "hidden", B: strconv.Itoa(index), Up: convertTime(1)})
+	}
 }
 
 func TestEachDefectFailsOnlyItsCondition(t *testing.T) {
@@ -78,7 +91,8 @@ func TestEachDefectFailsOnlyItsCondition(t *testing.T) {
 		{evidence, func(f *fixture) { f.published.Links[0].Evidence = f.published.Links[0].Evidence[:1] }},
 		{evidence, func(f *fixture) { f.second.BatchID = 1 }},
 		{evidence, func(f *fixture) { f.second.Prober = "p0" }},
-		{evidence, func(f *fixture) { f.first.Kind = snapshot.ProofStar }},
+		{evidence, func(f *fixture) { f.first.Kind, f.second.Kind = snapshot.ProofStrict, snapshot.ProofStar }},
+		{"", func(f *fixture) { f.second.Kind = "rechecked-star" }},
 		{evidence, func(f *fixture) { f.second.Kind = "timing" }},
 		{evidence, func(f *fixture) { f.first.ObservedAt = 215 }},
 		{evidence, func(f *fixture) { f.second.ReleasedAt = 190 }},
@@ -97,9 +111,19 @@ func TestEachDefectFailsOnlyItsCondition(t *testing.T) {
 		{"", func(f *fixture) { f.addUnpublishedLink(150); f.config.Network.Peers = 5 }},
 		{"delay coverage", func(f *fixture) { f.published.Links[0].Delay.Lower = 40.1 }},
 		{"median delay error", func(f *fixture) { f.setDelays(42.1, 37, 45) }},
-		{"median delay half-width", func(f *fixture) { f.setDelays(40, 30, 50) }},
-		{"", func(f *fixture) { f.setDelays(45, 30, 50); f.counters.LagP99Ms = 6 }},
-		{"", func(f *fixture) { f.setDelays(45, 30, 50); f.config.Network.Delay.Jitter *= 2 }},
+		{"median delay error", func(f *fixture) { f.setDelays(42.1, 37, 45); f.counters.LagP99Ms = 500 }},
+		{"", func(f *fixture) { f.setDelays(45, 30, 50); f.config.Network.Delay.Jitter = 5 * time.Millisecond }},
+		{"median delay error", func(f *fixture) { f.setDelays(45.1, 30, 50); f.config.Network.Delay.Jitter = 5 * time.Millisecond }},
+		{"", func(f *fixture) { f.setDelays(44, 28, 52); f.addHiddenLinks(); f.coreCount = 8 }},
+		{"median delay error", func(f *fixture) { f.setDelays(44.1, 37, 45); f.coreCount = 8 }},
+		{"median delay error", func(f *fixture) { f.setDelays(44, 37, 45); f.coreCount = 9 }},
+		{"median delay error", func(f *fixture) { f.setDelays(44, 37, 45); f.coreCount, f.config.Network.Peers = 8, 5000 }},
+		{"median delay half-width", func(f *fixture) { f.setDelays(40, 33, 46); f.addHiddenLinks() }},
+		{"", func(f *fixture) { f.setDelays(40, 33, 46) }},
+		{"absence horizon", func(f *fixture) { f.published.Coverage.AbsenceHorizonMs = 9999 }},
+		{"", func(f *fixture) { f.period = Period{90, 310} }},
+		{"window errors", func(f *fixture) { f.period = Period{90 - hour, 310 - hour} }},
+		{"window errors", func(f *fixture) { f.period = Period{90 + hour, 310 + hour} }},
 	} {
 		f := newFixture()
 		test.modify(f)
@@ -138,6 +162,30 @@ func TestMissedLinkBreaksPromiseOnlyIfStatedAbsent(t *testing.T) {
 
 	f.published.UndecidedPairs = [][2]string{{"a", "e"}}
 	assert.Empty(t, f.buildReport().ListBrokenPromises())
-	f.published.UndecidedPairs, f.history.Links[4].DelayMs = nil, 1001
-	assert.Empty(t, f.buildReport().ListBrokenPromises(), "the link is slower than max_link_delay")
+	f.published.UndecidedPairs, f.history.Links[4].DelayMs = nil, 12_000
+	assert.NotEmpty(t, f.buildReport().ListBrokenPromises())
+	f.history.Links[4].DelayMs++
+	assert.Empty(t, f.buildReport().ListBrokenPromises(), "the link is slower than the horizon")
+	f.published.Coverage.AbsenceHorizonMs = 0
+	assert.NotEmpty(t, f.buildReport().ListBrokenPromises(), "the map states no horizon")
+	f.published.Coverage.AbsenceHorizonMs, f.history.Links[4].DelayMs = 3000, 9000
+	assert.NotEmpty(t, f.buildReport().ListBrokenPromises(), "the horizon is below the minimum")
+}
+
+func TestEarlierWindowStartDoesNotHideMissedLinks(t *testing.T) {
+	f := newFixture()
+	f.config.Network.Peers, f.published.Links, f.published.Window.Start = 5, f.published.Links[:1], -hour
+	assert.Equal(t, []string{"window errors: 1, expected at most 0", "recall of stable links: no such link, expected at least 99.9%"},
+		f.buildReport().ListFailures())
+}
+
+func TestSummaryShowsBroadcastTimesAndQuality(t *testing.T) {
+	f := newFixture()
+	f.setDelays(80, 0, 100)
+	f.published.Quality = snapshot.Quality{Grade: snapshot.GradeDegraded, Reasons: []string{"wide bounds"}}
+	var summary strings.Builder
+	require.NoError(t, f.buildReport().WriteSummary(&summary))
+	// Peer a reaches all others in one hop, and b, c and d need two.
+	assert.Contains(t, summary.String(), "140.0 ms, true 70.0 ms (+100.0%)")
+	assert.Contains(t, summary.String(), "Quality grade: degraded; wide bounds")
 }
