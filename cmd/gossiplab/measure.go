@@ -22,6 +22,7 @@ func newMeasureCommand() *cobra.Command {
 	changes, api, outputDirectory := addScenarioFlags(command), addAPIFlags(command), addOutputFlag(command)
 	emulatorAddress := command.Flags().String("emulator", "", "the --admin-listen address of the emulator's directory (required)")
 	logPaths := command.Flags().StringArray("prober-log", nil, "log of a prober whose acknowledgements are read back; repeatable")
+	budget := command.Flags().Uint16("budget", 0, "the coordinators' --budget (default: the scenario's mapper.flood_limit)")
 	cobra.CheckErr(command.MarkFlagRequired("emulator"))
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		loaded, err := scenarios.Load(arguments[0], changes.listOverrides(command)...)
@@ -33,7 +34,7 @@ func newMeasureCommand() *cobra.Command {
 			return err
 		}
 		_, err = harness.Measure(command.Context(),
-			harness.Config{Scenario: loaded, OutputDirectory: *outputDirectory, Console: command.OutOrStdout()},
+			harness.Config{Scenario: loaded, Budget: int(*budget), OutputDirectory: *outputDirectory, Console: command.OutOrStdout()},
 			harness.Endpoints{API: apiConfig, Emulator: emulator.NewAdminClient(*emulatorAddress), ProberLogPaths: *logPaths})
 		return err
 	}

@@ -137,7 +137,7 @@ func (f *simulateFlags) runSeeds(command *cobra.Command, config *scenario.Scenar
 			if len(broken) > 0 {
 				failures = append(failures, fmt.Errorf("seed %d broke a promise: %s", seeded.Seed, strings.Join(broken, "; ")))
 			}
-			defer command.PrintErrf("The simulation took %.1f s of real time.\n", time.Since(startedAt).Seconds())
+			command.PrintErrf("Seed %d took %.1f s of real time.\n", seeded.Seed, time.Since(startedAt).Seconds())
 			return errors.Join(result.WriteSummary(command.OutOrStdout()), f.writeOutput(result))
 		})
 	}

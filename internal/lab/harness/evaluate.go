@@ -24,7 +24,7 @@ func (e *experiment) evaluateHistory(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("collect the truth: %w", err)
 	}
-	recorded := &history.History{Counters: e.report.Network.Counters, MaxFalseLinks: e.scenario.Mapper.MaxFalseLinks}
+	recorded := &history.History{Counters: e.report.Network.Counters, Budget: e.budget, MaxFalseLinks: e.scenario.Mapper.MaxFalseLinks}
 	if err := e.scoreMaps(ctx, recorded, actual); err != nil {
 		return err
 	}
@@ -81,7 +81,12 @@ func (e *experiment) scoreMaps(ctx context.Context, recorded *history.History, a
 			Counters: &recorded.Counters, Scenario: e.scenario, Period: e.report.Sweeps[index].Period, CoreCount: e.report.CoreCount,
 		})
 		e.report.Sweeps[index].Score = mapScore
-		recorded.Maps = append(recorded.Maps, history.Map{Snapshot: published, Score: mapScore})
+		verification, err := e.session.VerifySnapshot(ctx, number, document)
+		if err != nil {
+			verification.Reason = err.Error()
+		}
+		e.report.Sweeps[index].Verified = verification.Verified
+		recorded.Maps = append(recorded.Maps, history.Map{Snapshot: published, Score: mapScore, VerificationFailure: verification.Reason})
 	}
 	return nil
 }

@@ -6,6 +6,7 @@
 package harness
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ const emulatorStartTimeout = 5 * time.Minute
 type Config struct {
 	Scenario        *scenario.Scenario
 	OutputDirectory string
+	// Budget is the coordinators' --budget, or 0 for mapper.flood_limit. Run derives it.
+	Budget int
 	// Console receives the progress and the summary.
 	Console io.Writer
 }
@@ -40,6 +43,7 @@ type Endpoints struct {
 // experiment is the state of one Run or Measure.
 type experiment struct {
 	scenario  *scenario.Scenario
+	budget    int
 	output    *outputDirectory
 	console   *console
 	endpoints Endpoints
@@ -86,6 +90,7 @@ func newExperiment(config Config) (*experiment, error) {
 	}
 	return &experiment{
 		scenario: config.Scenario, output: output, console: newConsole(config.Console),
+		budget: cmp.Or(config.Budget, config.Scenario.GetMapperRules().FloodLimit),
 		report: Report{FormatVersion: formatVersion, Scenario: config.Scenario.Name, Seed: config.Scenario.Seed},
 	}, nil
 }
@@ -122,6 +127,9 @@ func (e *experiment) connectToCluster(ctx context.Context, endpoints Endpoints) 
 func (e *experiment) runSweeps(ctx context.Context, options measure.SweepOptions) error {
 	defer e.session.ReadLatestFromAll(ctx)
 	for range e.scenario.Mapper.Sweeps {
+		if err := e.endpoints.Emulator.BeginSweep(ctx); err != nil {
+			return fmt.Errorf("announce the sweep to the emulator: %w", err)
+		}
 		result, err := e.session.RunSweep(ctx, options)
 		if ctx.Err() != nil {
 			return context.Cause(ctx)

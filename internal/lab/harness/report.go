@@ -51,7 +51,9 @@ type Report struct {
 // PromiseReport is the verdict on one promise.
 type PromiseReport struct {
 	Name string `json:"name"`
-	Kept bool   `json:"kept"`
+	// Checked is false if nothing could have shown a violation. Kept is then false too.
+	Checked bool `json:"checked"`
+	Kept    bool `json:"kept"`
 }
 
 // SweepReport is the outcome of one sweep.
@@ -68,6 +70,8 @@ type SweepReport struct {
 	PeakProbesInFlight int               `json:"peak_probes_in_flight"`
 	Score              *score.Report     `json:"score,omitempty"`
 	Progress           []measure.Advance `json:"progress,omitempty"`
+	// Verified is true if the map follows from its evidence archive.
+	Verified bool `json:"verified"`
 }
 
 // FaultReport is the effect of one of the scenario's faults. Its times are in
@@ -106,8 +110,15 @@ func (r *Report) addHistory(recorded *history.History) {
 	for _, read := range recorded.Reads {
 		r.HighestSnapshotRead = max(r.HighestSnapshotRead, read.Number)
 	}
+	for _, host := range r.Hosts {
+		if !host.Alive {
+			recorded.HasIncompleteCounters = true
+			r.addFailure(fmt.Errorf("emulator host %d (%s) failed, so the flood counters of its peers are incomplete", host.Index, host.Address))
+		}
+	}
 	for _, verdict := range recorded.Check() {
-		r.Promises = append(r.Promises, PromiseReport{Name: verdict.Promise, Kept: verdict.Err == nil})
+		isChecked := verdict.Err != nil || !verdict.IsUnchecked
+		r.Promises = append(r.Promises, PromiseReport{Name: verdict.Promise, Checked: isChecked, Kept: isChecked && verdict.Err == nil})
 		r.addFailure(verdict.Err)
 	}
 	r.MapConditionsMet = len(r.listMissedConditions()) == 0

@@ -20,6 +20,7 @@ import (
 // The report is nil if the run could not be evaluated. Otherwise the error joins
 // the report's failures, and wraps package history's error for each broken promise.
 func Run(ctx context.Context, config Config, launch cluster.Launch) (*Report, error) {
+	config.Budget = launch.ParseBudget()
 	e, err := newExperiment(config)
 	if err != nil {
 		return nil, err

@@ -69,13 +69,16 @@ func (r *Report) writeVerdicts(table io.Writer) {
 	fmt.Fprintf(table, "\nMessages:\t%.0f for each peer, of which %.0f from probers\n", r.MessagesPerPeer, r.InjectedMessagesPerPeer)
 	fmt.Fprintf(table, "Checked:\t%d acknowledged observations (%d lost), %d snapshot reads, %d flood drops\n",
 		r.AcknowledgedObservations, r.LostObservations, r.SnapshotReads, r.Network.FloodDrops)
-	var broken []string
+	var broken, unchecked []string
 	for _, promise := range r.Promises {
-		if !promise.Kept {
+		if !promise.Checked {
+			unchecked = append(unchecked, promise.Name)
+		} else if !promise.Kept {
 			broken = append(broken, promise.Name)
 		}
 	}
-	fmt.Fprintf(table, "Promises:\t%s\n", describeFailures(broken, "all kept", "BROKEN"))
+	unbrokenText := describeFailures(unchecked, "all kept", "none seen broken, but NOT CHECKED")
+	fmt.Fprintf(table, "Promises:\t%s\n", describeFailures(broken, unbrokenText, "BROKEN"))
 	fmt.Fprintf(table, "Map conditions:\t%s\n", describeFailures(r.listMissedConditions(), "all met", "NOT MET"))
 }
 

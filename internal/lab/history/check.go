@@ -26,17 +26,21 @@ var (
 // Verdict is the result of checking one promise.
 type Verdict struct {
 	Promise string
-	// Err is nil if the promise was kept.
+	// Err is nil if the promise was not seen broken.
 	Err error
+	// IsUnchecked is true if the history lacks the records that could show a violation.
+	IsUnchecked bool
 }
 
 // Check returns one verdict for each promise.
 func (h *History) Check() []Verdict {
+	budget := newVerdict("budget", ErrBudgetExceeded, score.ListOperatorBudgetViolations(h.Counters, h.Budget))
+	budget.IsUnchecked = h.HasIncompleteCounters
 	return []Verdict{
 		h.CheckDurability(),
 		newVerdict("two probes", ErrInvalidEvidence, checkEvidence(h)),
 		newVerdict("snapshots", ErrInconsistentSnapshot, checkSnapshots(h)),
-		newVerdict("budget", ErrBudgetExceeded, checkBudget(h)),
+		budget,
 		newVerdict("never guess", ErrGuess, checkStatements(h)),
 	}
 }
@@ -57,7 +61,9 @@ func (h *History) CheckDurability() Verdict {
 	for _, id := range h.ListLostObservations() {
 		violations = append(violations, string(id))
 	}
-	return newVerdict("saved", ErrLostObservation, violations)
+	verdict := newVerdict("saved", ErrLostObservation, violations)
+	verdict.IsUnchecked = len(h.Acknowledged) == 0
+	return verdict
 }
 
 func checkEvidence(h *History) []string {
@@ -93,22 +99,13 @@ func containsProof(observation *measurement.Observation, peers []snapshot.Peer, 
 	})
 }
 
-// checkBudget uses the operator's budget if that of every sweep is below the flood limit.
-func checkBudget(h *History) []string {
-	counters, highestBudget := h.Counters, 0
-	for _, sweep := range h.Sweeps {
-		highestBudget = max(highestBudget, sweep.Settings.Budget)
-	}
-	if highestBudget > 0 {
-		counters.FloodLimit = min(counters.FloodLimit, highestBudget)
-	}
-	return score.ListBudgetViolations(counters)
-}
-
 // checkStatements permits false links only if the operator's max_false_links does.
 func checkStatements(h *History) []string {
 	var violations []string
 	for _, published := range h.Maps {
+		if published.VerificationFailure != "" {
+			violations = append(violations, fmt.Sprintf("verify snapshot %d: %s", published.Snapshot.Number, published.VerificationFailure))
+		}
 		if float64(published.Score.FalseLinks.Count) > h.MaxFalseLinks {
 			violations = append(violations, published.describeViolations("false links", published.Score.FalseLinks)...)
 		}

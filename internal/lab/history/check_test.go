@@ -37,6 +37,7 @@ func newValidHistory() *History {
 			"1-3-p0": {Sweep: 1, Batch: 3, Prober: "p0", Epoch: 7},
 		},
 		Counters:      truth.Counters{FloodLimit: 10, PeakConnectionRate: 10, PeakInjectionRate: 10},
+		Budget:        10,
 		MaxFalseLinks: 0.05,
 	}
 }
@@ -62,12 +63,13 @@ func TestCheckReportsExactlyTheBrokenPromise(t *testing.T) {
 		"reused number":            {func(h *History) { h.Sweeps = append(h.Sweeps, h.Sweeps[0]) }, ErrInconsistentSnapshot},
 		"flood drop without a map": {func(h *History) { h.Maps, h.Counters.FloodDrops = nil, 1 }, ErrBudgetExceeded},
 		"injection rate":           {func(h *History) { h.Counters.PeakInjectionRate = 11 }, ErrBudgetExceeded},
-		"operator's lower budget":  {func(h *History) { h.Sweeps[0].Settings.Budget = 9 }, ErrBudgetExceeded},
+		"operator's lower budget":  {func(h *History) { h.Budget = 9 }, ErrBudgetExceeded},
 		"false link":               {func(h *History) { h.Maps[0].Score.FalseLinks.Count = 1 }, ErrGuess},
 		"permitted false link":     {func(h *History) { h.Maps[0].Score.FalseLinks.Count, h.MaxFalseLinks = 1, 1 }, nil},
 		"false absence":            {func(h *History) { h.Maps[0].Score.FalseAbsences.Count = 1 }, ErrGuess},
 		"misreported peer":         {func(h *History) { h.Maps[0].Score.MisreportedPeers.Count = 1 }, ErrGuess},
 		"wrong window":             {func(h *History) { h.Maps[0].Score.WindowErrors.Count = 1 }, ErrGuess},
+		"unverified map":           {func(h *History) { h.Maps[0].VerificationFailure = "mismatch" }, ErrGuess},
 		"refusal without a reason": {func(h *History) { h.Sweeps[0].Outcome = measurement.OutcomeRefused }, ErrGuess},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -25,7 +25,10 @@ type History struct {
 	Saved map[measurement.ObservationID]*measurement.Observation
 	// Counters describe what the peers received.
 	Counters truth.Counters
-	// MaxFalseLinks is the setting that the operator gave the mapper.
+	// HasIncompleteCounters is true if an emulator host failed before its last report.
+	HasIncompleteCounters bool
+	// Budget and MaxFalseLinks are the settings that the operator gave the mapper.
+	Budget        int
 	MaxFalseLinks float64
 }
 
@@ -33,6 +36,8 @@ type History struct {
 type Map struct {
 	Snapshot *snapshot.Snapshot
 	Score    *score.Report
+	// VerificationFailure is empty if the snapshot follows from its evidence archive.
+	VerificationFailure string
 }
 
 // ReadKind is the request of a Read.

@@ -38,7 +38,7 @@ type Condition struct {
 	examples  []string
 }
 
-func (r *Report) evaluateConditions(coverage snapshot.Coverage, options Options) {
+func (r *Report) evaluateConditions(coverage snapshot.Coverage, peers []truth.Peer, options Options) {
 	r.Conditions = []Condition{
 		requireNoViolations("false links", r.FalseLinks),
 		requireNoViolations("false absences", r.FalseAbsences),
@@ -48,7 +48,7 @@ func (r *Report) evaluateConditions(coverage snapshot.Coverage, options Options)
 	}
 	counters, config, defaults := options.Counters, options.Scenario, scenario.NewDefault()
 	if counters != nil {
-		r.Conditions = append(r.Conditions, evaluateBudget(*counters)...)
+		r.Conditions = append(r.Conditions, evaluateBudget(*counters, options.getBudget(peers))...)
 	}
 	isObservatory := config != nil && len(config.Faults) == 0 && reflect.DeepEqual(config.Network, defaults.Network)
 	errorLimitMs := options.computeErrorLimitMs()
@@ -93,21 +93,6 @@ func requireStableRecall(recall Recall) Condition {
 	condition := requireMinRatio("recall of stable links", recall.Stable, 999)
 	condition.Passed = condition.Passed && (recall.Stable.Total > 0 || recall.AtInstant.Total == 0)
 	return condition
-}
-
-func evaluateBudget(counters truth.Counters) []Condition {
-	return []Condition{
-		requireMaxCount("flood drops", counters.FloodDrops, 0),
-		requireMaxCount("flood disconnects", counters.FloodDisconnects, 0),
-		requireMaxCount("peak rate on a connection", counters.PeakConnectionRate, counters.FloodLimit),
-		requireMaxCount("peak rate from all probers", counters.PeakInjectionRate, counters.FloodLimit),
-	}
-}
-
-// ListBudgetViolations describes each failed condition on flooding. These apply
-// also to a run that published nothing.
-func ListBudgetViolations(counters truth.Counters) []string {
-	return (&Report{Conditions: evaluateBudget(counters)}).ListBrokenPromises()
 }
 
 func requireNoViolations(name string, violations Violations) Condition {

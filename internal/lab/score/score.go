@@ -39,7 +39,7 @@ type Report struct {
 	FalseAbsences Violations `json:"false_absences"`
 	// InvalidEvidence are links without two independent proofs.
 	InvalidEvidence Violations `json:"invalid_evidence"`
-	// MisreportedPeers are not in the truth, or cannot be observed and are not "unknown".
+	// MisreportedPeers are mapped twice, or cannot be observed and are not "unknown".
 	MisreportedPeers Violations `json:"misreported_peers"`
 	// WindowErrors are times of the window at which the sweep did not run.
 	WindowErrors Violations       `json:"window_errors"`
@@ -106,30 +106,16 @@ func newPairKey(a, b string) pairKey { return pairKey{min(a, b), max(a, b)} }
 // Evaluate scores published against history, which must extend to the end of its window.
 func Evaluate(published *snapshot.Snapshot, history *truth.Truth, options Options) *Report {
 	report := &Report{Snapshot: published.Number, LinkCount: len(published.Links), Quality: published.Quality}
+	history = renamePeers(history, report.checkPeers(published, history, options.Scenario))
 	instant := published.Window.Instant.Time()
 	alive := slices.DeleteFunc(slices.Clone(history.Links), func(link truth.Link) bool { return !link.IsAliveThroughout(instant, instant) })
 	report.checkWindow(published.Window, history, options.Period)
-	report.checkPeers(published, history)
 	report.checkLinks(published, history)
 	report.checkEvidence(published)
 	report.checkRecall(query.NewIndex(published), history.Peers, alive)
 	report.compareBroadcastTimes(published, history.Peers, alive)
-	report.evaluateConditions(published.Coverage, options)
+	report.evaluateConditions(published.Coverage, history.Peers, options)
 	return report
-}
-
-func (r *Report) checkPeers(published *snapshot.Snapshot, history *truth.Truth) {
-	kinds := make(map[string]truth.Kind, len(history.Peers))
-	for _, peer := range history.Peers {
-		kinds[peer.ID] = peer.Kind
-	}
-	for _, peer := range published.Peers {
-		if kind, exists := kinds[peer.ID]; !exists {
-			r.MisreportedPeers.addViolation("peer %q is not in the truth", peer.ID)
-		} else if kind != truth.KindNormal && peer.Status != snapshot.StatusUnknown {
-			r.MisreportedPeers.addViolation("peer %q is %s, but has status %s", peer.ID, kind, peer.Status)
-		}
-	}
 }
 
 func (r *Report) checkLinks(published *snapshot.Snapshot, history *truth.Truth) {

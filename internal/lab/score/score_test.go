@@ -66,6 +66,10 @@ func (f *fixture) addUnpublishedLink(up snapshot.Time) {
 	f.history.Links = append(f.history.Links, truth.Link{A: "a", B: "e", DelayMs: 40, Up: up.Time()})
 }
 
+func (f *fixture) addEntry(id string, status snapshot.PeerStatus) {
+	f.published.Peers = append(f.published.Peers, snapshot.Peer{ID: id, Status: status, UndecidedByDefault: true})
+}
+
 // addHiddenLinks raises the network's link count to that from which the half-width is judged.
 func (f *fixture) addHiddenLinks() {
 	f.config.Network.Links = minHalfWidthLinkCount
@@ -103,6 +107,33 @@ func TestEachDefectFailsOnlyItsCondition(t *testing.T) {
 		{evidence, func(f *fixture) { f.first.Source = "e" }},
 		{"misreported peers", func(f *fixture) { f.history.Peers[4].Kind = truth.KindSilent }},
 		{"misreported peers", func(f *fixture) { f.published.Peers[4].ID = "x" }},
+		{"misreported peers", func(f *fixture) { f.addEntry("x", snapshot.StatusUnknown) }},
+		{"", func(f *fixture) {
+			f.addEntry("x", snapshot.StatusUnknown)
+			f.config.Network.Directory.DeadFraction = 0.2
+		}},
+		{"misreported peers", func(f *fixture) {
+			f.addEntry("x", snapshot.StatusPartial)
+			f.config.Network.Directory.DeadFraction = 0.2
+		}},
+		{"", func(f *fixture) { f.addEntry("x", snapshot.StatusUnknown); f.history.Peers[4].Aliases = []string{"x"} }},
+		{"misreported peers", func(f *fixture) { f.addEntry("x", snapshot.StatusPartial); f.history.Peers[4].Aliases = []string{"x"} }},
+		{"", func(f *fixture) {
+			f.history.Peers[3].ID, f.history.Links[2].A, f.history.Peers[3].Aliases = "x", "x", []string{"d"}
+		}},
+		{"", func(f *fixture) {
+			f.history.Peers[4].Kind, f.history.Peers[4].Delisted = truth.KindUnreachable, convertTime(250)
+		}},
+		{"misreported peers", func(f *fixture) {
+			f.history.Peers[4].Kind, f.history.Peers[4].Delisted = truth.KindUnreachable, convertTime(50)
+		}},
+		{"", func(f *fixture) {
+			f.counters = truth.Counters{FloodLimit: 6, PeakInjectionRate: 11, FloodDrops: 4, ExemptFloodDrops: 4, ExemptSecondCount: 1}
+		}},
+		{"flood drops", func(f *fixture) { f.counters.FloodDrops, f.counters.ExemptFloodDrops = 5, 4 }},
+		{"peak rate on a connection", func(f *fixture) { f.counters.PeakConnectionExcess, f.counters.ExemptSecondCount = 1, 1 }},
+		{"peak rate from all probers", func(f *fixture) { f.counters.PeakInjectionExcess = 1 }},
+		{"peak rate from all probers", func(f *fixture) { f.counters.PeakInjectionRate, f.config = 11, nil }},
 		{"flood drops", func(f *fixture) { f.counters.FloodDrops = 1 }},
 		{"flood disconnects", func(f *fixture) { f.counters.FloodDisconnects = 1 }},
 		{"peak rate on a connection", func(f *fixture) { f.counters.PeakConnectionRate = 11 }},

@@ -3,11 +3,14 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"path/filepath"
 	"slices"
 	"sync"
+
+	"github.com/spf13/pflag"
 
 	"gossipmap/internal/lab/emulator"
 	"gossipmap/internal/lab/harness/process"
@@ -33,6 +36,15 @@ type Launch struct {
 	Failpoints []string
 	// CrashPoint is active in each coordinator until it exits once and is restarted.
 	CrashPoint string
+}
+
+// ParseBudget returns the budget that CoordinatorFlags set, or 0 if they set none.
+func (l Launch) ParseBudget() int {
+	flags := pflag.NewFlagSet("coordinator", pflag.ContinueOnError)
+	flags.ParseErrorsAllowlist.UnknownFlags = true
+	budget, floodLimit := flags.Int("budget", 0, ""), flags.Int("flood-limit", 0, "")
+	_ = flags.Parse(l.CoordinatorFlags) // the coordinators report an invalid flag
+	return cmp.Or(*budget, *floodLimit)
 }
 
 // Cluster owns processes, ports and proxies. A Start method must not run

@@ -81,7 +81,7 @@ func (c *Cluster) StartCoordinators() error {
 
 // buildSettingFlags returns all that the mapper learns of the scenario.
 func (c *Cluster) buildSettingFlags() []string {
-	rules, mapper := c.config.Scenario.Network.GetRules(), c.config.Scenario.Mapper
+	rules, mapper := c.config.Scenario.GetMapperRules(), c.config.Scenario.Mapper
 	flags := []string{
 		"--directory-url", c.directoryURL, "--sweep-interval", "0",
 		"--flood-limit", fmt.Sprint(rules.FloodLimit), "--replace-bump-percent", fmt.Sprint(rules.ReplaceBumpPercent),
