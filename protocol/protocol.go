@@ -41,13 +41,20 @@ type Connection interface {
 	Close() error
 }
 
+// Timestamp is the arrival time of a frame. Those of different connections are not ordered.
+type Timestamp struct {
+	At time.Time
+	// IsUpperBound is true if the frame may have arrived well before At.
+	IsUpperBound bool
+}
+
 // Handler receives the events of one connection, sequentially and in arrival
 // order. Slices are valid only during the call.
 type Handler interface {
 	// HandleEcho reports the messages of one relayed frame.
-	HandleEcho(messages []gossip.Message, receivedAt time.Time)
+	HandleEcho(messages []gossip.Message, receivedAt Timestamp)
 	// HandleAnswer reports whether the peer holds each version of Request.Query.
-	HandleAnswer(requestID uint32, held []bool, receivedAt time.Time)
+	HandleAnswer(requestID uint32, held []bool, receivedAt Timestamp)
 	// HandleClose is the last call, also after Connection.Close.
 	HandleClose(err error)
 }

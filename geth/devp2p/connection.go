@@ -126,7 +126,7 @@ func (c *connection) dispatchMessage(message arrival) error {
 // its whole pending pool to a new connection, and those are not relay times.
 func (c *connection) reportEcho(hashes []common.Hash, receivedAt time.Time) {
 	if versions := c.index.findVersions(hashes, c.openedAt); len(versions) > 0 {
-		c.handler.HandleEcho(versions, receivedAt)
+		c.handler.HandleEcho(versions, protocol.Timestamp{At: receivedAt})
 	}
 }
 
@@ -140,7 +140,7 @@ func (c *connection) reportAnswer(answer answerPacket, receivedAt time.Time) err
 	for _, hash := range query.([]common.Hash) {
 		held = append(held, slices.Contains(returned, hash))
 	}
-	c.handler.HandleAnswer(uint32(answer.RequestID), held, receivedAt)
+	c.handler.HandleAnswer(uint32(answer.RequestID), held, protocol.Timestamp{At: receivedAt})
 	return nil
 }
 

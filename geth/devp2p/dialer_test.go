@@ -28,11 +28,13 @@ type client struct {
 	closed  chan error
 }
 
-func (c *client) HandleEcho(messages []gossip.Message, _ time.Time) {
+func (c *client) HandleEcho(messages []gossip.Message, _ protocol.Timestamp) {
 	c.echoes <- slices.Clone(messages)
 }
-func (c *client) HandleAnswer(_ uint32, held []bool, _ time.Time) { c.answers <- slices.Clone(held) }
-func (c *client) HandleClose(err error)                           { c.closed <- err }
+func (c *client) HandleAnswer(_ uint32, held []bool, _ protocol.Timestamp) {
+	c.answers <- slices.Clone(held)
+}
+func (c *client) HandleClose(err error) { c.closed <- err }
 
 func (c *client) sendRequest(t *testing.T, messages []gossip.Message, query ...gossip.Message) []bool {
 	t.Helper()

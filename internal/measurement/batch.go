@@ -64,6 +64,13 @@ type Constraints struct {
 	Shape Shape
 	// IsExclusive is true if the batch will have Batch.Members.
 	IsExclusive bool
+	// SinkRoleLimits, unless nil, replaces Shape.SinkRoleLimit for each peer. A plan with n
+	// layers fewer than Shape.LayerCount may give every peer n more sink roles.
+	SinkRoleLimits []uint8
+	// NonSinks lists the peers that may take any role but that of a sink.
+	NonSinks []PeerIndex
+	// ExclusiveIn estimates the time from this batch's release to the first exclusive release.
+	ExclusiveIn time.Duration
 	// Unavailable lists the listed peers that cannot be staged, and so get no role.
 	Unavailable []PeerIndex
 }
@@ -74,6 +81,8 @@ type Plan struct {
 	// Origins are the peers at which the release is injected. The executor skips
 	// an origin that it cannot use, and adds peers that gossip does not reach.
 	Origins []PeerIndex
+	// Receipts is nil unless the batch has a receipt test.
+	Receipts *ReceiptPlan `cbor:",omitempty"`
 }
 
 // BatchID identifies a batch. IDs increase in release order over all sweeps.

@@ -31,6 +31,12 @@ type Observation struct {
 	Hits      []Hit        `json:"hits"`
 	// Horizons holds the answers for Batch.HorizonBatches.
 	Horizons []HorizonRecord `json:"horizons,omitempty"`
+	// Receipts holds the answers for Plan.Receipts.
+	Receipts []ReceiptRecord `json:"receipts,omitempty"`
+	// These lists hold the indexes into Peers, Peers and Hits of the times that are only upper bounds.
+	InexactEchoes     []int32 `json:"inexact_echoes,omitempty"`
+	InexactRoundTrips []int32 `json:"inexact_round_trips,omitempty"`
+	InexactHits       []int32 `json:"inexact_hits,omitempty"`
 }
 
 // HorizonRecord lists the sinks of an earlier batch that still held a decoy at the horizon.

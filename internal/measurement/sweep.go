@@ -45,6 +45,19 @@ type Settings struct {
 	// Calibrated is true if the sweep relies only on the rules in its Calibration events.
 	// Otherwise every peer is assumed to follow Rules.
 	Calibrated bool `json:"calibrated,omitempty"`
+	// StrictProofs requires every second proof to be strict. It is off because rechecked stars need
+	// far fewer layers at hubs. Turn it on to compare the two (journal/rechecked-stars.md).
+	StrictProofs bool `json:"strict_proofs,omitempty"`
+	// Receipts requires each link to pass the peer protocol's receipt test.
+	Receipts bool `json:"receipts,omitempty"`
+}
+
+// Provenance states what measured which network.
+type Provenance struct {
+	SoftwareVersion string `json:"software_version,omitempty"`
+	Network         string `json:"network,omitempty"`
+	// Simulated is true if the sweep ran in virtual time.
+	Simulated bool `json:"simulated"`
 }
 
 // Sweep is the stored record of one attempt to map the network.
@@ -60,6 +73,13 @@ type Sweep struct {
 	EndedAt      time.Time `json:"ended_at,omitzero"`
 	Outcome      Outcome   `json:"outcome"`
 	Reason       string    `json:"reason,omitempty"`
+	// ReasonCode classifies the Reason of a refused sweep.
+	ReasonCode RefusalCode `json:"reason_code,omitempty"`
+	// Provenance is zero in sweeps of earlier releases.
+	Provenance Provenance `json:"provenance,omitzero"`
+	// Cost is what the sweep's messages can cost on the network, in CostUnit.
+	Cost     uint64 `json:"cost,omitempty"`
+	CostUnit string `json:"cost_unit,omitempty"`
 	// Snapshot is the number of the published snapshot, or 0.
 	Snapshot           uint64 `json:"snapshot,omitempty"`
 	BatchCount         int    `json:"batch_count"`

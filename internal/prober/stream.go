@@ -67,20 +67,20 @@ func (s *stream) dial(ctx context.Context, entry gossip.DirectoryEntry) {
 }
 
 // HandleEcho implements protocol.Handler.
-func (s *stream) HandleEcho(messages []gossip.Message, receivedAt time.Time) {
+func (s *stream) HandleEcho(messages []gossip.Message, receivedAt protocol.Timestamp) {
 	s.runIfCurrent(func(p *Prober) {
-		p.updates.AddEcho(p.batches, s.peer.index, s.number, messages, receivedAt.Sub(p.start.Local))
+		p.updates.AddEcho(p.batches, s.peer.index, s.number, messages, receivedAt.At.Sub(p.start.Local))
 	})
 }
 
 // HandleAnswer implements protocol.Handler.
-func (s *stream) HandleAnswer(requestID uint32, held []bool, receivedAt time.Time) {
+func (s *stream) HandleAnswer(requestID uint32, held []bool, receivedAt protocol.Timestamp) {
 	s.runIfCurrent(func(p *Prober) {
 		index := slices.IndexFunc(s.pending, func(r request) bool { return r.id == requestID })
 		if index < 0 {
 			return
 		}
-		answered, at := s.pending[index], receivedAt.Sub(p.start.Local)
+		answered, at := s.pending[index], receivedAt.At.Sub(p.start.Local)
 		batch := answered.batch
 		if batch != nil && len(held) != 1+len(batch.Layers) {
 			s.handleFailure(fmt.Errorf("the answer has %d entries, expected %d", len(held), 1+len(batch.Layers)))

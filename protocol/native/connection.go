@@ -57,9 +57,9 @@ func (c *connection) dispatchFrames(handler protocol.Handler) error {
 		case err != nil:
 			return err
 		case frame.Type == wire.TypeMessages:
-			handler.HandleEcho(frame.Messages, receivedAt)
+			handler.HandleEcho(frame.Messages, protocol.Timestamp{At: receivedAt})
 		case frame.Type == wire.TypeAnswer:
-			handler.HandleAnswer(frame.RequestID, frame.Held, receivedAt)
+			handler.HandleAnswer(frame.RequestID, frame.Held, protocol.Timestamp{At: receivedAt})
 		default:
 			return newFrameError(frame)
 		}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,8 +19,10 @@ import (
 // recorder sends the argument of each Handler call to a channel.
 type recorder chan any
 
-func (r recorder) HandleEcho(messages []gossip.Message, _ time.Time) { r <- slices.Clone(messages) }
-func (r recorder) HandleAnswer(id uint32, held []bool, _ time.Time) {
+func (r recorder) HandleEcho(messages []gossip.Message, _ protocol.Timestamp) {
+	r <- slices.Clone(messages)
+}
+func (r recorder) HandleAnswer(id uint32, held []bool, _ protocol.Timestamp) {
 	r <- wire.Frame{Type: wire.TypeAnswer, RequestID: id, Held: slices.Clone(held)}
 }
 func (r recorder) HandleClose(err error) { r <- err }

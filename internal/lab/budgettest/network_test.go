@@ -164,7 +164,7 @@ func (d peerDialer) Dial(_ context.Context, entry gossip.DirectoryEntry, handler
 	}
 	c.idleTimer = time.AfterFunc(gossip.IdleTimeout, c.closeAtPeer)
 	target.connections = append(target.connections, func(frame []gossip.Message) {
-		c.reply(func() { handler.HandleEcho(frame, time.Now()) })
+		c.reply(func() { handler.HandleEcho(frame, protocol.Timestamp{At: time.Now()}) })
 	})
 	return c, nil
 }
@@ -186,7 +186,7 @@ func (c *proberConnection) Send(request protocol.Request) error {
 		for _, version := range request.Query {
 			held = append(held, c.target.pool.Has(now, &version))
 		}
-		c.reply(func() { c.handler.HandleAnswer(request.ID, held, time.Now()) })
+		c.reply(func() { c.handler.HandleAnswer(request.ID, held, protocol.Timestamp{At: time.Now()}) })
 	})
 	return nil
 }

@@ -110,7 +110,7 @@ type handler struct {
 	peer measurement.PeerIndex
 }
 
-func (h *handler) HandleEcho(messages []gossip.Message, _ time.Time) {
+func (h *handler) HandleEcho(messages []gossip.Message, _ protocol.Timestamp) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for index := range messages {
@@ -122,7 +122,7 @@ func (h *handler) HandleEcho(messages []gossip.Message, _ time.Time) {
 	}
 }
 
-func (h *handler) HandleAnswer(uint32, []bool, time.Time) {}
+func (h *handler) HandleAnswer(uint32, []bool, protocol.Timestamp) {}
 
 func (h *handler) HandleClose(error) {
 	h.mutex.Lock()

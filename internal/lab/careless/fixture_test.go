@@ -90,7 +90,9 @@ type virtualDialer struct{ network *virtual.Network }
 func (d virtualDialer) Dial(_ context.Context, peer gossip.DirectoryEntry, handler protocol.Handler) (protocol.Connection, error) {
 	return virtualConnection{d.network.Dial(peer.ID, virtual.Client{
 		Name: "careless", Region: scenario.Europe, HandleClose: handler.HandleClose,
-		HandleEcho: func(messages []gossip.Message) { handler.HandleEcho(messages, d.network.GetWallTime()) },
+		HandleEcho: func(messages []gossip.Message) {
+			handler.HandleEcho(messages, protocol.Timestamp{At: d.network.GetWallTime()})
+		},
 	})}, nil
 }
 

@@ -114,11 +114,13 @@ type client struct {
 	closed  chan error
 }
 
-func (c *client) HandleEcho(messages []gossip.Message, receivedAt time.Time) {
-	c.echoes <- echo{slices.Clone(messages), receivedAt}
+func (c *client) HandleEcho(messages []gossip.Message, receivedAt protocol.Timestamp) {
+	c.echoes <- echo{slices.Clone(messages), receivedAt.At}
 }
-func (c *client) HandleAnswer(_ uint32, held []bool, _ time.Time) { c.answers <- slices.Clone(held) }
-func (c *client) HandleClose(err error)                           { c.closed <- err }
+func (c *client) HandleAnswer(_ uint32, held []bool, _ protocol.Timestamp) {
+	c.answers <- slices.Clone(held)
+}
+func (c *client) HandleClose(err error) { c.closed <- err }
 
 func (l *lab) dialPeer(proberName string, peer gossip.DirectoryEntry) (*client, error) {
 	c := &client{t: l.t, peer: peer, echoes: make(chan echo, 32), answers: make(chan []bool, 32), closed: make(chan error, 1)}

@@ -365,6 +365,21 @@ components:
         planner: {type: string}
         relay_model: {type: string}
         exclusive_channels: {type: boolean, description: Each second proof is from a batch that no hidden relay could relay.}
+        absence_horizon_ns: {type: integer, format: int64}
+        calibrated: {type: boolean, description: The sweep relies only on rules that it has measured.}
+        strict_proofs: {type: boolean}
+        receipts: {type: boolean, description: Each link has passed the peer protocol's receipt test.}
+    Provenance:
+      type: object
+      properties:
+        software_version: {type: string}
+        network: {type: string}
+        simulated: {type: boolean}
+    Quality:
+      type: object
+      properties:
+        grade: {type: string, enum: [good, degraded]}
+        reasons: {type: array, items: {type: string}}
     Sweep:
       type: object
       properties:
@@ -376,6 +391,10 @@ components:
         ended_at: {$ref: "#/components/schemas/Time"}
         outcome: {type: string, enum: [running, published, refused, cancelled]}
         reason: {type: string}
+        reason_code: {type: string, description: Classifies the reason of a refusal.}
+        provenance: {$ref: "#/components/schemas/Provenance"}
+        cost: {type: integer, format: int64, description: What the sweep's messages can cost on the network.}
+        cost_unit: {type: string}
         snapshot: {type: integer}
         batch_count: {type: integer}
         layer_count: {type: integer}
@@ -404,6 +423,11 @@ components:
         epoch_time: {$ref: "#/components/schemas/Time"}
         peers: {type: array, nullable: true, items: {$ref: "#/components/schemas/PeerRecord"}}
         hits: {type: array, nullable: true, items: {$ref: "#/components/schemas/Hit"}}
+        horizons: {type: array, items: {type: object, additionalProperties: true}, description: The sinks of earlier batches that still held a decoy.}
+        receipts: {type: array, items: {type: object, additionalProperties: true}}
+        inexact_echoes: {type: array, items: {type: integer}, description: Indexes of peers whose echo time is an upper bound.}
+        inexact_round_trips: {type: array, items: {type: integer}}
+        inexact_hits: {type: array, items: {type: integer}}
     PeerRecord:
       type: object
       properties:
@@ -436,6 +460,7 @@ components:
         undecided_pair_count: {type: integer, format: int64}
         estimated_hidden_relays: {type: number}
         expected_false_links: {type: number}
+        absence_horizon_ms: {type: number, description: The link delay up to which every absence holds.}
     Manifest:
       type: object
       properties:
@@ -443,6 +468,8 @@ components:
         sweep: {type: integer}
         window: {$ref: "#/components/schemas/Window"}
         coverage: {$ref: "#/components/schemas/Coverage"}
+        quality: {$ref: "#/components/schemas/Quality"}
+        provenance: {$ref: "#/components/schemas/Provenance"}
         peer_count: {type: integer}
         link_count: {type: integer}
         size: {type: integer, description: Bytes in the JSON document.}
@@ -458,6 +485,8 @@ components:
         window: {$ref: "#/components/schemas/Window"}
         settings: {$ref: "#/components/schemas/Settings"}
         coverage: {$ref: "#/components/schemas/Coverage"}
+        quality: {$ref: "#/components/schemas/Quality"}
+        provenance: {$ref: "#/components/schemas/Provenance"}
         peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
         links: {type: array, items: {$ref: "#/components/schemas/Link"}}
         undecided_pairs: {$ref: "#/components/schemas/Pairs"}
@@ -468,6 +497,15 @@ components:
         region: {type: string}
         status: {type: string, enum: [measured, partial, unknown]}
         undecided_by_default: {type: boolean, description: Every unlinked pair of this peer is undecided.}
+        rules:
+          type: object
+          properties:
+            flood_limit: {type: integer}
+            replace_bump_percent: {type: integer}
+            channel_expiry_ns: {type: integer, format: int64}
+        aliases: {type: array, items: {type: string}}
+        alias_of: {type: string}
+        attributes: {type: object, additionalProperties: {type: string}}
     Link:
       type: object
       properties:
@@ -488,7 +526,7 @@ components:
         observed_at: {$ref: "#/components/schemas/Time"}
         layer: {type: integer}
         source: {type: string, description: The end that held the marker.}
-        kind: {type: string, enum: [strict, star]}
+        kind: {type: string, enum: [strict, star, rechecked-star]}
     Graph:
       type: object
       description: "Link i joins peers[a[i]] and peers[b[i]]."
