@@ -1,0 +1,191 @@
+// Package receipt tells links from paths through hidden relays on a network without channel
+// expiry. In a receipt layer every peer has its own version of equal rank. The ends of a link
+// receive each other's version. A hidden relay holds one version, so it carries at most one
+// of the two. docs/go-ethereum.md describes the rule and its remaining risk.
+package receipt
+
+import (
+	"fmt"
+	"slices"
+
+	"gossipmap/internal/measurement"
+)
+
+const (
+	// A link needs mutual receipt in every layer that tested it, and in minLayerCount to
+	// maxLayerCount layers. Each end must have led in minLeadCount of them.
+	minLayerCount = 16
+	maxLayerCount = 96
+	minLeadCount  = 2
+	// maxUnansweredCount is the number of consecutive failed queries after which a peer has failed.
+	maxUnansweredCount = 6
+)
+
+// Pair is two peers. As a key it has the lower index first.
+type Pair = [2]measurement.PeerIndex
+
+func newPair(a, b measurement.PeerIndex) Pair { return Pair{min(a, b), max(a, b)} }
+
+// history summarizes the layers in which both ends of a pair answered.
+type history struct {
+	layerCount int
+	// runLength counts the layers before the first missing receipt.
+	runLength int
+	// leadCounts counts, for each end, the layers in which it alone was an origin.
+	leadCounts [2]int
+	// receiptCounts counts, for each end, the layers in which it received the other's version.
+	receiptCounts [2]int
+}
+
+func (h history) hasMissingReceipt() bool { return h.runLength < h.layerCount }
+
+// peerState is the result of testing one peer's memory of rejected versions.
+type peerState struct {
+	unansweredCount         int
+	hasAnswered, hasReceipt bool
+}
+
+func (p peerState) hasFailed() bool {
+	return p.unansweredCount >= maxUnansweredCount || p.hasAnswered && !p.hasReceipt
+}
+
+// Tracker holds the receipts of one sweep. A nil Tracker requires none, and confirms every link.
+type Tracker struct {
+	maxFalseLinks      float64
+	histories          map[Pair]history
+	peers              map[measurement.PeerIndex]peerState
+	requiredLayerCount int
+	progress           int
+}
+
+// NewTracker returns nil unless settings require receipts.
+func NewTracker(settings measurement.Settings) *Tracker {
+	if !settings.Receipts {
+		return nil
+	}
+	return &Tracker{
+		maxFalseLinks: settings.MaxFalseLinks, requiredLayerCount: minLayerCount,
+		histories: map[Pair]history{}, peers: map[measurement.PeerIndex]peerState{},
+	}
+}
+
+// AddResult applies the receipt layer of result, if it has one.
+func (t *Tracker) AddResult(result *measurement.Result) {
+	plan := result.Batch.Receipts
+	if t == nil || plan == nil {
+		return
+	}
+	answers := collectAnswers(result)
+	for peer := range plan.GroupPartners() {
+		if _, isUnconfirmed := slices.BinarySearch(result.Batch.Unconfirmed, peer); !isUnconfirmed {
+			t.addAnswer(peer, answers)
+		}
+	}
+	for _, pair := range plan.Pairs {
+		_, hasFirst := answers[pair[0]]
+		if _, hasSecond := answers[pair[1]]; hasFirst && hasSecond {
+			t.addLayer(newPair(pair[0], pair[1]), answers, plan.Origins)
+		}
+	}
+	t.requiredLayerCount = t.chooseLayerCount()
+}
+
+// answerTable maps a peer to the peers whose versions it received.
+type answerTable map[measurement.PeerIndex][]measurement.PeerIndex
+
+// collectAnswers omits a peer that two probers asked, because a request to one of them
+// looks like a receipt to the other.
+func collectAnswers(result *measurement.Result) answerTable {
+	answers, omitted := answerTable{}, slices.Clone(result.Batch.Unconfirmed)
+	for _, observation := range result.Observations {
+		for _, record := range observation.Receipts {
+			if _, isRepeated := answers[record.Peer]; isRepeated {
+				omitted = append(omitted, record.Peer)
+			}
+			answers[record.Peer] = record.Received
+		}
+	}
+	for _, peer := range omitted {
+		delete(answers, peer)
+	}
+	return answers
+}
+
+func (t *Tracker) addAnswer(peer measurement.PeerIndex, answers answerTable) {
+	state := t.peers[peer]
+	state.unansweredCount++
+	if received, found := answers[peer]; found {
+		state = peerState{hasAnswered: true, hasReceipt: state.hasReceipt || len(received) > 0}
+	}
+	t.peers[peer] = state
+}
+
+func (t *Tracker) addLayer(pair Pair, answers answerTable, origins []measurement.PeerIndex) {
+	h := t.histories[pair]
+	h.layerCount++
+	for end, peer := range pair {
+		if slices.Contains(answers[peer], pair[1-end]) {
+			h.receiptCounts[end]++
+		}
+		_, isOrigin := slices.BinarySearch(origins, peer)
+		if _, isPartnerOrigin := slices.BinarySearch(origins, pair[1-end]); isOrigin && !isPartnerOrigin {
+			h.leadCounts[end]++
+		}
+	}
+	if h.receiptCounts == [2]int{h.layerCount, h.layerCount} {
+		h.runLength++
+	}
+	t.histories[pair] = h
+	t.progress++
+}
+
+// IsRejected reports whether no further layer can confirm the pair.
+func (t *Tracker) IsRejected(a, b measurement.PeerIndex) bool {
+	return t != nil && (t.histories[newPair(a, b)].hasMissingReceipt() ||
+		max(t.peers[a].unansweredCount, t.peers[b].unansweredCount) >= maxUnansweredCount)
+}
+
+// CountMissingLayers returns the least number of further layers that the pair needs.
+func (t *Tracker) CountMissingLayers(a, b measurement.PeerIndex) int {
+	if t == nil {
+		return 0
+	}
+	h := t.histories[newPair(a, b)]
+	return max(t.requiredLayerCount-h.runLength, max(0, minLeadCount-h.leadCounts[0])+max(0, minLeadCount-h.leadCounts[1]))
+}
+
+// IsConfirmed reports whether the pair may be published as a link.
+func (t *Tracker) IsConfirmed(a, b measurement.PeerIndex) bool {
+	return !t.IsRejected(a, b) && t.CountMissingLayers(a, b) == 0
+}
+
+// GetProgress returns a count that grows with each test of a pair.
+func (t *Tracker) GetProgress() int {
+	if t == nil {
+		return 0
+	}
+	return t.progress
+}
+
+// ListFailedPeers returns, in ascending order, the peers whose queries fail or show no receipt at all.
+func (t *Tracker) ListFailedPeers() []measurement.PeerIndex {
+	if t == nil {
+		return nil
+	}
+	var failed []measurement.PeerIndex
+	for peer, state := range t.peers {
+		if state.hasFailed() {
+			failed = append(failed, peer)
+		}
+	}
+	slices.Sort(failed)
+	return failed
+}
+
+// CheckPeers returns the reason to refuse the sweep if most peers have failed.
+func (t *Tracker) CheckPeers() error {
+	if failedCount := len(t.ListFailedPeers()); t != nil && 2*failedCount > len(t.peers) {
+		return fmt.Errorf("%d of %d peers failed the receipt test, so links cannot be told from paths through hidden relays", failedCount, len(t.peers))
+	}
+	return nil
+}

@@ -1,0 +1,83 @@
+package verify
+
+import (
+	"fmt"
+	"slices"
+
+	"gossipmap/internal/measurement"
+)
+
+// A link of a sweep with Settings.Receipts needs mutual receipt in minReceiptCount batches, of
+// which each end must have been the pair's only origin in one, and no missing receipt.
+const minReceiptCount = 10
+
+// receiptChecker collects the receipts of a sweep. The zero value is ready for use.
+type receiptChecker struct {
+	// tallies is keyed by the owner of a version and the peer that was asked about it.
+	tallies map[measurement.Probe]receiptTally
+}
+
+type receiptTally struct {
+	receiptCount int
+	hasLed       bool
+	// latestBatch is the latest batch with an answer, and missingBatch the latest without a receipt.
+	latestBatch, missingBatch *measurement.Batch
+}
+
+func (c *receiptChecker) addResult(result *measurement.Result) {
+	batch, plan := result.Batch, result.Batch.Receipts
+	if plan == nil || plan.Layer < 0 || plan.Layer >= len(batch.Layers) {
+		return
+	}
+	if roles := batch.Layers[plan.Layer]; len(roles.Sources)+len(roles.Sinks) > 0 {
+		return // a hidden relay could have held two versions in turn
+	}
+	if c.tallies == nil {
+		c.tallies = map[measurement.Probe]receiptTally{}
+	}
+	records := map[measurement.PeerIndex][]measurement.ReceiptRecord{}
+	for _, observation := range result.Observations {
+		for _, record := range observation.Receipts {
+			records[record.Peer] = append(records[record.Peer], record)
+		}
+	}
+	for _, peer := range batch.Unconfirmed {
+		delete(records, peer)
+	}
+	for receiver, owners := range plan.GroupPartners() {
+		for _, owner := range owners {
+			if len(records[receiver]) == 1 && len(records[owner]) == 1 {
+				c.addAnswer(batch, measurement.Probe{Source: owner, Sink: receiver}, slices.Contains(records[receiver][0].Received, owner))
+			}
+		}
+	}
+}
+
+func (c *receiptChecker) addAnswer(batch *measurement.Batch, direction measurement.Probe, isReceived bool) {
+	tally, origins := c.tallies[direction], batch.Receipts.Origins
+	if tally.latestBatch == batch {
+		return
+	}
+	if tally.latestBatch = batch; isReceived {
+		tally.receiptCount++
+		tally.hasLed = tally.hasLed || slices.Contains(origins, direction.Source) && !slices.Contains(origins, direction.Sink)
+	} else {
+		tally.missingBatch = batch
+	}
+	c.tallies[direction] = tally
+}
+
+// checkLink returns an error unless the receipts confirm the link between a and b.
+func (c *receiptChecker) checkLink(a, b measurement.PeerIndex) error {
+	for _, direction := range []measurement.Probe{{Source: a, Sink: b}, {Source: b, Sink: a}} {
+		switch tally := c.tallies[direction]; {
+		case tally.missingBatch != nil:
+			return fmt.Errorf("peer %d has no receipt of peer %d in batch %d", direction.Sink, direction.Source, tally.missingBatch.ID)
+		case tally.receiptCount < minReceiptCount:
+			return fmt.Errorf("peer %d has %d receipts of peer %d, expected at least %d", direction.Sink, tally.receiptCount, direction.Source, minReceiptCount)
+		case !tally.hasLed:
+			return fmt.Errorf("peer %d has no receipt from a batch with peer %d as the only origin of the two", direction.Sink, direction.Source)
+		}
+	}
+	return nil
+}
