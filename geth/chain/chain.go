@@ -3,83 +3,63 @@
 package chain
 
 import (
-	"crypto/ecdsa"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/big"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 )
 
-const (
-	minSecretLength = 16
-	maxAccountCount = 100_000
-	blockGasLimit   = 30_000_000
-)
+const blockGasLimit = 30_000_000
 
-// ErrAccountNotFunded means that the genesis does not fund the account of a batch.
-var ErrAccountNotFunded = errors.New("no funded account")
-
-// Chain is a genesis and the secret from which its accounts derive. It is immutable.
+// Chain is a genesis and the accounts of the mapper.
 type Chain struct {
 	Genesis *core.Genesis
-	secret  []byte
+	Keyring *Keyring
 }
 
-// New returns the chain of genesis, which must fund the account of batch 1.
+// New returns the chain of genesis, which must not be that of a public network.
 func New(genesis *core.Genesis, secret []byte) (*Chain, error) {
-	if len(secret) < minSecretLength {
-		return nil, fmt.Errorf("account secret has %d bytes, expected at least %d", len(secret), minSecretLength)
+	keyring, err := NewKeyring(secret)
+	if err != nil {
+		return nil, err
 	}
 	if genesis.Config == nil || genesis.Config.ChainID == nil || genesis.Config.ChainID.Sign() <= 0 {
 		return nil, errors.New("genesis has no positive config.chainId")
 	}
-	c := &Chain{Genesis: genesis, secret: secret}
-	if _, err := c.GetAccount(1); err != nil {
+	switch hash := genesis.ToBlock().Hash(); hash {
+	case params.MainnetGenesisHash, params.SepoliaGenesisHash, params.HoodiGenesisHash:
+		return nil, fmt.Errorf("genesis %s belongs to a public network, expected a private one", hash)
+	}
+	return &Chain{Genesis: genesis, Keyring: keyring}, nil
+}
+
+// Generate returns a new chain whose genesis funds the accounts 1 to accountCount.
+func Generate(secret []byte, accountCount int) (*Chain, error) {
+	c, err := New(core.DeveloperGenesisBlock(blockGasLimit, nil), secret)
+	if err != nil {
 		return nil, err
+	}
+	addresses, err := c.Keyring.ListAddresses(accountCount)
+	if err != nil {
+		return nil, err
+	}
+	for _, address := range addresses {
+		c.Genesis.Alloc[address] = types.Account{Balance: big.NewInt(params.Ether)}
 	}
 	return c, nil
 }
 
-// Generate returns a new chain that funds the batches 1 to accountCount.
-func Generate(secret []byte, accountCount int) (*Chain, error) {
-	if accountCount < 1 || accountCount > maxAccountCount {
-		return nil, fmt.Errorf("account count is %d, expected 1 to %d", accountCount, maxAccountCount)
-	}
-	genesis := core.DeveloperGenesisBlock(blockGasLimit, nil)
-	for index := range uint32(accountCount) {
-		_, address, err := deriveKey(secret, index+1)
-		if err != nil {
-			return nil, err
+// listGenesisAccounts returns the accounts from 1 to the last consecutive one that the genesis funds.
+func (c *Chain) listGenesisAccounts() []Account {
+	var accounts []Account
+	for number := uint32(1); ; number++ {
+		state := c.Genesis.Alloc[c.Keyring.GetAddress(number)]
+		if state.Balance == nil || state.Balance.Sign() <= 0 {
+			return accounts
 		}
-		genesis.Alloc[address] = types.Account{Balance: big.NewInt(params.Ether)}
+		accounts = append(accounts, Account{Number: number, Nonce: state.Nonce})
 	}
-	return New(genesis, secret)
-}
-
-// GetAccount returns the account of channel, whose low 32 bits are the batch number.
-func (c *Chain) GetAccount(channel uint64) (*Account, error) {
-	batchNumber := uint32(channel)
-	key, address, err := deriveKey(c.secret, batchNumber)
-	if err != nil {
-		return nil, err
-	}
-	if balance := c.Genesis.Alloc[address].Balance; balance == nil || balance.Sign() <= 0 {
-		return nil, fmt.Errorf("%w for batch %d: the genesis gives %s no balance; its accounts are exhausted or derive from another secret",
-			ErrAccountNotFunded, batchNumber, address)
-	}
-	return &Account{channel: channel, key: key, address: address, signer: types.NewLondonSigner(c.Genesis.Config.ChainID)}, nil
-}
-
-func deriveKey(secret []byte, batchNumber uint32) (*ecdsa.PrivateKey, common.Address, error) {
-	key, err := crypto.ToECDSA(crypto.Keccak256(secret, binary.BigEndian.AppendUint32(nil, batchNumber)))
-	if err != nil {
-		return nil, common.Address{}, fmt.Errorf("derive the key of batch %d: %w", batchNumber, err)
-	}
-	return key, crypto.PubkeyToAddress(key.PublicKey), nil
 }

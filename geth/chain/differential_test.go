@@ -29,7 +29,7 @@ func getDefaultRules() gossip.Rules { return gossip.Rules{ReplaceBumpPercent: 10
 // poolPair feeds the same frames to an emulated peer and to a go-ethereum node's pool.
 type poolPair struct {
 	t            *testing.T
-	chain        *chain.Chain
+	signer       *chain.Signer
 	node         *testnet.Node
 	emulated     *peer.Peer
 	isRelayed    map[gossip.Message]bool
@@ -39,11 +39,13 @@ type poolPair struct {
 func newPoolPair(t *testing.T) *poolPair {
 	privateChain, err := chain.Generate([]byte("secret of the test accounts"), seedCount*channelsPerSeed)
 	require.NoError(t, err)
+	signer, err := privateChain.NewSigner(nil)
+	require.NoError(t, err)
 	node, err := testnet.StartNode(privateChain.Genesis)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, node.Close()) })
 	return &poolPair{
-		t: t, chain: privateChain, node: node, emulated: peer.New(getDefaultRules(), false),
+		t: t, signer: signer, node: node, emulated: peer.New(getDefaultRules(), false),
 		isRelayed: map[gossip.Message]bool{}, transactions: map[gossip.Message]*types.Transaction{},
 	}
 }
@@ -51,9 +53,9 @@ func newPoolPair(t *testing.T) *poolPair {
 func (p *poolPair) sendFrame(messages ...gossip.Message) {
 	var transactions []*types.Transaction
 	for _, message := range messages {
-		account, err := p.chain.GetAccount(message.Channel)
+		transaction, err := p.signer.SignMessage(message)
 		require.NoError(p.t, err)
-		p.transactions[message] = account.SignMessage(message)
+		p.transactions[message] = transaction
 		transactions = append(transactions, p.transactions[message])
 	}
 	p.node.Pool.Add(transactions, true)
@@ -90,6 +92,9 @@ func drawMessage(random *rand.Rand, firstChannel uint64, earlier []gossip.Messag
 		other := earlier[random.IntN(len(earlier))]
 		rank := uint64(other.Rank)*110/100 + random.Uint64N(3) - 1
 		message.Channel, message.Sequence, message.Rank = other.Channel, other.Sequence, uint32(min(max(rank, 1), math.MaxUint32))
+	}
+	if message.Sequence == 0 {
+		message.Rank = 1 // all releases have one price
 	}
 	return message
 }
@@ -135,9 +140,9 @@ func (p *poolPair) requireStatuses(message gossip.Message, expectedEmulated, exp
 }
 
 func TestOnlyEmulatedPeerAcceptsRankZero(t *testing.T) {
-	pools, message := newPoolPair(t), gossip.Message{Channel: 1}
+	pools, message := newPoolPair(t), gossip.Message{Channel: 1, Sequence: 1}
 	pools.sendFrame(message)
-	pools.requireStatuses(message, txpool.TxStatusPending, txpool.TxStatusUnknown)
+	pools.requireStatuses(message, txpool.TxStatusQueued, txpool.TxStatusUnknown)
 }
 
 func TestPoolsDropDifferentVersionsAboveStagingLimit(t *testing.T) {
@@ -163,7 +168,7 @@ func TestOnlyGoEthereumEvictsAbove1024StagedVersions(t *testing.T) {
 func TestPoolsAcceptLargestMessage(t *testing.T) {
 	tag, err := gossip.NewTag(fmt.Appendf(nil, "%*s", gossip.MaxTagLength, ""))
 	require.NoError(t, err)
-	pools, message := newPoolPair(t), gossip.Message{Channel: math.MaxUint32<<32 | 1, Rank: math.MaxUint32, Tag: tag}
+	pools, message := newPoolPair(t), gossip.Message{Channel: math.MaxUint32<<32 | 1, Sequence: math.MaxUint32, Rank: math.MaxUint32, Tag: tag}
 	pools.sendFrame(message)
-	pools.requireStatuses(message, txpool.TxStatusPending, txpool.TxStatusPending)
+	pools.requireStatuses(message, txpool.TxStatusQueued, txpool.TxStatusQueued)
 }

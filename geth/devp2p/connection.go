@@ -4,14 +4,17 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/eth/protocols/eth"
 	"github.com/ethereum/go-ethereum/rlp"
+	"golang.org/x/sync/semaphore"
 
 	"gossipmap/protocol"
 )
@@ -22,11 +25,14 @@ const arrivalQueueLength = 16
 
 type connection struct {
 	*transport
-	index    *versionIndex
+	index    *atomic.Pointer[versionIndex]
 	handler  protocol.Handler
 	openedAt time.Time
 	// queries maps the ID of an unanswered request, a uint64, to its []common.Hash.
 	queries sync.Map
+	// receiptSlot admits one receipt query at a time, and receiptQuery is that query or nil.
+	receiptSlot  *semaphore.Weighted
+	receiptQuery atomic.Pointer[receiptQuery]
 }
 
 // arrival is a received message.
@@ -42,8 +48,8 @@ type answerPacket struct {
 	Transactions []*types.Transaction
 }
 
-func startConnection(stream *transport, index *versionIndex, handler protocol.Handler) *connection {
-	c := &connection{transport: stream, index: index, handler: handler, openedAt: time.Now()}
+func startConnection(stream *transport, index *atomic.Pointer[versionIndex], handler protocol.Handler) *connection {
+	c := &connection{transport: stream, index: index, handler: handler, openedAt: time.Now(), receiptSlot: semaphore.NewWeighted(1)}
 	go func() { handler.HandleClose(c.dispatchMessages()) }()
 	return c
 }
@@ -51,7 +57,7 @@ func startConnection(stream *transport, index *versionIndex, handler protocol.Ha
 // Send implements protocol.Connection. A node adds transactions to its pool
 // before it reads the next message, so the answer reflects request.Messages.
 func (c *connection) Send(request protocol.Request) error {
-	transactions, err := c.index.listTransactions(slices.Concat(request.Messages, request.Query))
+	transactions, err := c.index.Load().listTransactions(slices.Concat(request.Messages, request.Query))
 	if err != nil {
 		return err
 	}
@@ -97,7 +103,7 @@ func (c *connection) readArrivals(arrivals chan<- arrival) error {
 	}
 }
 
-// dispatchMessage ignores the peer's requests and its messages about blocks.
+// dispatchMessage ignores the peer's messages about blocks.
 func (c *connection) dispatchMessage(message arrival) error {
 	switch message.code {
 	case codeTransactions:
@@ -112,10 +118,20 @@ func (c *connection) dispatchMessage(message arrival) error {
 			return err
 		}
 		c.reportEcho(announcement.Hashes, message.receivedAt)
+	case codeQuery:
+		var fetch eth.GetPooledTransactionsPacket
+		if err := rlp.DecodeBytes(message.payload, &fetch); err != nil {
+			return err
+		}
+		return c.handleFetch(fetch)
 	case codeAnswer:
 		var answer answerPacket
 		if err := rlp.DecodeBytes(message.payload, &answer); err != nil {
 			return err
+		}
+		if answer.RequestID > math.MaxUint32 {
+			c.finishReceiptQuery(answer)
+			return nil
 		}
 		return c.reportAnswer(answer, message.receivedAt)
 	}
@@ -125,6 +141,7 @@ func (c *connection) dispatchMessage(message arrival) error {
 // reportEcho omits batches that are older than the connection. A node announces
 // its whole pending pool to a new connection, and those are not relay times.
 func (c *connection) reportEcho(hashes []common.Hash, receivedAt time.Time) {
+	if versions := c.index.Load().findVersions(hashes, c.openedAt); len(versions) > 0 {
 	if versions := c.index.findVersions(hashes, c.openedAt); len(versions) > 0 {
 		c.handler.HandleEcho(versions, protocol.Timestamp{At: receivedAt})
 	}

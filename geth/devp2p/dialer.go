@@ -1,9 +1,8 @@
 // Package devp2p implements the prober's peer protocol for Ethereum nodes: eth/69
 // over RLPx. docs/go-ethereum.md describes the mapping.
 //
-// A connection sends only the transactions and queries of protocol.Request. It
-// never announces, serves or forwards a transaction, and never fetches an
-// announced one, so a prober cannot carry a marker between peers.
+// A connection sends only the transactions of protocol.Request. It never serves,
+// forwards or fetches one, so a prober cannot carry a marker between peers.
 package devp2p
 
 import (
@@ -11,6 +10,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/eth/protocols/eth"
 	"github.com/ethereum/go-ethereum/p2p/enode"
@@ -23,22 +24,39 @@ import (
 
 // Dialer connects to peers whose directory address is an enode URL.
 type Dialer struct {
-	status eth.StatusPacket
-	index  versionIndex
+	status   eth.StatusPacket
+	chain    *chain.Chain
+	index    atomic.Pointer[versionIndex]
+	throttle dialThrottle
 }
 
 // NewDialer returns a Dialer for the nodes of privateChain. It refuses all others.
 func NewDialer(privateChain *chain.Chain) *Dialer {
-	return &Dialer{status: newStatus(privateChain.Genesis), index: versionIndex{chain: privateChain}}
+	d := &Dialer{status: newStatus(privateChain.Genesis), chain: privateChain}
+	d.index.Store(&versionIndex{signer: privateChain.NewGenesisSigner()})
+	return d
+}
+
+// ConfigureSweep implements protocol.SweepConfigurer.
+func (d *Dialer) ConfigureSweep(parameters []byte) error {
+	signer, err := d.chain.NewSigner(parameters)
+	if err != nil {
+		signer = new(chain.Signer) // without accounts it signs nothing
+	}
+	d.index.Store(&versionIndex{signer: signer})
+	return err
 }
 
 // IndexVersions implements protocol.VersionIndexer.
-func (d *Dialer) IndexVersions(channel uint64, versions []gossip.Message) error {
-	return d.index.addBatch(channel, versions)
+func (d *Dialer) IndexVersions(_ uint64, versions []gossip.Message) error {
+	return d.index.Load().addBatch(versions)
 }
 
 // Dial implements protocol.Dialer.
 func (d *Dialer) Dial(ctx context.Context, peer gossip.DirectoryEntry, handler protocol.Handler) (protocol.Connection, error) {
+	if wait := d.throttle.getWait(peer.Address, time.Now()); wait > 0 {
+		return nil, fmt.Errorf("peer %q accepts the next connection in %s", peer.ID, wait.Round(time.Second))
+	}
 	stream, err := openTransport(ctx, peer.Address)
 	if err != nil {
 		return nil, fmt.Errorf("connect to peer %q at %q: %w", peer.ID, peer.Address, err)
@@ -48,6 +66,7 @@ func (d *Dialer) Dial(ctx context.Context, peer gossip.DirectoryEntry, handler p
 	if !stopCancellation() {
 		err = ctx.Err()
 	}
+	d.throttle.recordHandshake(peer.Address, err, time.Now())
 	if err != nil {
 		_ = stream.Close()
 		return nil, fmt.Errorf("handshake with peer %q: %w", peer.ID, err)

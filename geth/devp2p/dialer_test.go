@@ -2,12 +2,15 @@ package devp2p
 
 import (
 	"context"
+	"io"
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/core/forkid"
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/geth/chain"
@@ -59,6 +62,13 @@ func generateChain(t *testing.T, name string) *chain.Chain {
 	return generated
 }
 
+func newDialer(t *testing.T, chainName string) *Dialer {
+	t.Helper()
+	dialer := NewDialer(generateChain(t, chainName))
+	require.NoError(t, dialer.ConfigureSweep(nil))
+	return dialer
+}
+
 func startNode(t *testing.T) *testnet.Node {
 	t.Helper()
 	node, err := testnet.StartNode(generateChain(t, "a").Genesis)
@@ -67,7 +77,15 @@ func startNode(t *testing.T) *testnet.Node {
 	return node
 }
 
-func connectClient(t *testing.T, node *testnet.Node, dialer *Dialer) *client {
+func startMockNode(t *testing.T, config testnet.MockConfig) *testnet.MockNode {
+	t.Helper()
+	node, err := testnet.StartMockNode(generateChain(t, "a").Genesis, config)
+	require.NoError(t, err)
+	t.Cleanup(node.Close)
+	return node
+}
+
+func connectClient(t *testing.T, node interface{ GetURL() string }, dialer *Dialer) *client {
 	t.Helper()
 	c := &client{dialer: dialer, echoes: make(chan []gossip.Message, 16), answers: make(chan []bool, 1), closed: make(chan error, 1)}
 	var err error
@@ -87,7 +105,7 @@ func TestStageReleaseAndReplace(t *testing.T) {
 	// A node pushes to 3 of 6 connections, so the witnesses receive both kinds of echo.
 	clients := make([]*client, 6)
 	for index := range clients {
-		clients[index] = connectClient(t, node, NewDialer(generateChain(t, "a")))
+		clients[index] = connectClient(t, node, newDialer(t, "a"))
 		require.NoError(t, clients[index].dialer.IndexVersions(channel, []gossip.Message{release, decoy, lowerMarker, marker}))
 	}
 	owner, witnesses := clients[0], clients[1:]
@@ -107,7 +125,7 @@ func TestStageReleaseAndReplace(t *testing.T) {
 }
 
 func TestNewConnectionReportsNoEchoOfEarlierBatch(t *testing.T) {
-	node, dialer := startNode(t), NewDialer(generateChain(t, "a"))
+	node, dialer := startNode(t), newDialer(t, "a")
 	earlier, later := []gossip.Message{measurement.Slot{Channel: 1}.NewRelease()}, []gossip.Message{measurement.Slot{Channel: 2}.NewRelease()}
 	require.NoError(t, dialer.IndexVersions(1, earlier))
 	owner, witness := connectClient(t, node, dialer), connectClient(t, node, dialer)
@@ -120,14 +138,14 @@ func TestNewConnectionReportsNoEchoOfEarlierBatch(t *testing.T) {
 }
 
 func TestUnfundedBatchFails(t *testing.T) {
-	c := connectClient(t, startNode(t), NewDialer(generateChain(t, "a")))
+	c := connectClient(t, startNode(t), newDialer(t, "a"))
 	release := measurement.Slot{Channel: accountCount + 1}.NewRelease()
-	require.ErrorIs(t, c.dialer.IndexVersions(release.Channel, nil), chain.ErrAccountNotFunded)
+	require.ErrorIs(t, c.dialer.IndexVersions(release.Channel, []gossip.Message{release}), chain.ErrAccountNotFunded)
 	require.ErrorIs(t, c.Send(protocol.Request{Messages: []gossip.Message{release}}), chain.ErrAccountNotFunded)
 }
 
 func TestHandlerIsClosedByEitherEnd(t *testing.T) {
-	node, dialer := startNode(t), NewDialer(generateChain(t, "a"))
+	node, dialer := startNode(t), newDialer(t, "a")
 	first, second := connectClient(t, node, dialer), connectClient(t, node, dialer)
 	require.NoError(t, first.Close())
 	require.ErrorIs(t, receiveValue(t, first.closed), net.ErrClosed)
@@ -138,9 +156,9 @@ func TestHandlerIsClosedByEitherEnd(t *testing.T) {
 func TestDialFails(t *testing.T) {
 	url := startNode(t).GetURL()
 	_, address, _ := strings.Cut(url, "@")
-	_, err := NewDialer(generateChain(t, "a")).Dial(t.Context(), gossip.DirectoryEntry{Address: address}, nil)
+	_, err := newDialer(t, "a").Dial(t.Context(), gossip.DirectoryEntry{Address: address}, nil)
 	require.ErrorContains(t, err, "invalid enode URL")
-	_, err = NewDialer(generateChain(t, "b")).Dial(t.Context(), gossip.DirectoryEntry{Address: url}, nil)
+	_, err = newDialer(t, "b").Dial(t.Context(), gossip.DirectoryEntry{Address: url}, nil)
 	require.ErrorContains(t, err, "handshake with peer")
 
 	unresponsive, err := net.Listen("tcp", "127.0.0.1:0")
@@ -149,6 +167,45 @@ func TestDialFails(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
 	entry := gossip.DirectoryEntry{Address: strings.TrimSuffix(url, address) + unresponsive.Addr().String()}
-	_, err = NewDialer(generateChain(t, "a")).Dial(ctx, entry, nil)
+	_, err = newDialer(t, "a").Dial(ctx, entry, nil)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func TestDialUsesCurrentForkID(t *testing.T) {
+	node := startMockNode(t, testnet.MockConfig{ForkID: forkid.ID{Hash: [4]byte{1, 2, 3, 4}, Next: 99}})
+	require.Empty(t, connectClient(t, node, newDialer(t, "a")).sendRequest(t, nil))
+}
+
+func TestDialWaitsAfterInboundLimit(t *testing.T) {
+	url := startNode(t).GetURL()
+	_, address, _ := strings.Cut(url, "@")
+	// A node exempts loopback addresses from the limit, so this listener applies it.
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	upstream, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	defer upstream.Close()
+	var attemptCount atomic.Int32
+	go func() {
+		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+			if attemptCount.Add(1) > 1 {
+				_ = socket.Close()
+				continue
+			}
+			go func() { _, _ = io.Copy(upstream, socket) }()
+			go func() { _, _ = io.Copy(socket, upstream) }()
+		}
+	}()
+	dialer, entry := newDialer(t, "a"), gossip.DirectoryEntry{Address: strings.TrimSuffix(url, address) + listener.Addr().String()}
+	connection, err := dialer.Dial(t.Context(), entry, &client{closed: make(chan error, 1)})
+	require.NoError(t, err)
+	require.NoError(t, connection.Close())
+
+	_, err = dialer.Dial(t.Context(), entry, nil)
+	require.ErrorIs(t, err, errKeyExchange)
+	_, err = dialer.Dial(t.Context(), entry, nil)
+	require.ErrorContains(t, err, "accepts the next connection in")
+	require.EqualValues(t, 2, attemptCount.Load())
+	require.Zero(t, dialer.throttle.getWait(entry.Address, time.Now().Add(RedialInterval)))
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/core"
-	"github.com/ethereum/go-ethereum/core/forkid"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/eth/protocols/eth"
 	"github.com/ethereum/go-ethereum/p2p"
@@ -25,12 +24,12 @@ type helloPacket struct {
 	Extensions   []rlp.RawValue `rlp:"tail"`
 }
 
-// newStatus describes a node that has only the genesis block.
+// newStatus describes a node that has only the genesis block. It has no fork ID.
 func newStatus(genesis *core.Genesis) eth.StatusPacket {
 	block := genesis.ToBlock()
 	return eth.StatusPacket{
 		ProtocolVersion: eth.ETH69, NetworkID: genesis.Config.ChainID.Uint64(), Genesis: block.Hash(),
-		ForkID: forkid.NewID(genesis.Config, block, 0, block.Time()), LatestBlockHash: block.Hash(),
+		LatestBlockHash: block.Hash(),
 	}
 }
 
@@ -41,12 +40,16 @@ func (t *transport) performHandshake(status eth.StatusPacket) error {
 		return err
 	}
 	var remote eth.StatusPacket
-	if err := t.exchangePackets(codeStatus, &status, codeStatus, &remote); err != nil {
+	if err := t.readPacket(codeStatus, &remote); err != nil {
 		return err
 	}
 	if remote.NetworkID != status.NetworkID || remote.Genesis != status.Genesis {
 		return fmt.Errorf("peer has network ID %d and genesis %s, expected %d and %s",
 			remote.NetworkID, remote.Genesis, status.NetworkID, status.Genesis)
+	}
+	status.ForkID = remote.ForkID // the chain may have forks that the genesis file lacks
+	if err := t.writePacket(codeStatus, &status); err != nil {
+		return err
 	}
 	return t.exchangePackets(codeQuery, new(eth.GetPooledTransactionsPacket), codeAnswer, new(eth.PooledTransactionsPacket))
 }
@@ -59,7 +62,7 @@ func (t *transport) exchangeHello() error {
 		return err
 	}
 	if _, err := t.socket.Handshake(key); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errKeyExchange, err)
 	}
 	capability := p2p.Cap{Name: eth.ProtocolName, Version: eth.ETH69}
 	hello := helloPacket{
@@ -77,11 +80,16 @@ func (t *transport) exchangeHello() error {
 	return nil
 }
 
-// exchangePackets writes request, and skips messages until it can decode response.
+// exchangePackets writes request, and reads response.
 func (t *transport) exchangePackets(requestCode uint64, request any, responseCode uint64, response any) error {
 	if err := t.writePacket(requestCode, request); err != nil {
 		return err
 	}
+	return t.readPacket(responseCode, response)
+}
+
+// readPacket skips messages until it can decode response.
+func (t *transport) readPacket(responseCode uint64, response any) error {
 	for {
 		code, payload, err := t.readMessage()
 		if err != nil {

@@ -13,12 +13,12 @@ import (
 )
 
 // indexRetention exceeds the time from the staging of a batch to its check.
-const indexRetention = 2 * gossip.ChannelExpiry
+const indexRetention = 2 * time.Minute
 
-// versionIndex converts between versions and transactions. It is safe for concurrent use.
+// versionIndex converts between the versions and transactions of one sweep. It is safe for concurrent use.
 type versionIndex struct {
-	chain *chain.Chain
-	mutex sync.Mutex
+	signer *chain.Signer
+	mutex  sync.Mutex
 	// batches is in order of creation. It is replaced, never modified.
 	batches []*batchIndex
 }
@@ -26,20 +26,19 @@ type versionIndex struct {
 // batchIndex holds the transactions of one batch.
 type batchIndex struct {
 	createdAt    time.Time
-	transactions map[gossip.Message]func() *types.Transaction
+	transactions map[gossip.Message]func() (*types.Transaction, error)
 	// getVersions blocks until all transactions are signed.
 	getVersions func() map[common.Hash]gossip.Message
 }
 
-// addBatch signs versions, which are on channel, in the background.
-func (i *versionIndex) addBatch(channel uint64, versions []gossip.Message) error {
-	account, err := i.chain.GetAccount(channel)
-	if err != nil {
-		return err
-	}
-	batch := &batchIndex{createdAt: time.Now(), transactions: map[gossip.Message]func() *types.Transaction{}}
+// addBatch signs versions in the background.
+func (i *versionIndex) addBatch(versions []gossip.Message) error {
+	batch := &batchIndex{createdAt: time.Now(), transactions: map[gossip.Message]func() (*types.Transaction, error){}}
 	for _, version := range versions {
-		batch.transactions[version] = sync.OnceValue(func() *types.Transaction { return account.SignMessage(version) })
+		if _, err := i.signer.FindAccount(version); err != nil {
+			return err
+		}
+		batch.transactions[version] = sync.OnceValues(func() (*types.Transaction, error) { return i.signer.SignMessage(version) })
 	}
 	batch.getVersions = sync.OnceValue(batch.hashVersions)
 	go batch.getVersions()
@@ -54,7 +53,9 @@ func (i *versionIndex) addBatch(channel uint64, versions []gossip.Message) error
 func (b *batchIndex) hashVersions() map[common.Hash]gossip.Message {
 	versions := make(map[common.Hash]gossip.Message, len(b.transactions))
 	for version, getTransaction := range b.transactions {
-		versions[getTransaction().Hash()] = version
+		if transaction, err := getTransaction(); err == nil { // Send reports the error
+			versions[transaction.Hash()] = version
+		}
 	}
 	return versions
 }
@@ -69,14 +70,10 @@ func (i *versionIndex) listBatches() []*batchIndex {
 func (i *versionIndex) getTransaction(version gossip.Message) (*types.Transaction, error) {
 	for _, batch := range slices.Backward(i.listBatches()) {
 		if getTransaction, found := batch.transactions[version]; found {
-			return getTransaction(), nil
+			return getTransaction()
 		}
 	}
-	account, err := i.chain.GetAccount(version.Channel)
-	if err != nil {
-		return nil, err
-	}
-	return account.SignMessage(version), nil
+	return i.signer.SignMessage(version)
 }
 
 func (i *versionIndex) listTransactions(versions []gossip.Message) (transactions []*types.Transaction, err error) {

@@ -35,29 +35,33 @@ const (
 
 // Network is a running network. As an http.Handler it serves its directory.
 type Network struct {
-	model     *network.Network
-	startedAt time.Time
-	directory gossip.Directory
-	proxies   []*proxy.Proxy
+	model      *network.Network
+	startedAt  time.Time
+	directory  gossip.Directory
+	proxies    []*proxy.Proxy
+	blockMutex sync.Mutex
 	// nodes is parallel to model.Peers, and connections to model.Links.
 	nodes       []*Node
 	connections []*p2p.Peer
 }
 
-// Start returns once all links are open. The scenario must have no churn and only
-// normal peers. Its jitter is not applied.
-func Start(ctx context.Context, config *scenario.Scenario, genesis *core.Genesis) (*Network, error) {
-	if c := config.Network; c.Churn != (scenario.Churn{}) || c.UnreachableFraction != 0 || c.SilentFraction != 0 {
-		return nil, fmt.Errorf("churn is %+v, unreachable_fraction %g and silent_fraction %g, expected 0 for go-ethereum nodes",
-			c.Churn, c.UnreachableFraction, c.SilentFraction)
+// Start returns the scenario's nodes and relayGroups, without links. The scenario must have no
+// churn and no silent peers. Its unreachable peers are not listed, and its jitter is not applied.
+func Start(config *scenario.Scenario, genesis *core.Genesis, relayGroups [][]Relay) (*Network, error) {
+	if c := config.Network; c.Churn != (scenario.Churn{}) || c.SilentFraction != 0 {
+		return nil, fmt.Errorf("churn is %+v and silent_fraction %g, expected 0 for go-ethereum nodes",
+			c.Churn, c.SilentFraction)
 	}
 	model, err := network.New(config)
 	if err != nil {
 		return nil, err
 	}
+	if err := addRelays(model, relayGroups, rand.New(rand.NewPCG(config.Seed, 3))); err != nil {
+		return nil, err
+	}
 	n := &Network{model: model, nodes: make([]*Node, len(model.Peers)), connections: make([]*p2p.Peer, len(model.Links))}
 	if err = n.startNodes(genesis); err == nil {
-		err = errors.Join(n.buildDirectory(config), n.openLinks(ctx))
+		err = n.buildDirectory(config)
 	}
 	if err != nil {
 		n.Close()
@@ -83,6 +87,9 @@ func (n *Network) startNodes(genesis *core.Genesis) error {
 func (n *Network) buildDirectory(config *scenario.Scenario) error {
 	random := rand.New(rand.NewPCG(config.Seed, 0))
 	for index, peer := range n.model.Peers {
+		if peer.Kind == truth.KindUnreachable {
+			continue
+		}
 		delay, _ := network.DrawProberDelays(config.Network.Delay, random, peer.Region, peer.Region)
 		record, err := n.startProxy(n.nodes[index], delay)
 		if err != nil {
@@ -103,7 +110,11 @@ func (n *Network) startProxy(target *Node, delay time.Duration) (*enode.Node, er
 	return target.buildRecord(route.Address()), nil
 }
 
-func (n *Network) openLinks(ctx context.Context) error {
+// ListNodes returns all nodes, hidden ones included.
+func (n *Network) ListNodes() []*Node { return n.nodes }
+
+// OpenLinks returns once all links are open.
+func (n *Network) OpenLinks(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentHandshakes)
 	for _, link := range n.model.Links {

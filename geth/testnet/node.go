@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"net/netip"
 
 	"github.com/ethereum/go-ethereum/core"
@@ -20,11 +21,12 @@ import (
 const maxPeerCount = 10_000
 
 // Node is an in-process go-ethereum node with the default pool settings and an
-// in-memory database. It has no discovery, NAT traversal or RPC, and connects
+// in-memory database. It has no discovery or NAT traversal, and connects
 // only to loopback addresses.
 type Node struct {
-	Pool  *txpool.TxPool
-	stack *node.Node
+	Pool    *txpool.TxPool
+	stack   *node.Node
+	service *eth.Ethereum
 }
 
 // StartNode returns a node that accepts and relays transactions.
@@ -51,11 +53,21 @@ func StartNode(genesis *core.Genesis) (*Node, error) {
 		return nil, errors.Join(fmt.Errorf("start node: %w", err), stack.Close())
 	}
 	service.SetSynced() // a consensus client would cause this call
-	return &Node{Pool: service.TxPool(), stack: stack}, nil
+	return &Node{Pool: service.TxPool(), stack: stack, service: service}, nil
 }
 
 // GetURL returns the enode URL of the node's listener.
 func (n *Node) GetURL() string { return n.buildRecord(n.getAddress()).URLv4() }
+
+// ServeHTTP serves the node's JSON-RPC API.
+func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	handler, err := n.stack.RPCHandler()
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	handler.ServeHTTP(writer, request)
+}
 
 // Close stops the node.
 func (n *Node) Close() error { return n.stack.Close() }

@@ -17,8 +17,7 @@ const defaultAccountCount = 700
 
 func newGenesisCommand() *cobra.Command {
 	command := &cobra.Command{Use: "genesis", Short: "Print a genesis that funds the probers' accounts", Args: cobra.NoArgs}
-	readSecret := addSecretFlag(command)
-	accountCount := command.Flags().Int("accounts", defaultAccountCount, "number of funded accounts; each batch uses one")
+	readSecret, accountCount := addRequiredSecretFlag(command), addAccountsFlag(command)
 	command.RunE = func(*cobra.Command, []string) error {
 		secret, err := readSecret()
 		if err != nil {
@@ -33,10 +32,42 @@ func newGenesisCommand() *cobra.Command {
 	return command
 }
 
+func newAccountsCommand() *cobra.Command {
+	command := &cobra.Command{Use: "accounts", Short: "Print the addresses of the probers' accounts, to fund them on a running chain", Args: cobra.NoArgs}
+	readSecret, accountCount := addRequiredSecretFlag(command), addAccountsFlag(command)
+	command.RunE = func(*cobra.Command, []string) error {
+		secret, err := readSecret()
+		if err != nil {
+			return err
+		}
+		keyring, err := chain.NewKeyring(secret)
+		if err != nil {
+			return err
+		}
+		addresses, err := keyring.ListAddresses(*accountCount)
+		for _, address := range addresses {
+			if _, err := fmt.Fprintln(command.OutOrStdout(), address); err != nil {
+				return err
+			}
+		}
+		return err
+	}
+	return command
+}
+
+func addAccountsFlag(command *cobra.Command) *int {
+	return command.Flags().Int("accounts", defaultAccountCount, "number of accounts; each batch uses one")
+}
+
+func addRequiredSecretFlag(command *cobra.Command) func() ([]byte, error) {
+	readSecret := addSecretFlag(command)
+	cobra.CheckErr(command.MarkFlagRequired("account-secret-file"))
+	return readSecret
+}
+
 // addSecretFlag adds --account-secret-file and returns the function that reads that file.
 func addSecretFlag(command *cobra.Command) func() ([]byte, error) {
-	path := command.Flags().String("account-secret-file", "", "file with the secret from which account keys derive (required)")
-	cobra.CheckErr(command.MarkFlagRequired("account-secret-file"))
+	path := command.Flags().String("account-secret-file", "", "file with the secret from which account keys derive")
 	return func() ([]byte, error) {
 		secret, err := os.ReadFile(*path)
 		if err != nil {

@@ -4,26 +4,30 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/ecdsa"
 	"fmt"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/client"
+	"gossipmap/geth/chain"
 	"gossipmap/geth/testnet"
 	"gossipmap/internal/lab/harness/cluster"
 	"gossipmap/internal/lab/harness/measure"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/serve/status"
-	"gossipmap/internal/sweep/delay"
 )
 
 const (
 	testSecret = "secret of the test accounts"
+	userSecret = "secret of the other users"
+	userCount  = 100
 	// mainVariable makes the test binary run as gossipmap-geth.
 	mainVariable = "RUN_GOSSIPMAP_GETH"
 )
@@ -52,10 +56,10 @@ func writeTemporaryFile(t *testing.T, content string) string {
 	return path
 }
 
-func writeGenesis(t *testing.T, accountCount int) string {
+func writeGenesis(t *testing.T, secret string, accountCount int) string {
 	t.Helper()
 	genesis, err := runCommand(t, newGenesisCommand(),
-		"--account-secret-file", writeTemporaryFile(t, testSecret), "--accounts", fmt.Sprint(accountCount))
+		"--account-secret-file", writeTemporaryFile(t, secret), "--accounts", fmt.Sprint(accountCount))
 	require.NoError(t, err)
 	return writeTemporaryFile(t, genesis)
 }
@@ -69,35 +73,92 @@ func writeProgram(t *testing.T, genesisPath string) string {
 		mainVariable, genesisPath, writeTemporaryFile(t, testSecret), executable))
 }
 
+func loadTinyScenario(t *testing.T) *scenario.Scenario {
+	t.Helper()
+	config, err := scenario.Load(smallScenarioPath, "network.peers=6", "network.links=8", "network.unreachable_fraction=0", "mapper.coordinators=1")
+	require.NoError(t, err)
+	return config
+}
+
 // deployment is a go-ethereum network with coordinator and prober processes.
 type deployment struct {
-	network *testnet.Network
-	session *measure.Session
-	api     client.Config
+	config      *scenario.Scenario
+	genesisPath string
+	// fundingGas is what the mapper's accounts have used before the sweep.
+	fundingGas uint64
+	network    *testnet.Network
+	session    *measure.Session
+	api        client.Config
 	// ctx is cancelled, with the end of its log as the cause, if a process exits.
 	ctx context.Context
 }
 
-func startDeployment(t *testing.T, config *scenario.Scenario, accountCount int) *deployment {
+func newDeployment(t *testing.T, config *scenario.Scenario, genesisPath string, relayGroups [][]testnet.Relay) *deployment {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("starts a cluster of processes")
 	}
 	t.Parallel()
-	genesisPath := writeGenesis(t, accountCount)
 	privateChain, err := loadChain(genesisPath, []byte(testSecret))
 	require.NoError(t, err)
-	network, err := testnet.Start(t.Context(), config, privateChain.Genesis)
+	network, err := testnet.Start(config, privateChain.Genesis, relayGroups)
 	require.NoError(t, err)
 	t.Cleanup(network.Close)
-	directory := httptest.NewServer(network)
-	t.Cleanup(directory.Close)
+	return &deployment{config: config, genesisPath: genesisPath, network: network}
+}
 
+// fundAccounts funds the mapper's accounts from those of userSecret, which the genesis must
+// fund, and gives them different nonces. It returns the flags with which a coordinator uses them.
+func (d *deployment) fundAccounts(t *testing.T, accountCount int) []string {
+	t.Helper()
+	users, mapper, node := newKeyring(t, userSecret), newKeyring(t, testSecret), d.network.ListNodes()[0]
+	for index := range uint32(accountCount) {
+		require.NoError(t, node.Transfer(users.GetKey(1+index%userCount), mapper.GetAddress(1+index), params.Ether/20))
+	}
+	require.NoError(t, d.network.ProduceBlock(t.Context(), 0))
+	for index := range uint32(accountCount) {
+		for range index % 3 {
+			require.NoError(t, node.Transfer(mapper.GetKey(1+index), users.GetAddress(1), 1))
+			d.fundingGas += chain.GasPerKey
+		}
+	}
+	for range 1 + *emptyBlockCount {
+		require.NoError(t, d.network.ProduceBlock(t.Context(), 0))
+	}
+	endpoint := httptest.NewServer(node)
+	t.Cleanup(endpoint.Close)
+	return []string{"--rpc-url", endpoint.URL}
+}
+
+func newKeyring(t *testing.T, secret string) *chain.Keyring {
+	t.Helper()
+	keyring, err := chain.NewKeyring([]byte(secret))
+	require.NoError(t, err)
+	return keyring
+}
+
+// startTraffic produces blocks and the transactions of all users until the test ends.
+func (d *deployment) startTraffic(t *testing.T) {
+	t.Helper()
+	users, senders := newKeyring(t, userSecret), make([]*ecdsa.PrivateKey, userCount)
+	for index := range senders {
+		senders[index] = users.GetKey(uint32(1 + index))
+	}
+	failure := make(chan error)
+	go func() { failure <- d.network.RunTraffic(t.Context(), senders, d.config.Seed) }()
+	t.Cleanup(func() { require.NoError(t, <-failure) })
+}
+
+func (d *deployment) startMapper(t *testing.T, coordinatorFlags ...string) {
+	t.Helper()
+	require.NoError(t, d.network.OpenLinks(t.Context()))
+	directory := httptest.NewServer(d.network)
+	t.Cleanup(directory.Close)
 	processes, ctx, err := cluster.New(t.Context(), cluster.Config{
-		Scenario: config, LogDirectory: t.ArtifactDir(), StateDirectory: t.TempDir(),
+		Scenario: d.config, LogDirectory: t.ArtifactDir(), StateDirectory: t.TempDir(),
 		Launch: cluster.Launch{
-			Programs:         cluster.Programs{Mapper: writeProgram(t, genesisPath)},
-			CoordinatorFlags: []string{"--directory-url", directory.URL, "--relay-model", delay.RelayPushOrAnnounce},
+			Programs:         cluster.Programs{Mapper: writeProgram(t, d.genesisPath)},
+			CoordinatorFlags: append(coordinatorFlags, "--directory-url", directory.URL),
 		},
 	})
 	require.NoError(t, err)
@@ -108,9 +169,9 @@ func startDeployment(t *testing.T, config *scenario.Scenario, accountCount int) 
 	session, err := measure.NewSession(api)
 	require.NoError(t, err)
 	t.Cleanup(session.Close)
-	err = session.WaitForProbers(ctx, config.Mapper.Probers)
+	err = session.WaitForProbers(ctx, d.config.Mapper.Probers)
 	require.NoError(t, cmp.Or(context.Cause(ctx), err))
-	return &deployment{network: network, session: session, api: api, ctx: ctx}
+	d.session, d.api, d.ctx = session, api, ctx
 }
 
 func (d *deployment) runSweep() (measure.SweepResult, error) {

@@ -22,7 +22,7 @@ import (
 func newProberCommand() *cobra.Command {
 	var dialer cancellingDialer
 	command := server.NewProberCommand(func(_, _ string) (protocol.Dialer, error) { return dialer, nil })
-	readSecret := addSecretFlag(command)
+	readSecret := addRequiredSecretFlag(command)
 	genesisPath := command.Flags().String("genesis", "", "genesis file of the private network (required)")
 	cobra.CheckErr(command.MarkFlagRequired("genesis"))
 	runProber := command.RunE
@@ -60,15 +60,22 @@ func loadChain(genesisPath string, secret []byte) (*chain.Chain, error) {
 	return chain.New(&genesis, secret)
 }
 
-// cancellingDialer cancels the prober's context if IndexVersions fails.
+// cancellingDialer cancels the prober's context if its secret has no funded account.
 type cancellingDialer struct {
 	*devp2p.Dialer
 	cancel context.CancelCauseFunc
 }
 
 func (d cancellingDialer) IndexVersions(channel uint64, versions []gossip.Message) error {
-	err := d.Dialer.IndexVersions(channel, versions)
-	if err != nil {
+	return d.checkFunding(d.Dialer.IndexVersions(channel, versions))
+}
+
+func (d cancellingDialer) ConfigureSweep(parameters []byte) error {
+	return d.checkFunding(d.Dialer.ConfigureSweep(parameters))
+}
+
+func (d cancellingDialer) checkFunding(err error) error {
+	if errors.Is(err, chain.ErrAccountNotFunded) {
 		d.cancel(err)
 	}
 	return err

@@ -6,53 +6,119 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/client"
+	"gossipmap/geth/chain"
+	"gossipmap/geth/testnet"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/score"
+	"gossipmap/internal/lab/truth"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/serve/export/evidence"
 	"gossipmap/snapshot"
 )
 
-const smallScenarioPath = "testdata/small.yaml"
-
-var (
-	scenarioPath = flag.String("scenario", smallScenarioPath, "scenario of TestSweepMapsNetwork")
-	seed         = flag.Uint64("seed", 1, "seed of that scenario")
+const (
+	smallScenarioPath  = "testdata/small.yaml"
+	fundedAccountCount = 300
 )
 
-func TestSweepMapsNetwork(t *testing.T) {
+var (
+	scenarioPath    = flag.String("scenario", smallScenarioPath, "scenario of TestSweepMapsNetwork")
+	seed            = flag.Uint64("seed", 1, "seed of that scenario")
+	hiddenNodeCount = flag.Int("hidden-nodes", 3, "further nodes of the scenario's topology that are not listed")
+	relayCount      = flag.Int("relays", 1, "hidden nodes with two links, each between two nodes without a link")
+	relayPairCount  = flag.Int("relay-pairs", 1, "pairs of such nodes in parallel, each of which is close to a different end")
+	emptyBlockCount = flag.Int("empty-blocks", 60, "blocks before the sweep, each of which lowers the base fee by 12.5%")
+)
+
+// loadScenario adds the hidden nodes at the scenario's mean degree.
+func loadScenario(t *testing.T) *scenario.Scenario {
+	t.Helper()
 	config, err := scenario.Load(*scenarioPath, fmt.Sprint("seed=", *seed))
 	require.NoError(t, err)
-	d := startDeployment(t, config, defaultAccountCount)
+	network := &config.Network
+	network.Links += network.Links * *hiddenNodeCount / network.Peers
+	network.Peers += *hiddenNodeCount
+	network.UnreachableFraction = float64(*hiddenNodeCount) / float64(network.Peers)
+	return config
+}
+
+func listRelayGroups() [][]testnet.Relay {
+	const shortDelay = 5 * time.Millisecond
+	groups := slices.Repeat([][]testnet.Relay{{{shortDelay, 4 * shortDelay}}}, *relayCount)
+	for index := range *relayPairCount {
+		longDelay := time.Duration(1+index) * 50 * time.Millisecond
+		groups = append(groups, []testnet.Relay{{shortDelay, longDelay}, {longDelay, shortDelay}})
+	}
+	return groups
+}
+
+func TestSweepMapsNetwork(t *testing.T) {
+	d := newDeployment(t, loadScenario(t), writeGenesis(t, userSecret, userCount), listRelayGroups())
+	d.startMapper(t, d.fundAccounts(t, fundedAccountCount)...)
+	d.startTraffic(t)
 
 	result, err := d.runSweep()
 	require.NoError(t, err)
-	require.Equal(t, measurement.OutcomePublished, result.Record.Outcome, result.Record.Reason)
-	t.Logf("seed %d: %d nodes and %d links mapped in %.0f s, with %d batches and %d layers", config.Seed, config.Network.Peers,
-		config.Network.Links, result.EndedAt.Sub(result.RequestedAt).Seconds(), result.Record.BatchCount, result.Record.LayerCount)
+	record := result.Record
+	require.Equal(t, measurement.OutcomePublished, record.Outcome, record.Reason)
+	t.Logf("seed %d: %d nodes mapped in %.0f s, with %d batches, %d layers and %d gas", *seed, len(d.network.ListNodes()),
+		result.EndedAt.Sub(result.RequestedAt).Seconds(), record.BatchCount, record.LayerCount, record.Cost)
 
-	d.verifyEvidence(t, result.Record.Snapshot)
-	report := d.scoreSnapshot(t, result.Record.Snapshot, config)
+	d.verifyEvidence(t, record.Snapshot)
+	report := d.scoreSnapshot(t, record.Snapshot)
 	t.Logf("false links %d, false absences %d, recall %s, delay coverage %s, median error %.1f ms, median half-width %.1f ms",
-		report.FalseLinks.Count, report.FalseAbsences.Count, report.Recall.AtInstant,
+		report.FalseLinks.Count, report.FalseAbsences.Count, report.Recall.Stable,
 		report.Delay.Coverage, report.Delay.MedianErrorMs, report.Delay.MedianHalfWidthMs)
 	assert.Zero(t, report.FalseLinks)
 	assert.Zero(t, report.FalseAbsences)
 	assert.Empty(t, report.ListBrokenPromises())
-	assert.GreaterOrEqual(t, report.Recall.AtInstant.GetFraction(), 0.99, "recall")
+	assert.GreaterOrEqual(t, report.Recall.Stable.GetFraction(), 0.99, "recall")
 	if *scenarioPath == smallScenarioPath {
-		assert.Equal(t, report.Recall.AtInstant.Total, report.Recall.AtInstant.Count, "links found")
+		assert.Equal(t, report.Recall.Stable.Total, report.Recall.Stable.Count, "links found")
 	}
 	assert.GreaterOrEqual(t, report.Delay.Coverage.GetFraction(), 0.95, "delay coverage")
+	d.checkSettlement(t, record.Cost)
 }
 
-func (d *deployment) scoreSnapshot(t *testing.T, number uint64, config *scenario.Scenario) *score.Report {
+func TestSweepStopsAtGasLimit(t *testing.T) {
+	const maxGas = 20 * chain.GasPerKey
+	d := newDeployment(t, loadTinyScenario(t), writeGenesis(t, userSecret, userCount), nil)
+	d.startMapper(t, append(d.fundAccounts(t, 20), "--max-gas", fmt.Sprint(maxGas))...)
+	result, err := d.runSweep()
+	require.NoError(t, err)
+	require.Equal(t, measurement.OutcomeRefused, result.Record.Outcome)
+	require.Contains(t, result.Record.Reason, "gas")
+	require.LessOrEqual(t, result.Record.Cost, maxGas)
+	d.checkSettlement(t, result.Record.Cost)
+}
+
+// checkSettlement produces blocks until the mapper has no pending transaction, and compares their gas with reportedGas.
+func (d *deployment) checkSettlement(t *testing.T, reportedGas uint64) {
+	t.Helper()
+	addresses, err := newKeyring(t, testSecret).ListAddresses(fundedAccountCount)
+	require.NoError(t, err)
+	node := d.network.ListNodes()[0]
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		require.NoError(c, d.network.ProduceBlock(t.Context(), 0))
+		for _, address := range addresses {
+			require.Equal(c, node.Pool.Nonce(address), node.Pool.PoolNonce(address))
+		}
+	}, 2*time.Minute, 2*time.Second)
+	minedGas := node.SumGas(addresses) - d.fundingGas
+	t.Logf("mined %d gas", minedGas)
+	assert.LessOrEqual(t, minedGas, reportedGas)
+	assert.Greater(t, minedGas, reportedGas/2, "only unreleased batches cost nothing")
+}
+
+func (d *deployment) scoreSnapshot(t *testing.T, number uint64) *score.Report {
 	t.Helper()
 	document, err := d.session.DownloadSnapshot(d.ctx, number)
 	require.NoError(t, err)
@@ -64,7 +130,12 @@ func (d *deployment) scoreSnapshot(t *testing.T, number uint64, config *scenario
 	require.NoError(t, actual.Write(&rows))
 	writeArtifact(t, "snapshot.json", document)
 	writeArtifact(t, "truth.jsonl", rows.Bytes())
-	return score.Evaluate(published, actual, score.Options{Scenario: config})
+	t.Logf("expected false links %.2g, quality %+v", published.Coverage.ExpectedFalseLinks, published.Quality)
+	report := score.Evaluate(published, actual, score.Options{Scenario: d.config})
+	actual.Links = slices.DeleteFunc(actual.Links, func(link truth.Link) bool { return link.DelayMs <= 400 })
+	slow := score.Evaluate(published, actual, score.Options{})
+	t.Logf("links slower than 400 ms: recall %s, delay coverage %s, median error %.1f ms", slow.Recall.Stable, slow.Delay.Coverage, slow.Delay.MedianErrorMs)
+	return report
 }
 
 func (d *deployment) verifyEvidence(t *testing.T, number uint64) {

@@ -1,0 +1,49 @@
+package chain
+
+import (
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/params"
+)
+
+const (
+	// weiPerRank makes go-ethereum's replacement threshold, price*(100+bump)/100
+	// rounded down, an exact quotient. Its rule then equals gossip.Rules.CanReplace.
+	weiPerRank = 100
+	// The mapper's ranks lie between minRank and maxRank. A marker has about half of maxRank.
+	minRank = 1 << 16
+	maxRank = 1 << 21
+	// maxKeyCount is the largest number of nonces in a batch.
+	maxKeyCount = 33
+
+	// GasPerKey is the gas of a transfer without data. One version of each nonce is mined.
+	GasPerKey = params.TxGas
+)
+
+// Prices are those of the network at the start of a sweep, in wei for each unit of gas.
+type Prices struct {
+	// MinTip is the lowest tip that every node's pool accepts.
+	MinTip  *big.Int
+	BaseFee *big.Int
+}
+
+// getFeeCaps returns caps that are proportional to rank. From minRank up they suffice for a block.
+func (p Prices) getFeeCaps(rank uint32) (tipCap, feeCap *big.Int) {
+	return scalePrice(p.MinTip, rank), scalePrice(new(big.Int).Add(p.MinTip, p.BaseFee), rank)
+}
+
+// GetSettlementCaps returns caps that replace any version of a batch.
+func (p Prices) GetSettlementCaps() (tipCap, feeCap *big.Int) { return p.getFeeCaps(maxRank) }
+
+// GetRequiredBalance returns the balance with which a pool accepts the largest batch.
+func (p Prices) GetRequiredBalance() *big.Int {
+	_, feeCap := p.GetSettlementCaps()
+	return feeCap.Mul(feeCap, big.NewInt(maxKeyCount*int64(GasPerKey)))
+}
+
+// scalePrice returns the least multiple of rank*weiPerRank that exceeds price*rank/minRank.
+func scalePrice(price *big.Int, rank uint32) *big.Int {
+	factor := new(big.Int).Div(price, big.NewInt(minRank*weiPerRank))
+	factor.Add(factor, big.NewInt(1))
+	return factor.Mul(factor, big.NewInt(int64(rank)*weiPerRank))
+}
