@@ -11,3 +11,6 @@ type DirectoryEntry struct {
 type Directory struct {
 	Peers []DirectoryEntry `json:"peers"`
 }
+
+// Equal reports whether all fields of the two entries are equal.
+func (e DirectoryEntry) Equal(other DirectoryEntry) bool { return e == other }
