@@ -8,7 +8,7 @@ import (
 )
 
 // initialChannelCapacity fits a batch at the default flood limit.
-const initialChannelCapacity = 8
+const initialChannelCapacity = 9
 
 // channel holds at most one version for each sequence. keys and payloads are
 // parallel and ordered by sequence. Rejecting a version usually reads only keys.
@@ -22,6 +22,9 @@ type channel struct {
 	payloads      []versionPayload
 	// laterSenders holds, by sequence, the further senders of a staged version.
 	laterSenders map[uint32][]ConnectionID
+	// keys and payloads start in these arrays, so that a channel is one contiguous allocation.
+	initialKeys     [initialChannelCapacity]versionKey
+	initialPayloads [initialChannelCapacity]versionPayload
 }
 
 type versionKey struct{ sequence, rank uint32 }
@@ -31,13 +34,15 @@ type versionPayload struct {
 	tag         gossip.Tag
 }
 
-// newChannel returns an empty channel that reuses the buffers of spare.
-func newChannel(id uint64, spare channel) channel {
-	return channel{
-		id:       id,
-		keys:     slices.Grow(spare.keys[:0], initialChannelCapacity),
-		payloads: slices.Grow(spare.payloads[:0], initialChannelCapacity),
+// newChannel returns an empty channel. It reuses spare unless that is nil.
+func newChannel(id uint64, spare *channel) *channel {
+	c := spare
+	if c == nil {
+		c = &channel{}
+		c.keys, c.payloads = c.initialKeys[:], c.initialPayloads[:]
 	}
+	c.id, c.releasedCount, c.keys, c.payloads, c.laterSenders = id, 0, c.keys[:0], c.payloads[:0], nil
+	return c
 }
 
 // findSequence returns the index of sequence, or the index at which to insert it.

@@ -1,68 +1,88 @@
 package peer
 
 import (
+	"math"
 	"time"
 
 	"gossipmap/gossip"
 )
 
-// digestSequenceCount covers a batch at the default flood limit.
-const digestSequenceCount = 10
+// digestSequenceCount makes a Digest two cache lines. A batch of up to 8 messages reads only the first.
+const digestSequenceCount = 24
 
-// Digest summarizes the first sequences of a peer's most recently active channel
-// without pointers. The simulator tests frames against an array of digests, which
-// fits in the processor cache where the pools do not. The zero value holds nothing.
+// Digest recognizes future frames that can have no effect on a peer. The simulator
+// tests frames against an array of digests, which fits in the processor cache
+// where the pools do not. The zero value recognizes none.
+//
+// Invariant: from validFrom until validUntil, the peer holds the sequenceCount
+// sequences from firstSequence, none is staged, and no rank below the
+// corresponding element of minRanks replaces one.
 type Digest struct {
-	channel              uint64
-	expiresAt            time.Duration
-	heldMask, stagedMask uint16
-	ranks                [digestSequenceCount]uint32
-	stagedTagPrefixes    [digestSequenceCount]tagPrefix
+	channel                      uint64
+	validFrom, validUntil        time.Duration
+	firstSequence, sequenceCount uint32
+	minRanks                     [digestSequenceCount]uint32
 }
 
-type tagPrefix [4]byte
-
-func getTagPrefix(tag *gossip.Tag) (prefix tagPrefix) {
-	copy(prefix[:], tag.Bytes())
-	return prefix
-}
-
-// ComputeDigest returns the digest of the current pool.
-func (p *Peer) ComputeDigest() Digest {
-	if len(p.channels) == 0 {
-		return Digest{}
+// IsRedundant returns true only if receiving messages at the time arrival has no effect.
+func (d *Digest) IsRedundant(arrival time.Duration, messages []gossip.Message) bool {
+	if arrival < d.validFrom || arrival >= d.validUntil {
+		return false
 	}
-	latest := &p.channels[len(p.channels)-1]
-	digest := Digest{channel: latest.id, expiresAt: latest.expiresAt}
-	for index, key := range latest.keys {
-		if key.sequence >= digestSequenceCount {
-			break
-		}
-		digest.heldMask |= 1 << key.sequence
-		digest.ranks[key.sequence] = key.rank
-		if index >= latest.releasedCount {
-			digest.stagedMask |= 1 << key.sequence
-			digest.stagedTagPrefixes[key.sequence] = getTagPrefix(&latest.payloads[index].tag)
-		}
-	}
-	return digest
-}
-
-// IsRedundant returns true only if receiving messages at the future time arrival
-// has no effect, provided that the channel is not evicted before then. Later
-// stores cannot invalidate that, because a held rank only increases.
-func (d *Digest) IsRedundant(rules gossip.Rules, arrival time.Duration, messages []gossip.Message) bool {
 	for index := range messages {
 		message := &messages[index]
-		sequence := message.Sequence
-		isHeld := message.Channel == d.channel && arrival < d.expiresAt && d.heldMask>>sequence&1 != 0
-		if !isHeld || rules.CanReplace(message.Rank, d.ranks[sequence]) {
-			return false
-		}
-		// A duplicate of a staged version excludes its sender from the relay.
-		if d.stagedMask>>sequence&1 != 0 && message.Rank == d.ranks[sequence] && getTagPrefix(&message.Tag) == d.stagedTagPrefixes[sequence] {
+		if !d.coversKey(message) || message.Rank >= d.minRanks[message.Sequence-d.firstSequence] {
 			return false
 		}
 	}
 	return true
+}
+
+func (d *Digest) coversKey(message *gossip.Message) bool {
+	return message.Channel == d.channel && message.Sequence-d.firstSequence < d.sequenceCount
+}
+
+// RecordFrame notes, at the time now, that p is certain to receive the non-empty
+// frame at arrival, and before any frame with that arrival that is tested later.
+func (d *Digest) RecordFrame(p *Peer, now, arrival time.Duration, frame []gossip.Message) {
+	first := &frame[0]
+	isCovered := d.coversKey(first) && d.coversKey(&frame[len(frame)-1]) && arrival < d.validUntil
+	if isCovered && (arrival >= d.validFrom || first.Sequence > d.firstSequence) {
+		return
+	}
+	target := p.predictChannel(now, first.Channel)
+	if target == nil || int(first.Sequence) > target.releasedCount {
+		return
+	}
+	d.channel, d.validFrom, d.validUntil, d.firstSequence = first.Channel, arrival, target.expiresAt, first.Sequence
+	held := target.keys[first.Sequence:]
+	for d.sequenceCount = 0; d.sequenceCount < digestSequenceCount; d.sequenceCount++ {
+		sequence, minRank := d.firstSequence+d.sequenceCount, int64(-1)
+		if len(held) > 0 && held[0].sequence == sequence {
+			minRank, held = (int64(held[0].rank)*int64(100+p.rules.ReplaceBumpPercent)+99)/100, held[1:]
+		}
+		if len(frame) > 0 && frame[0].Channel == d.channel && frame[0].Sequence == sequence {
+			// Stored or not, a version leaves nothing that its rank can replace. Only rank 0 replaces itself.
+			rank := int64(frame[0].Rank)
+			minRank, frame = max(minRank, rank+min(rank, 1)), frame[1:]
+		}
+		if minRank < 0 {
+			return
+		}
+		d.minRanks[d.sequenceCount] = uint32(min(minRank, math.MaxUint32))
+	}
+}
+
+// predictChannel returns a channel whose versions and expiry time are lower bounds
+// for the future. It returns nil for a channel that is ignored or close to eviction.
+func (p *Peer) predictChannel(now time.Duration, id uint64) *channel {
+	p.advanceTime(now)
+	switch index := p.findChannel(id); {
+	case index < 0 && !p.isIgnored(id):
+		return &channel{expiresAt: p.getExpiryTime()}
+	case index < 0 || p.heldCount > gossip.MaxHeldMessages/2 && index <= len(p.channels)/2:
+		return nil
+	default:
+		return p.channels[index].channel
+	}
 }

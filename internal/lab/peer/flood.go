@@ -11,52 +11,6 @@ import (
 // seconds close a connection.
 const penaltyPeriodSeconds = 60
 
-// Window counts arrivals in a sliding gossip.FloodWindow. The zero value is empty.
-type Window struct {
-	// arrivals is ordered by time.
-	arrivals []arrival
-	total    int
-}
-
-type arrival struct {
-	at    time.Duration
-	count int
-}
-
-// addArrivals records count arrivals and returns the total in the window that
-// ends at the latest arrival. An arrival exactly one window earlier is outside.
-func (w *Window) addArrivals(at time.Duration, count int) int {
-	if w.arrivals == nil {
-		w.arrivals = make([]arrival, 0, 4)
-	}
-	w.arrivals = append(w.arrivals, arrival{at, count})
-	w.total += count
-	arrivals := w.arrivals
-	for index := len(arrivals) - 1; index > 0 && arrivals[index-1].at > at; index-- {
-		arrivals[index-1], arrivals[index] = arrivals[index], arrivals[index-1]
-	}
-	expiredCount := 0
-	for start := arrivals[len(arrivals)-1].at - gossip.FloodWindow; arrivals[expiredCount].at <= start; expiredCount++ {
-		w.total -= arrivals[expiredCount].count
-	}
-	if expiredCount > 0 {
-		w.removeOldest(expiredCount)
-	}
-	return w.total
-}
-
-// removeOldest compacts a short window in place, which avoids allocation, and
-// reslices a long one, which keeps the cost of a flood linear.
-func (w *Window) removeOldest(count int) {
-	const maxCompactedLength = 16
-	remaining := w.arrivals[count:]
-	if len(remaining) > maxCompactedLength {
-		w.arrivals = remaining
-		return
-	}
-	w.arrivals = w.arrivals[:copy(w.arrivals, remaining)]
-}
-
 // Limiter is the state of one limit on one direction of a connection. A prober
 // connection has two: one for marked messages and one for queries. The zero
 // value belongs to a new connection.

@@ -34,7 +34,7 @@ func (g *Gate) AdmitProber(now time.Duration, sender string) error {
 // ReleaseProber frees the reservation of a closed prober connection.
 func (g *Gate) ReleaseProber() { g.proberCount-- }
 
-// Ban refuses sender, a prober name or a peer ID, for BanDuration.
+// Ban refuses the prober with the name sender for BanDuration.
 func (g *Gate) Ban(now time.Duration, sender string) {
 	if g.bannedUntil == nil {
 		g.bannedUntil = map[string]time.Duration{}
@@ -45,3 +45,13 @@ func (g *Gate) Ban(now time.Duration, sender string) {
 
 // IsBanned reports whether the peer refuses sender.
 func (g *Gate) IsBanned(now time.Duration, sender string) bool { return now < g.bannedUntil[sender] }
+
+// BanPeer refuses links to the peer with the given index for BanDuration.
+func (g *Gate) BanPeer(now time.Duration, index int32) { g.Ban(now, formatPeerName(index)) }
+
+// IsPeerBanned reports whether the peer refuses a link to the peer with the given index.
+func (g *Gate) IsPeerBanned(now time.Duration, index int32) bool {
+	return len(g.bannedUntil) > 0 && g.IsBanned(now, formatPeerName(index))
+}
+
+func formatPeerName(index int32) string { return fmt.Sprint("peer ", index) }

@@ -32,7 +32,7 @@ type ConnectionID uint32
 type Peer struct {
 	// channels is ordered by expiresAt. Lookups start at the end, where the
 	// active channels are; expiry and eviction remove from the start.
-	channels  []channel
+	channels  []channelEntry
 	rules     scenario.PeerRules
 	isSilent  bool
 	heldCount int
@@ -42,8 +42,14 @@ type Peer struct {
 	nextExpiryAt time.Duration
 	// ignored is ordered by until.
 	ignored []ignoredChannel
-	// spare holds the buffers of the last removed channel, for reuse.
-	spare channel
+	// spare is the last removed channel, for reuse, or nil.
+	spare *channel
+}
+
+// channelEntry repeats the ID of a channel, so that a lookup reads contiguous memory.
+type channelEntry struct {
+	id uint64
+	*channel
 }
 
 type ignoredChannel struct {
@@ -65,12 +71,12 @@ func NewGenerated(generated *network.Peer) Peer {
 // GetRules returns the peer's flood limit and replacement bump.
 func (p *Peer) GetRules() gossip.Rules { return p.rules.Rules }
 
-// GetExpiryTime returns when a channel expires whose last store was at storedAt.
-func (p *Peer) GetExpiryTime(storedAt time.Duration) time.Duration {
+// getExpiryTime returns when a channel expires whose last store is now.
+func (p *Peer) getExpiryTime() time.Duration {
 	if p.rules.ChannelExpiry == 0 {
 		return network.Never
 	}
-	return storedAt + p.rules.ChannelExpiry
+	return p.now + p.rules.ChannelExpiry
 }
 
 // Receive applies the storage rules to the messages of one frame, in order, and
@@ -92,7 +98,7 @@ func (p *Peer) Has(now time.Duration, version *gossip.Message) bool {
 	if channelIndex < 0 {
 		return false
 	}
-	channel := &p.channels[channelIndex]
+	channel := p.channels[channelIndex].channel
 	index, isHeld := channel.findSequence(version.Sequence)
 	return isHeld && channel.isSameVersion(index, version)
 }
@@ -104,10 +110,10 @@ func (p *Peer) receiveMessage(sender ConnectionID, message *gossip.Message, rela
 			return
 		}
 		channelIndex = len(p.channels)
-		p.channels = append(p.channels, newChannel(message.Channel, p.spare))
-		p.spare = channel{}
+		p.channels = append(p.channels, channelEntry{message.Channel, newChannel(message.Channel, p.spare)})
+		p.spare = nil
 	}
-	channel := &p.channels[channelIndex]
+	channel := p.channels[channelIndex].channel
 	index, isHeld := channel.findSequence(message.Sequence)
 	switch {
 	case !isHeld:
@@ -115,6 +121,8 @@ func (p *Peer) receiveMessage(sender ConnectionID, message *gossip.Message, rela
 			return
 		}
 		p.heldCount++
+	case index < channel.releasedCount && !p.rules.CanReplace(message.Rank, channel.keys[index].rank):
+		return // the most frequent case, which reads no payload
 	case channel.isSameVersion(index, message):
 		channel.addSender(index, sender)
 		return
@@ -141,7 +149,7 @@ func (p *Peer) findChannel(id uint64) int {
 }
 
 func (p *Peer) markActive(channelIndex int) {
-	p.channels[channelIndex].expiresAt = p.GetExpiryTime(p.now)
+	p.channels[channelIndex].expiresAt = p.getExpiryTime()
 	if lastIndex := len(p.channels) - 1; channelIndex < lastIndex {
 		active := p.channels[channelIndex]
 		copy(p.channels[channelIndex:], p.channels[channelIndex+1:])
@@ -151,7 +159,7 @@ func (p *Peer) markActive(channelIndex int) {
 
 func (p *Peer) removeOldestChannel() {
 	p.heldCount -= len(p.channels[0].keys)
-	p.spare, p.channels[0] = p.channels[0], channel{}
+	p.spare, p.channels[0] = p.channels[0].channel, channelEntry{}
 	p.channels = p.channels[1:]
 }
 

@@ -144,37 +144,23 @@ func (r *referencePeer) receiveFrame(sender ConnectionID, messages frame) map[Co
 	return frames
 }
 
-// The peer under test does not receive the frames that its digest calls redundant.
-func TestPeerAndDigestMatchReference(t *testing.T) {
+func TestPeerMatchesReference(t *testing.T) {
 	messageGenerator := rapid.Custom(func(t *rapid.T) gossip.Message {
 		return newMessage(1, rapid.Uint32Range(0, 4).Draw(t, "sequence"),
 			rapid.SampledFrom([]uint32{100, 105, 110, 121}).Draw(t, "rank"), rapid.SampledFrom([]string{"a", "b"}).Draw(t, "tag"))
 	})
 	rapid.Check(t, func(t *rapid.T) {
-		p, usesDigest := newTestPeer(), rapid.Bool().Draw(t, "usesDigest")
+		p := newTestPeer()
 		reference := referencePeer{map[uint32]gossip.Message{}, map[gossip.Message]bool{}, map[ConnectionID]map[gossip.Message]bool{0: {}, 1: {}, 2: {}}}
 		for range 30 {
 			sender, messages := ConnectionID(rapid.IntRange(0, 2).Draw(t, "sender")), rapid.SliceOfN(messageGenerator, 1, 3).Draw(t, "frame")
-			var relay Relay
-			if digest := p.ComputeDigest(); !usesDigest || !digest.IsRedundant(p.GetRules(), 0, messages) {
-				relay = p.Receive(0, sender, messages)
-			}
+			relay := p.Receive(0, sender, messages)
 			expected := reference.receiveFrame(sender, messages)
 			for connection := range reference.sent {
 				require.Equal(t, expected[connection], append(frame(nil), relay.SelectMessages(connection)...))
 			}
 		}
 	})
-}
-
-func TestDigestCoversOnlyItsChannelUntilExpiry(t *testing.T) {
-	p, versions := newTestPeer(), newSequences(1, 0, 12)
-	p.Receive(0, 1, versions)
-	digest := p.ComputeDigest()
-	assert.True(t, digest.IsRedundant(p.GetRules(), time.Second, versions[:digestSequenceCount]))
-	assert.False(t, digest.IsRedundant(p.GetRules(), time.Second, versions))
-	assert.False(t, digest.IsRedundant(p.GetRules(), gossip.ChannelExpiry, versions[:1]))
-	assert.False(t, digest.IsRedundant(p.GetRules(), time.Second, newSequences(2, 0, 0)))
 }
 
 // BenchmarkBatch is the work of a peer of degree 17 for one batch of six layers.

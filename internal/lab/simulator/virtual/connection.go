@@ -88,7 +88,7 @@ func (c *Connection) SendMessages(messages []gossip.Message) {
 }
 
 // SendQuery sends Has for at most gossip.MaxVersionsPerQuery versions, or Ping if
-// there are none. handleAnswer is not called if the frame is dropped.
+// there are none. handleAnswer is not called if the frame is dropped or the connection closes first.
 func (c *Connection) SendQuery(versions []gossip.Message, handleAnswer func(held []bool)) {
 	c.sendOn(&c.toPeer, func() {
 		if !c.isAccepted {
@@ -103,7 +103,11 @@ func (c *Connection) SendQuery(versions []gossip.Message, handleAnswer func(held
 			for index := range versions {
 				held[index] = c.node.pool.Has(n.now, &versions[index])
 			}
-			c.sendOn(&c.toProber, func() { handleAnswer(held) })
+			c.sendOn(&c.toProber, func() {
+				if c.isAccepted {
+					handleAnswer(held)
+				}
+			})
 		}
 	})
 }
@@ -119,11 +123,14 @@ func (c *Connection) sendOn(direction *path, handleArrival func()) {
 }
 
 func (c *Connection) sendEcho(frame []gossip.Message) {
-	c.sendOn(&c.toProber, func() {
-		if c.client.HandleEcho != nil {
-			c.client.HandleEcho(frame)
-		}
-	})
+	c.network.queue.Push(c.network.drawArrival(&c.toProber), event{connection: c, messages: frame})
+}
+
+// deliverEcho discards a frame that was in flight when the connection closed.
+func (c *Connection) deliverEcho(frame []gossip.Message) {
+	if c.isAccepted && c.client.HandleEcho != nil {
+		c.client.HandleEcho(frame)
+	}
 }
 
 func (c *Connection) acceptOrRefuse() {

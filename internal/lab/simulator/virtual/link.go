@@ -7,7 +7,6 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/lab/network"
 	"gossipmap/internal/lab/peer"
-	"gossipmap/internal/lab/scenario"
 )
 
 // path is one direction of a FIFO connection.
@@ -19,8 +18,8 @@ type path struct {
 // is sent, so the sender keeps the receiver's limiter, in sequential memory.
 type outboundLink struct {
 	path
-	limiter                  peer.Limiter
-	receiverIndex, linkIndex int32
+	limiter                              peer.Limiter
+	receiverIndex, linkIndex, floodLimit int32
 	// isClosing is true if a frame in flight makes the receiver close the link.
 	isClosing bool
 }
@@ -32,8 +31,18 @@ func (n *Network) drawArrival(p *path) time.Duration {
 
 func (n *Network) openLink(link network.Link) {
 	a, b := n.nodes[link.A], n.nodes[link.B]
-	a.links = append(a.links, outboundLink{path: path{delay: link.Delay}, receiverIndex: link.B, linkIndex: link.Index})
-	b.links = append(b.links, outboundLink{path: path{delay: link.Delay}, receiverIndex: link.A, linkIndex: link.Index})
+	if a.gate.IsPeerBanned(n.now, link.B) || b.gate.IsPeerBanned(n.now, link.A) {
+		n.history.RecordDisconnect(link.Index, n.now)
+		return
+	}
+	a.links, b.links = append(a.links, newOutboundLink(link, b)), append(b.links, newOutboundLink(link, a))
+}
+
+func newOutboundLink(link network.Link, receiver *node) outboundLink {
+	return outboundLink{
+		path: path{delay: link.Delay}, receiverIndex: receiver.index, linkIndex: link.Index,
+		floodLimit: int32(receiver.pool.GetRules().FloodLimit),
+	}
 }
 
 func (n *Network) removeLink(link network.Link) {
@@ -45,7 +54,6 @@ func (n *Network) removeLink(link network.Link) {
 // receiveFrame applies messages that passed the flood limit, and sends the relay.
 func (n *Network) receiveFrame(receiver *node, sender peer.ConnectionID, messages []gossip.Message) {
 	relay := receiver.pool.Receive(n.now, sender, messages)
-	n.filters[receiver.index].digest = receiver.pool.ComputeDigest()
 	if len(relay.Messages) == 0 {
 		return
 	}
@@ -62,59 +70,41 @@ func (n *Network) receiveFrame(receiver *node, sender peer.ConnectionID, message
 	}
 }
 
+// sendFrame counts every frame, but schedules only those that can have an effect.
+// Most cannot, so this is the simulator's main saving.
 func (n *Network) sendFrame(link *outboundLink, frame []gossip.Message) {
-	arrival, filter := n.drawArrival(&link.path), &n.filters[link.receiverIndex]
-	acceptedCount, mustClose := n.meter.AdmitLinkMessages(&link.limiter, filter.rules.FloodLimit, arrival, len(frame))
-	accepted := frame[:acceptedCount]
+	arrival, digest := n.drawArrival(&link.path), &n.digests[link.receiverIndex]
+	acceptedCount, mustClose := n.meter.AdmitLinkMessages(&link.limiter, int(link.floodLimit), arrival, len(frame))
 	// A disconnect can lose the frame that made another one redundant. Drops precede it.
-	if n.meter.Counters.LinkFloodDrops == 0 && !n.deliversAllFrames && filter.isRedundant(arrival, accepted) {
+	usesDigest := n.meter.Counters.LinkFloodDrops == 0 && !n.deliversAllFrames
+	if usesDigest && digest.IsRedundant(arrival, frame) {
 		return
 	}
-	receiver, linkIndex := n.nodes[link.receiverIndex], link.linkIndex
-	if n.scheduleChurn(arrival); n.history.Links[linkIndex].Down <= arrival {
+	if n.scheduleChurn(arrival); n.history.Links[link.linkIndex].Down <= arrival {
 		return
 	}
-	link.isClosing = mustClose
-	filter.recordScheduledFrame(arrival, accepted)
-	n.scheduleAt(arrival, func() {
-		if n.meter.Counters.FloodDisconnects > 0 && n.history.Links[linkIndex].Down <= n.now {
-			return
-		}
-		if mustClose {
-			n.history.RecordDisconnect(linkIndex, n.now)
-			n.removeLink(n.history.Links[linkIndex])
-		}
-		n.receiveFrame(receiver, peer.ConnectionID(linkIndex), accepted)
+	if usesDigest {
+		digest.RecordFrame(&n.nodes[link.receiverIndex].pool, n.now, arrival, frame)
+	}
+	n.queue.Push(arrival, event{messages: frame[:acceptedCount], receiverIndex: link.receiverIndex, linkIndex: link.linkIndex})
+	if mustClose {
+		n.scheduleDisconnect(link, arrival)
+	}
+}
+
+func (n *Network) deliverLinkFrame(frame *event) {
+	if n.meter.Counters.FloodDisconnects == 0 || n.history.Links[frame.linkIndex].Down > n.now {
+		n.receiveFrame(n.nodes[frame.receiverIndex], peer.ConnectionID(frame.linkIndex), frame.messages)
+	}
+}
+
+// scheduleDisconnect makes the receiver close the link and ban the sender.
+func (n *Network) scheduleDisconnect(outbound *outboundLink, at time.Duration) {
+	outbound.isClosing = true
+	link, receiver := n.history.Links[outbound.linkIndex], n.nodes[outbound.receiverIndex]
+	n.scheduleAt(at, func() {
+		receiver.gate.BanPeer(at, link.A+link.B-receiver.index)
+		n.history.RecordDisconnect(link.Index, at)
+		n.removeLink(link)
 	})
-}
-
-// frameFilter recognizes frames that can have no effect on one peer. Most frames
-// are of that kind, and not scheduling them is the simulator's main saving.
-type frameFilter struct {
-	// A version of sequence 0 with releaseRank arrives on releaseChannel at releaseAt.
-	releaseChannel uint64
-	releaseAt      time.Duration
-	releaseRank    uint32
-	rules          scenario.PeerRules
-	digest         peer.Digest
-}
-
-func (f *frameFilter) isRedundant(arrival time.Duration, frame []gossip.Message) bool {
-	if f.isPreceded(arrival, &frame[0]) {
-		frame = frame[1:]
-	}
-	return f.digest.IsRedundant(f.rules.Rules, arrival, frame)
-}
-
-func (f *frameFilter) recordScheduledFrame(arrival time.Duration, frame []gossip.Message) {
-	if len(frame) > 0 && frame[0].Sequence == 0 && !f.isPreceded(arrival, &frame[0]) {
-		f.releaseChannel, f.releaseAt, f.releaseRank = frame[0].Channel, arrival, frame[0].Rank
-	}
-}
-
-// isPreceded reports whether message is a release that arrives after one of the
-// same rank. Rank 0 is exempt, because it replaces itself.
-func (f *frameFilter) isPreceded(arrival time.Duration, message *gossip.Message) bool {
-	return message.Sequence == 0 && message.Channel == f.releaseChannel && message.Rank == f.releaseRank && message.Rank > 0 &&
-		f.releaseAt <= arrival && (f.rules.ChannelExpiry == 0 || arrival < f.releaseAt+f.rules.ChannelExpiry)
 }

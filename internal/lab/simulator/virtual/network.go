@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"gossipmap/gossip"
+	"gossipmap/internal/lab/eventqueue"
 	"gossipmap/internal/lab/network"
 	"gossipmap/internal/lab/peer"
 	"gossipmap/internal/lab/scenario"
@@ -18,13 +19,13 @@ import (
 
 // Network is a running network.
 type Network struct {
-	scheduler
-	config  scenario.Network
-	history *network.Network
-	random  *rand.Rand
-	meter   *peer.Meter
-	// filters and nodes have the indexes of history.Peers.
-	filters   []frameFilter
+	now, churnDrawnUntil time.Duration
+	config               scenario.Network
+	history              *network.Network
+	random               *rand.Rand
+	meter                *peer.Meter
+	// digests and nodes have the indexes of history.Peers.
+	digests   []peer.Digest
 	nodes     []*node
 	endpoints map[string]endpoint
 	// directory caches the entries of directoryTime. It is replaced on every change.
@@ -32,6 +33,7 @@ type Network struct {
 	directoryTime time.Duration
 	// deliversAllFrames disables the omission of redundant frames, for tests.
 	deliversAllFrames bool
+	queue             eventqueue.Queue[event]
 }
 
 // node is a peer with its connections.
@@ -69,12 +71,6 @@ func New(config *scenario.Scenario) (*Network, error) {
 	return n, nil
 }
 
-// AdvanceTime runs all events of the next duration. An event must not call it.
-func (n *Network) AdvanceTime(duration time.Duration) {
-	n.scheduleChurn(n.now + duration)
-	n.runUntil(n.now + duration)
-}
-
 // convertToWall returns the time by which truths and snapshots name a virtual time.
 func convertToWall(at time.Duration) time.Time {
 	return time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC).Add(at)
@@ -102,9 +98,13 @@ func (n *Network) GetCounters() truth.Counters { return n.meter.Counters }
 // BuildTruth returns the history of the network up to now.
 func (n *Network) BuildTruth() *truth.Truth { return n.history.BuildTruth(convertToWall(0), n.now) }
 
-// scheduleChurn makes the history complete up to the scheduler slot of until.
+// scheduleChurn makes the history complete up to until.
 func (n *Network) scheduleChurn(until time.Duration) {
-	for _, event := range n.history.DrawEvents(until + 1<<slotBits) {
+	if until < n.churnDrawnUntil {
+		return
+	}
+	n.churnDrawnUntil = until + time.Second
+	for _, event := range n.history.DrawEvents(n.churnDrawnUntil) {
 		n.scheduleAt(event.At, func() { n.applyChurn(event) })
 	}
 }
@@ -129,7 +129,7 @@ func (n *Network) applyChurn(event network.Event) {
 
 func (n *Network) addNode(joined network.Peer) {
 	added := &node{index: joined.Index, pool: peer.NewGenerated(&joined)}
-	n.nodes, n.filters = append(n.nodes, added), append(n.filters, frameFilter{rules: joined.Rules})
+	n.nodes, n.digests = append(n.nodes, added), append(n.digests, peer.Digest{})
 	for _, id := range joined.ListIDs() {
 		n.endpoints[id] = endpoint{node: added, region: joined.Region}
 	}

@@ -47,27 +47,6 @@ func (c *recordingClient) sendRelease(channel int) {
 	c.SendMessages([]gossip.Message{{Channel: uint64(channel), Rank: 100}})
 }
 
-func TestSchedulerRunsEachEventInItsSlot(t *testing.T) {
-	s, random, runCount := &scheduler{}, rand.New(rand.NewPCG(1, 1)), 0
-	var scheduleChain func(length int)
-	scheduleChain = func(length int) {
-		delay := time.Duration(random.Int64N(1 << random.IntN(35)))
-		due := s.now + delay
-		s.ScheduleAfter(delay, func() {
-			require.True(t, s.now >= due && s.now < due+1<<slotBits, "ran at %v, due at %v", s.now, due)
-			if runCount++; length > 1 {
-				scheduleChain(length - 1)
-			}
-		})
-	}
-	for range 1000 {
-		scheduleChain(5)
-		s.runUntil(s.now + time.Duration(random.Int64N(1<<random.IntN(28))))
-	}
-	s.runUntil(s.now + 2*time.Minute)
-	assert.Equal(t, 5000, runCount)
-}
-
 func TestEchoArrivesAfterLegsAndLinkDelay(t *testing.T) {
 	n := startNetwork(t)
 	sender, receiver := dialPeer(n, 0, "p0"), dialPeer(n, 1, "p1")
@@ -178,6 +157,5 @@ func TestOmittingRedundantFramesChangesNoEcho(t *testing.T) {
 	echoes, times := runTraffic(false)
 	require.Greater(t, len(slices.Concat(echoes...)), 1000)
 	require.True(t, slices.EqualFunc(expectedEchoes, echoes, slices.Equal))
-	// An event runs up to one slot late, depending on the other events in the slot.
-	assert.InDeltaSlice(t, slices.Concat(expectedTimes...), slices.Concat(times...), 4<<slotBits)
+	assert.Equal(t, expectedTimes, times)
 }
