@@ -81,7 +81,9 @@ func TestDirectoryLagsPeerChurn(t *testing.T) {
 		}
 	}
 	isClosed := func(c *client) bool { return len(c.closed) > 0 }
-	l.waitUntil(func() bool { return !slices.Equal(initial, l.listPeers()) && slices.ContainsFunc(clients, isClosed) })
+	l.waitUntil(func() bool {
+		return !slices.EqualFunc(initial, l.listPeers(), gossip.DirectoryEntry.Equal) && slices.ContainsFunc(clients, isClosed)
+	})
 	require.ErrorContains(t, <-clients[slices.IndexFunc(clients, isClosed)].closed, "the peer has left")
 
 	const clockTolerance = 500 * time.Millisecond
