@@ -1,55 +1,41 @@
 package scenario
 
 import (
-	"encoding/csv"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
+	"strconv"
 	"strings"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
-// maxHeaderRowCount is the number of leading rows that can be titles or a header.
-const maxHeaderRowCount = 5
-
-var (
-	columnNamePattern = regexp.MustCompile(
-		`(?i)^(a\|b|u\|v|(source|src|from).*\|(target|dst|dest|sink|to).*|(node|peer|id|vertex)[ _-]?[a1]\|(node|peer|id|vertex)[ _-]?[b2])$`)
-	spreadsheetErrorPattern = regexp.MustCompile(`^([^#,;\s]*[,;\s]+)?"?#(N/A|[A-Z/0]+[!?])`)
-	quotedTextPattern       = regexp.MustCompile(`"[^"]*"`)
-	// ignoredTextPattern matches a comment, a spreadsheet's separator hint, or the
-	// attribute dictionary that NetworkX appends.
-	ignoredTextPattern = regexp.MustCompile(`^(%|"#|sep=).*|(^|\s)[#{].*`)
-)
-
-type edgeRow struct {
-	lineNumber int
-	fields     []string
-}
+var errNoLink = errors.New("the edge list contains no link")
 
 // parseEdgeList returns the distinct undirected links of an edge list, and its
-// peer count. Peers are numbered in order of appearance. Self-loops and columns
-// after the second are ignored.
+// peer count. Peers are numbered in order of appearance. Self-loops are ignored.
 func parseEdgeList(content []byte) (edges [][2]int32, peerCount int, err error) {
-	rows, err := splitRows(content)
+	rows, comment, err := splitRows(content)
 	if err != nil {
 		return nil, 0, err
 	}
+	if rows, err = selectIDColumns(rows, comment); err != nil {
+		return nil, 0, err
+	}
+	if err := checkOutlierRows(rows); err != nil {
+		return nil, 0, err
+	}
 	indexes, seen := map[string]int32{}, map[[2]int32]bool{}
-	for _, row := range rows[countHeaderRows(rows):] {
-		if len(row.fields) < 2 || row.fields[0] == "" || row.fields[1] == "" {
-			return nil, 0, fmt.Errorf("line %d has the fields %.60q; expected two peer ids", row.lineNumber, row.fields)
-		}
-		for _, id := range row.fields {
+	for _, row := range rows {
+		var ends [2]int32
+		for end, id := range row.fields {
+			if integer := strings.TrimSuffix(id, ".0"); isInteger(integer) { // pandas can write one column as floats
+				id = integer
+			}
 			if _, found := indexes[id]; !found {
 				indexes[id] = int32(len(indexes))
 			}
+			ends[end] = indexes[id]
 		}
-		a, b := indexes[row.fields[0]], indexes[row.fields[1]]
-		if edge := [2]int32{min(a, b), max(a, b)}; a != b && !seen[edge] {
+		if edge := [2]int32{min(ends[0], ends[1]), max(ends[0], ends[1])}; edge[0] != edge[1] && !seen[edge] {
 			seen[edge] = true
 			edges = append(edges, edge)
 		}
@@ -58,105 +44,60 @@ func parseEdgeList(content []byte) (edges [][2]int32, peerCount int, err error) 
 		}
 	}
 	if len(edges) == 0 {
-		return nil, 0, errors.New("the edge list contains no link")
+		return nil, 0, errNoLink
 	}
 	return edges, len(indexes), nil
 }
 
-// splitRows returns the first two fields of each line that has content.
-func splitRows(content []byte) ([]edgeRow, error) {
-	decoded, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
-	if err != nil || slices.Contains(decoded, 0) {
-		return nil, errors.New("the edge list is not text; expected UTF-8, or UTF-16 with a byte order mark")
+// checkOutlierRows refuses a first row that can be the counts of the others, and a single
+// row of another form, such as a total.
+func checkOutlierRows(rows []edgeRow) error {
+	if len(rows) < 3 {
+		return nil
 	}
-	var rows []edgeRow
-	lineNumber := 0
-	for line := range strings.Lines(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(decoded))) {
-		lineNumber++
-		line = strings.TrimSpace(line)
-		if strings.ContainsAny(line, "#%{=") {
-			if spreadsheetErrorPattern.MatchString(line) {
-				return nil, fmt.Errorf("line %d is %.60q; expected a peer id in place of the spreadsheet error", lineNumber, line)
-			}
-			line = ignoredTextPattern.ReplaceAllString(line, "")
-		}
-		if strings.Trim(line, ",;\" \t") == "" {
-			continue
-		}
-		fields, err := splitFields(line)
-		if err != nil {
-			return nil, fmt.Errorf("line %d is %.60q: %w", lineNumber, line, errors.Unwrap(err))
-		}
-		if rows = append(rows, edgeRow{lineNumber, fields[:min(2, len(fields))]}); len(rows) > 2*maxLinkCount {
-			return nil, fmt.Errorf("line %d exceeds the limit of %d rows", lineNumber, 2*maxLinkCount)
+	first, linkCount := rows[0], strconv.Itoa(len(rows)-1)
+	if first.fields[1] == linkCount {
+		if ids := collectValues(rows[1:], 0, 1); !ids[linkCount] && first.fields[0] == strconv.Itoa(len(ids)) {
+			return fmt.Errorf("line %d has the fields %q, which can be the peer and link counts; remove it, or move it down if it is a link",
+				first.lineNumber, first.fields)
 		}
 	}
-	return rows, nil
+	hasText := func(row edgeRow) bool { return !isInteger(row.fields[0]) || !isInteger(row.fields[1]) }
+	index := slices.IndexFunc(rows, hasText)
+	if index < 0 || slices.ContainsFunc(rows[index+1:], hasText) {
+		index = len(rows) - 1
+	}
+	if differsInForm(rows[index], slices.Concat(rows[:index], rows[index+1:])) {
+		return fmt.Errorf("line %d has the fields %.60q; expected ids of the same form as on all other lines", rows[index].lineNumber, rows[index].fields)
+	}
+	return nil
 }
 
-func splitFields(line string) ([]string, error) {
-	if !strings.ContainsAny(line, "\t;,\"") {
-		return strings.Fields(line), nil
-	}
-	separator, unquoted := ' ', quotedTextPattern.ReplaceAllString(line, "")
-	for _, candidate := range ",;\t" { // in ascending precedence
-		if strings.ContainsRune(unquoted, candidate) {
-			separator = candidate
-		}
-	}
-	fields := strings.Split(line, string(separator))
-	if separator == '\t' { // repeated tabs align columns
-		fields = slices.DeleteFunc(fields, func(field string) bool { return field == "" })
-	}
-	if strings.Contains(line, `"`) {
-		reader := csv.NewReader(strings.NewReader(line))
-		reader.Comma, reader.TrimLeadingSpace = separator, true
-		var err error
-		if fields, err = reader.Read(); err != nil {
-			return nil, err
-		}
-	}
-	for index, field := range fields {
-		fields[index] = strings.TrimSpace(field)
-	}
-	return fields, nil
-}
-
-// countHeaderRows returns the number of leading rows that are not links. They
-// end with a row of usual column names, or with the last row that lacks the form
-// (two integers, or two ids with digits) of all later rows. A row that shares an
-// id with a later row is a link.
-func countHeaderRows(rows []edgeRow) int {
-	const digits = "0123456789"
-	isInteger := func(id string) bool { return strings.Trim(id, digits) == "" }
-	hasDigit := func(id string) bool { return strings.ContainsAny(id, digits) }
-	for count := min(maxHeaderRowCount, len(rows)); count > 0; count-- {
-		last, body := rows[count-1:count], rows[count:]
-		differsInForm := func(form func(string) bool) bool {
-			return len(body) > 0 && !matchAllIDs(last, form) && matchAllIDs(body, form)
-		}
-		isHeader := columnNamePattern.MatchString(strings.Join(last[0].fields, "|")) || differsInForm(isInteger) || differsInForm(hasDigit)
-		containsLink := slices.ContainsFunc(rows[:count], func(row edgeRow) bool { return matchAllIDs([]edgeRow{row}, isInteger) })
-		if isHeader && !containsLink && !haveCommonID(rows[:count], body) {
-			return count
-		}
-	}
-	return 0
-}
-
-func haveCommonID(header, body []edgeRow) bool {
-	return !matchAllIDs(header, func(name string) bool {
-		return matchAllIDs(body, func(id string) bool { return id != name })
-	})
-}
-
-func matchAllIDs(rows []edgeRow, predicate func(id string) bool) bool {
+// collectValues returns the distinct values in columns.
+func collectValues(rows []edgeRow, columns ...int) map[string]bool {
+	values := map[string]bool{}
 	for _, row := range rows {
-		for _, id := range row.fields {
-			if !predicate(id) {
-				return false
+		for _, column := range columns {
+			if value := row.getField(column); value != "" {
+				values[value] = true
 			}
 		}
 	}
-	return true
+	return values
+}
+
+const digits = "0123456789"
+
+func isInteger(id string) bool { return id != "" && strings.Trim(id, digits) == "" }
+
+func hasDigit(id string) bool { return strings.ContainsAny(id, digits) }
+
+// differsInForm reports whether row lacks a form (integers, or ids with digits) that the
+// first two fields of all others have.
+func differsInForm(row edgeRow, others []edgeRow) bool {
+	differs := func(form func(string) bool) bool {
+		lacksForm := func(r edgeRow) bool { return !form(r.getField(0)) || !form(r.getField(1)) }
+		return lacksForm(row) && !slices.ContainsFunc(others, lacksForm)
+	}
+	return len(others) > 0 && (differs(isInteger) || differs(hasDigit))
 }
