@@ -3,19 +3,22 @@ package server
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"net"
+	"net/url"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"gossipmap/internal/coordinator"
+	"gossipmap/internal/leader"
 	"gossipmap/internal/platform/security"
 	"gossipmap/internal/serve/api"
 	"gossipmap/internal/storage/archive"
 	"gossipmap/internal/storage/replica"
+	"gossipmap/protocol"
 )
 
 const (
@@ -28,13 +31,16 @@ type coordinatorOptions struct {
 	config                    coordinator.Config
 	replica                   replica.Config
 	apiAddress, proberAddress string
+	directoryURL              string
+	leaderConfig              *leader.Config
+	newPreparer               func() (protocol.Preparer, error)
 	publicRead                bool
 }
 
-// NewCoordinatorCommand returns the command that runs a coordinator. peersExpireChannels
-// describes the program's peer protocol, and is the default of --exclusive-channels.
-func NewCoordinatorCommand(peersExpireChannels bool) *cobra.Command {
-	var o coordinatorOptions
+// NewCoordinatorCommand returns the command that runs a coordinator. newPreparer may
+// be nil, and may return nil.
+func NewCoordinatorCommand(capabilities protocol.Capabilities, newPreparer func() (protocol.Preparer, error)) *cobra.Command {
+	o := coordinatorOptions{newPreparer: newPreparer}
 	command := &cobra.Command{
 		Use:   "coordinator",
 		Short: "Run a coordinator",
@@ -42,7 +48,8 @@ func NewCoordinatorCommand(peersExpireChannels bool) *cobra.Command {
 		RunE:  func(command *cobra.Command, _ []string) error { return o.run(command) },
 	}
 	o.addFlags(command)
-	flags, settings := command.Flags(), &o.config.Settings
+	flags := command.Flags()
+	o.leaderConfig = leader.NewConfig(flags, capabilities)
 	flags.StringVar(&o.replica.DataDirectory, "data-directory", "", "directory of the replicated store (required)")
 	flags.StringToStringVar(&o.replica.Members, "members", nil, "NAME=HOST:PORT Raft addresses of all coordinators (required)")
 	flags.StringVar(&o.replica.ListenAddress, "raft-listen", "", "address for other coordinators (default: this member's address in --members)")
@@ -51,21 +58,7 @@ func NewCoordinatorCommand(peersExpireChannels bool) *cobra.Command {
 	flags.StringVar(&o.apiAddress, "api-listen", defaultAPIAddress, "address of the HTTP API and the web page")
 	flags.StringVar(&o.config.APIURL, "api-url", "", "URL at which other coordinators reach the API (default: from --api-listen)")
 	flags.BoolVar(&o.publicRead, "public-read", false, "serve maps without a token")
-	flags.StringVar(&o.config.DirectoryURL, "directory-url", "", "URL of the peer directory (required)")
-	flags.DurationVar(&o.config.SweepInterval, "sweep-interval", 6*time.Hour, "period of scheduled sweeps; 0 disables them")
-	flags.DurationVar(&o.config.Retention, "retention", 7*24*time.Hour, "how long observations of unpublished sweeps are kept")
-	flags.IntVar(&o.config.MinProbers, "min-probers", 2, "refuse a sweep with fewer working probers")
-	flags.IntVar(&o.config.MaxProberConnections, "max-prober-connections", 8000, "refuse a sweep that needs more peer connections per prober")
-	flags.IntVar(&settings.FloodLimit, "flood-limit", 10, "the network's limit on marked messages per second and connection")
-	flags.IntVar(&settings.ReplaceBumpPercent, "replace-bump-percent", 10, "the network's rank increase for a replacement")
-	flags.IntVar(&settings.Budget, "budget", 0, "marked messages per second that a peer may get (default: --flood-limit)")
-	flags.DurationVar(&settings.MaxLinkDelay, "max-link-delay", 3*time.Second, "longest assumed link delay; a slower link may be missed")
-	flags.Float64Var(&settings.MaxFalseLinks, "max-false-links", 0.05, "refuse a map with a higher expected number of false links")
-	flags.BoolVar(&settings.ExclusiveChannels, "exclusive-channels", peersExpireChannels,
-		"prove links on channels that have expired at hidden relays; needs peers that expire channels after 60s")
-	flags.DurationVar(&settings.MaxWindow, "max-window", 6*time.Hour, "refuse a sweep that takes longer")
-	flags.StringVar(&settings.Planner, "planner", "", "planning strategy (default: adaptive)")
-	flags.StringVar(&settings.RelayModel, "relay-model", "", "how peers relay, for delay estimates (default: immediately)")
+	flags.StringVar(&o.directoryURL, "directory-url", "", "URL of the peer directory (required)")
 	for _, name := range []string{"data-directory", "members", "directory-url"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
@@ -77,8 +70,7 @@ func (o *coordinatorOptions) run(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	o.config.Settings.Budget = cmp.Or(o.config.Settings.Budget, o.config.Settings.FloodLimit)
-	if err := o.config.Validate(); err != nil {
+	if err := o.resolveConfig(); err != nil {
 		return err
 	}
 	o.replica.ListenAddress = cmp.Or(o.replica.ListenAddress, o.replica.Members[o.name])
@@ -99,6 +91,18 @@ func (o *coordinatorOptions) run(command *cobra.Command) error {
 		err = nil // a signal requested the shutdown
 	}
 	return errors.Join(cmp.Or(node.Err(), err), node.Close())
+}
+
+func (o *coordinatorOptions) resolveConfig() (err error) {
+	if parsed, err := url.Parse(o.directoryURL); err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return fmt.Errorf("directory-url is %q, expected an http or https URL", o.directoryURL)
+	}
+	o.config.Config = *o.leaderConfig
+	o.config.OpenDirectory = func() leader.DirectoryReader { return coordinator.OpenDirectory(o.directoryURL) }
+	if o.newPreparer != nil {
+		o.config.Preparer, err = o.newPreparer()
+	}
+	return cmp.Or(err, o.config.Resolve())
 }
 
 func (o *coordinatorOptions) serve(command *cobra.Command, node *replica.Node, credentials *security.Credentials) error {

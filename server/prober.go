@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"gossipmap/internal/platform/security"
-	probe "gossipmap/internal/prober"
+	"gossipmap/internal/prober/daemon"
 	"gossipmap/protocol"
 )
 
@@ -43,7 +43,7 @@ func NewProberCommand(newDialer func(name, region string) (protocol.Dialer, erro
 
 type proberOptions struct {
 	identity
-	config         probe.Config
+	config         daemon.Config
 	metricsAddress string
 }
 
@@ -62,7 +62,7 @@ func (o *proberOptions) run(command *cobra.Command) error {
 	if tlsConfig := credentials.ClientTLS(); tlsConfig != nil {
 		o.config.CoordinatorDialer = &tls.Dialer{NetDialer: dialer, Config: tlsConfig}
 	}
-	prober, err := probe.New(o.config)
+	prober, err := daemon.New(o.config)
 	if err != nil {
 		return err
 	}
@@ -83,7 +83,7 @@ func (o *proberOptions) run(command *cobra.Command) error {
 	return group.Wait()
 }
 
-func newProberHandler(prober *probe.Prober, gatherer prometheus.Gatherer, access security.Access) http.Handler {
+func newProberHandler(prober *daemon.Daemon, gatherer prometheus.Gatherer, access security.Access) http.Handler {
 	metrics := promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{})
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})

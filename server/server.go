@@ -15,12 +15,21 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
 
+	"gossipmap/internal/cli"
 	"gossipmap/internal/platform/security"
 	"gossipmap/internal/serve/api"
 )
 
 // shutdownTimeout is how long open HTTP requests may delay a shutdown.
 const shutdownTimeout = 2 * time.Second
+
+// Execute runs the program of the given name, which has the client commands of gossipmap
+// and commands, and returns its exit code.
+func Execute(name string, commands ...*cobra.Command) int {
+	root := cli.NewRootCommand(commands...)
+	root.Use = name
+	return cli.Execute(root)
+}
 
 // identity holds the flags that name a process and its credentials.
 type identity struct {

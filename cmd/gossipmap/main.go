@@ -4,7 +4,6 @@ package main
 import (
 	"os"
 
-	"gossipmap/internal/cli"
 	"gossipmap/protocol"
 	"gossipmap/protocol/native"
 	"gossipmap/server"
@@ -12,6 +11,6 @@ import (
 
 func main() {
 	newDialer := func(name, region string) (protocol.Dialer, error) { return native.NewDialer(name, region), nil }
-	const peersExpireChannels = true
-	os.Exit(cli.Execute(cli.NewRootCommand(server.NewCoordinatorCommand(peersExpireChannels), server.NewProberCommand(newDialer))))
+	capabilities := protocol.Capabilities{ExpiresChannels: true}
+	os.Exit(server.Execute("gossipmap", server.NewCoordinatorCommand(capabilities, nil), server.NewProberCommand(newDialer)))
 }

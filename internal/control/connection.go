@@ -20,6 +20,13 @@ const sendQueueLength = 2048
 
 var errSendQueueFull = errors.New("send queue is full")
 
+// Sender is the side of a connection that the cores use. No method blocks or calls a core.
+type Sender interface {
+	// Send queues message, which must not change afterwards.
+	Send(message any)
+	Close()
+}
+
 // Connection carries length-prefixed CBOR messages.
 type Connection struct {
 	reader *bufio.Reader

@@ -1,6 +1,5 @@
-// Package coordinator connects the I/O-free parts of the mapper to the network
-// and the archive. On the Raft leader it passes plans from the sweep engine to
-// the executor, saves observations and results, and publishes the snapshot.
+// Package coordinator runs the leader's core on the Raft leader, with the event loop, the
+// probers' sockets and the archive.
 package coordinator
 
 import (
@@ -12,13 +11,23 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"gossipmap/internal/leader"
 	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/storage/archive"
 	"gossipmap/internal/storage/replica"
+	"gossipmap/internal/timing"
 )
 
 // restartDelay separates two attempts to lead in one term.
 const restartDelay = 200 * time.Millisecond
+
+// Config holds the parameters of a coordinator.
+type Config struct {
+	leader.Config
+	// APIURL is the base URL at which other coordinators reach this one's API.
+	APIURL        string
+	OpenDirectory func() leader.DirectoryReader
+}
 
 // Coordinator is one member of the cluster. It implements status.Controller.
 type Coordinator struct {
@@ -28,20 +37,21 @@ type Coordinator struct {
 	logger       *slog.Logger
 	metrics      *metrics
 	processStart clock.Anchor
+	// events carries actions to the event loop, which closes stopped when it ends.
+	events  chan func(now time.Time)
+	stopped chan struct{}
 
-	// mutex guards the fields below and the mutable state of the leader. It is
-	// never held during I/O.
-	mutex       sync.Mutex
+	// The event loop owns the fields below.
 	connections map[*proberConnection]bool
-	// leader is nil on a follower.
-	leader *leader
+	// leadership is nil on a follower.
+	leadership *leadership
 }
 
-// New returns a coordinator for a valid config. store must be the archive on node.
+// New returns a coordinator for a resolved config. store must be the archive on node.
 func New(config Config, node *replica.Node, store *archive.Archive, logger *slog.Logger, registerer prometheus.Registerer) *Coordinator {
 	c := &Coordinator{
-		config: config, node: node, archive: store, logger: logger,
-		processStart: clock.NewAnchor(), connections: map[*proberConnection]bool{},
+		config: config, node: node, archive: store, logger: logger, processStart: clock.NewAnchor(),
+		events: make(chan func(time.Time)), stopped: make(chan struct{}), connections: map[*proberConnection]bool{},
 	}
 	c.metrics = newMetrics(c, registerer)
 	return c
@@ -54,27 +64,52 @@ func (c *Coordinator) Run(ctx context.Context, listener net.Listener) error {
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	background.Go(func() { c.runEventLoop(ctx) })
 	background.Go(func() { c.acceptProbers(ctx, listener) })
 	background.Go(func() { c.watchShortages(ctx) })
 	for {
-		leadership, err := c.node.AwaitLeadership(ctx)
+		term, err := c.node.AwaitLeadership(ctx)
 		if err != nil {
 			return err
 		}
-		c.logger.Info("leadership started", "term", leadership.Term)
-		err = c.runLeadership(ctx, leadership)
-		c.logger.Info("leadership ended", "term", leadership.Term, "cause", err)
+		c.logger.Info("leadership started", "term", term.Term)
+		err = c.runLeadership(ctx, term)
+		c.logger.Info("leadership ended", "term", term.Term, "cause", err)
 		if err := sleep(ctx, restartDelay); err != nil {
 			return err
 		}
 	}
 }
 
-// runLocked calls action with the mutex held.
-func (c *Coordinator) runLocked(action func(now time.Time)) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	action(time.Now())
+func (c *Coordinator) runEventLoop(ctx context.Context) {
+	defer close(c.stopped)
+	// A timer, unlike a ticker, leaves heartbeats a whole period after a slow step.
+	timer := time.NewTimer(timing.LeaderTick)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case action := <-c.events:
+			action(time.Now())
+		case <-timer.C:
+			if l := c.leadership; l != nil {
+				if l.Step(time.Now()); l.Err() != nil {
+					l.cancel(l.Err())
+				}
+			}
+			timer.Reset(timing.LeaderTick)
+		}
+	}
+}
+
+// runInLoop returns once the event loop has called action, or has ended.
+func (c *Coordinator) runInLoop(action func(now time.Time)) {
+	done := make(chan struct{})
+	select {
+	case c.events <- func(now time.Time) { action(now); close(done) }:
+		<-done
+	case <-c.stopped:
+	}
 }
 
 // sleep returns the cause of ctx's end if that comes before duration has passed.

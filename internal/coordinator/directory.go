@@ -4,19 +4,17 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"time"
 
 	"gossipmap/gossip"
+	"gossipmap/internal/leader"
 )
 
 const (
 	directoryTimeout      = 10 * time.Second
 	maxDirectorySize      = 64 << 20
 	maxDirectoryFieldSize = 512
-	// maxPeerCount bounds the pair matrix to about 2 GB.
-	maxPeerCount = 125_000
 )
 
 // directoryReader downloads the directory when it has changed.
@@ -24,19 +22,15 @@ type directoryReader struct {
 	url, etag string
 }
 
-// pollChanges sends each changed directory to output until ctx ends.
-func (d *directoryReader) pollChanges(ctx context.Context, output chan<- gossip.Directory, logger *slog.Logger) {
-	for sleep(ctx, DirectoryPollInterval) == nil {
-		directory, changed, err := d.fetchListing(ctx)
-		if err != nil && ctx.Err() == nil {
-			logger.Warn("directory is not readable", "error", err)
+// OpenDirectory returns a reader of the directory at url.
+func OpenDirectory(url string) leader.DirectoryReader {
+	reader := &directoryReader{url: url}
+	return func(ctx context.Context) (*gossip.Directory, error) {
+		listing, changed, err := reader.fetchListing(ctx)
+		if !changed {
+			return nil, err
 		}
-		if changed {
-			select {
-			case output <- directory:
-			case <-ctx.Done():
-			}
-		}
+		return &listing, nil
 	}
 }
 

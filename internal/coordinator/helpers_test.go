@@ -5,18 +5,18 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"net/http"
-	"net/http/httptest"
+	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/gossip"
-	"gossipmap/internal/measurement"
-	probe "gossipmap/internal/prober"
+	"gossipmap/internal/leader"
+	"gossipmap/internal/prober/daemon"
+	"gossipmap/internal/serve/status"
 	"gossipmap/internal/storage/archive"
 	"gossipmap/internal/storage/replica/replicatest"
 	"gossipmap/protocol"
@@ -24,16 +24,14 @@ import (
 
 // newConfig returns a configuration whose directory lists two peers.
 func newConfig(t *testing.T) Config {
-	directory := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		_, _ = w.Write([]byte(`{"peers": [{"id": "a", "address": "a.invalid:1"}, {"id": "b", "address": "b.invalid:1"}]}`))
-	}))
-	t.Cleanup(directory.Close)
-	return Config{
-		DirectoryURL: directory.URL, Retention: time.Hour, MinProbers: 2, MaxProberConnections: 100,
-		Settings: measurement.Settings{
-			Rules: gossip.Rules{FloodLimit: 10, ReplaceBumpPercent: 10}, Budget: 10, MaxLinkDelay: time.Second, MaxWindow: time.Hour,
-		},
-	}
+	config := Config{Config: *leader.NewConfig(new(pflag.FlagSet), protocol.Capabilities{}), OpenDirectory: func() leader.DirectoryReader {
+		return func(context.Context) (*gossip.Directory, error) {
+			return &gossip.Directory{Peers: []gossip.DirectoryEntry{{ID: "a", Address: "a.invalid:1"}, {ID: "b", Address: "b.invalid:1"}}}, nil
+		}
+	}}
+	config.SweepInterval = 0
+	require.NoError(t, config.Resolve())
+	return config
 }
 
 // runInBackground calls run until the test ends, or until the returned function is called.
@@ -66,9 +64,11 @@ func startCoordinator(t *testing.T, config Config, member *replicatest.Member) *
 // awaitWorkingProbers waits until c leads with exactly expectedCount working probers.
 func (c *testCoordinator) awaitWorkingProbers(t *testing.T, expectedCount int) {
 	t.Helper()
-	replicatest.WaitUntil(t, "the coordinator leads with the expected probers", func() (isExpected bool) {
-		c.runLocked(func(now time.Time) { isExpected = c.leader != nil && c.leader.fleet.CountWorking(now) == expectedCount })
-		return isExpected
+	replicatest.WaitUntil(t, "the coordinator leads with the expected probers", func() bool {
+		cluster, err := c.GetCluster(t.Context())
+		return err == nil && expectedCount == len(slices.DeleteFunc(cluster.Probers, func(p status.Prober) bool {
+			return p.State == status.ProberUnresponsive || p.State == status.ProberDrained
+		}))
 	})
 }
 
@@ -79,8 +79,8 @@ func (failingPeerDialer) Dial(context.Context, gossip.DirectoryEntry, protocol.H
 	return nil, errors.New("the test has no peers")
 }
 
-func newProberConfig(t *testing.T, name string, coordinators ...*testCoordinator) probe.Config {
-	config := probe.Config{
+func newProberConfig(t *testing.T, name string, coordinators ...*testCoordinator) daemon.Config {
+	config := daemon.Config{
 		Name: name, Region: "europe", CoordinatorDialer: new(net.Dialer), PeerDialer: failingPeerDialer{},
 		SpoolDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
 	}
@@ -90,8 +90,8 @@ func newProberConfig(t *testing.T, name string, coordinators ...*testCoordinator
 	return config
 }
 
-func startProber(t *testing.T, config probe.Config) (stop func()) {
-	prober, err := probe.New(config)
+func startProber(t *testing.T, config daemon.Config) (stop func()) {
+	prober, err := daemon.New(config)
 	require.NoError(t, err)
 	return runInBackground(t, prober.Run)
 }

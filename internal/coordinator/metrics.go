@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"gossipmap/internal/measurement"
 	"gossipmap/internal/serve/status"
 )
 
@@ -49,4 +50,14 @@ func newMetrics(controller status.Controller, registerer prometheus.Registerer) 
 		layers:       factory.NewCounter(prometheus.CounterOpts{Name: "gossipmap_layers_total", Help: "Layers completed as leader."}),
 		sweeps:       factory.NewCounterVec(prometheus.CounterOpts{Name: "gossipmap_sweeps_total", Help: "Sweeps ended as leader."}, []string{"outcome"}),
 	}
+}
+
+func (m *metrics) countEvent(event measurement.Event) {
+	if event.Result != nil {
+		m.layers.Add(float64(len(event.Result.Batch.Layers)))
+	}
+}
+
+func (m *metrics) countOutcome(record measurement.Sweep) {
+	m.sweeps.WithLabelValues(string(record.Outcome)).Inc()
 }

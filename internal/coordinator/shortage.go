@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"maps"
 	"reflect"
 	"time"
 
@@ -23,35 +22,26 @@ const (
 	requestPollCount = 8
 )
 
-func (l *leader) setPeerCount(peerCount int) {
-	l.runLocked(func(time.Time) { l.peerCount = peerCount })
-}
-
-// findShortage returns nil if enough probers are working.
-func (l *leader) findShortage() (shortage *archive.Shortage) {
-	l.runLocked(func(now time.Time) {
-		if requiredCount := l.countRequiredProbers(l.peerCount); l.fleet.CountWorking(now) < requiredCount {
-			shortage = &archive.Shortage{Term: l.term, RequiredCount: requiredCount, Drained: maps.Clone(l.fleet.Drained)}
-		}
-	})
-	return shortage
-}
-
 // announceShortages keeps the announcement current until the leadership ends.
-func (l *leader) announceShortages() error {
+func (c *Coordinator) announceShortages(l *leadership, writer *archive.Writer, term uint64) error {
 	var announced *archive.Shortage
 	for pollCount := 1; ; pollCount++ {
 		if err := sleep(l.ctx, shortagePollInterval); err != nil {
 			return err
 		}
-		shortage := l.findShortage()
+		var shortage *archive.Shortage
+		c.runInLoop(func(now time.Time) {
+			if requiredCount, drained := l.FindShortage(now); requiredCount > 0 {
+				shortage = &archive.Shortage{Term: term, RequiredCount: requiredCount, Drained: drained}
+			}
+		})
 		if shortage == nil {
 			pollCount = 0
 		} else if pollCount < announcementPollCount {
 			continue
 		}
 		if !reflect.DeepEqual(shortage, announced) {
-			if err := l.writer.SetShortage(l.ctx, shortage); err != nil {
+			if err := writer.SetShortage(l.ctx, shortage); err != nil {
 				return err
 			}
 			announced = shortage
@@ -68,7 +58,7 @@ func (c *Coordinator) watchShortages(ctx context.Context) {
 		switch {
 		case shortage == nil, member.Leader == "", member.Leader == member.Name:
 		case !reflect.DeepEqual(shortage, previous):
-			c.closeIdleConnections()
+			c.runInLoop(func(time.Time) { c.closeIdleConnections() })
 		case c.countConnectedProbers(shortage.Drained) < shortage.RequiredCount:
 		case pollCount < requestPollCount:
 			continue
@@ -84,18 +74,16 @@ func (c *Coordinator) watchShortages(ctx context.Context) {
 // closeIdleConnections closes the connections without a session. They carry no traffic,
 // so they also stay open to a paused or partitioned prober. A working one connects again.
 func (c *Coordinator) closeIdleConnections() {
-	c.runLocked(func(time.Time) {
-		for connection := range c.connections {
-			if c.findSessionLeader(connection) == nil {
-				connection.Close()
-			}
+	for connection := range c.connections {
+		if c.leadership == nil || !c.leadership.HasSession(connection, connection.hello.Name) {
+			connection.Close()
 		}
-	})
+	}
 }
 
 func (c *Coordinator) countConnectedProbers(drained map[string]bool) int {
 	names := map[string]bool{}
-	c.runLocked(func(time.Time) {
+	c.runInLoop(func(time.Time) {
 		for connection := range c.connections {
 			if !drained[connection.hello.Name] {
 				names[connection.hello.Name] = true

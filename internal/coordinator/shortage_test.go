@@ -11,6 +11,7 @@ import (
 	"gossipmap/internal/control"
 	"gossipmap/internal/serve/status"
 	"gossipmap/internal/storage/replica/replicatest"
+	"gossipmap/internal/timing"
 )
 
 // startCluster returns three coordinators, the leader first.
@@ -108,9 +109,9 @@ func TestLeadershipStaysUnlessAFollowerHasEnoughProbers(t *testing.T) {
 
 	hasNewTerm := func() bool { return leader.node.GetStatus().Term != expectedTerm }
 	replicatest.WaitUntil(t, "the shortage is announced", func() bool { return leader.archive.GetShortage() != nil })
-	require.Never(t, hasNewTerm, 2*requestPollCount*shortagePollInterval, StepInterval)
+	require.Never(t, hasNewTerm, 2*requestPollCount*shortagePollInterval, timing.LeaderTick)
 
 	startProber(t, newProberConfig(t, "added", coordinators...))
 	replicatest.WaitUntil(t, "the shortage is withdrawn", func() bool { return leader.archive.GetShortage() == nil })
-	require.Never(t, hasNewTerm, 2*requestPollCount*shortagePollInterval, StepInterval)
+	require.Never(t, hasNewTerm, 2*requestPollCount*shortagePollInterval, timing.LeaderTick)
 }

@@ -7,14 +7,15 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/codec"
 	"gossipmap/internal/serve/export/evidence"
+	"gossipmap/internal/serve/status"
 	"gossipmap/internal/storage/archive"
 	"gossipmap/internal/storage/replica/replicatest"
 	"gossipmap/snapshot"
@@ -177,12 +178,10 @@ func TestStoreOfFirstReleaseOpensAndResumes(t *testing.T) {
 
 			c := startCoordinator(t, newConfig(t), member)
 			requireSpoolSaved(t, c)
-			replicatest.WaitUntil(t, "sweep 2 is resumed and p3 is drained", func() (isResumed bool) {
-				c.runLocked(func(time.Time) {
-					l := c.leader
-					isResumed = l != nil && l.run != nil && l.run.executor != nil && l.run.status.ID == 2 && l.fleet.Drained["p3"]
-				})
-				return isResumed
+			replicatest.WaitUntil(t, "sweep 2 is resumed and p3 is drained", func() bool {
+				cluster, err := c.GetCluster(t.Context())
+				isDrained := func(p status.Prober) bool { return p.Name == "p3" && p.State == status.ProberDrained }
+				return err == nil && cluster.Sweep != nil && cluster.Sweep.ID == 2 && cluster.Budget.LayersPerBatch > 0 && slices.ContainsFunc(cluster.Probers, isDrained)
 			})
 		})
 	}

@@ -1,7 +1,7 @@
 package prober
 
 import (
-	"context"
+	"maps"
 	"slices"
 
 	"github.com/bits-and-blooms/bitset"
@@ -10,16 +10,16 @@ import (
 	"gossipmap/internal/measurement"
 )
 
-func (p *Prober) applyCommand(ctx context.Context, command *control.Command) {
+func (p *Prober) applyCommand(command *control.Command) {
 	if command.Scope != nil {
 		p.applyScope(*command.Scope)
 	}
 	if command.Shard != nil {
-		p.applyShard(ctx, command.Shard)
+		p.applyShard(command.Shard)
 	}
 	for _, watch := range command.Watches {
 		if p.findBatch(watch.Batch) == nil {
-			p.batches = append(p.batches, NewBatchRecorder(watch, p.scope.Rules, p.readClock()))
+			p.batches = append(p.batches, newBatchRecorder(watch, p.scope.Rules, p.Runtime.ReadClock()))
 			p.indexVersions(p.findBatch(watch.Batch))
 		}
 	}
@@ -30,43 +30,41 @@ func (p *Prober) applyCommand(ctx context.Context, command *control.Command) {
 		p.applyCheck(check)
 	}
 	for _, id := range command.Acknowledged {
-		if observation := p.spool.takeObservation(id); observation != nil {
-			p.config.Logger.Info("observation acknowledged", "observation_id", id, "epoch_ns", int64(observation.Epoch))
-			p.metrics.observations.Inc()
-			p.background.Go(func() { p.spool.removeFile(id) })
-		}
+		p.applyAcknowledgement(id)
 	}
 }
 
 func (p *Prober) applyScope(scope control.Scope) {
 	if scope.Sweep != p.scope.Sweep {
 		for _, peer := range p.peers {
-			peer.remove()
+			peer.disconnect()
 		}
-		p.usable = bitset.New(0)
+		clear(p.peersByIndex)
+		p.peers, p.usable = nil, bitset.New(0)
 	}
 	p.scope = scope
-	p.batches = slices.DeleteFunc(p.batches, func(batch *BatchRecorder) bool { return !slices.Contains(scope.Batches, batch.Batch) })
-	p.updates.RetainBatches(scope.Batches)
+	p.batches = slices.DeleteFunc(p.batches, func(batch *batchRecorder) bool { return !slices.Contains(scope.Batches, batch.Batch) })
+	p.updates.retainBatches(scope.Batches)
 }
 
-func (p *Prober) applyShard(ctx context.Context, shard *control.Shard) {
-	for index, peer := range p.peers {
-		if _, assigned := shard.Peers[index]; !assigned && peer.assigned {
+func (p *Prober) applyShard(shard *control.Shard) {
+	for _, peer := range p.peers {
+		if _, assigned := shard.Peers[peer.index]; !assigned && peer.assigned {
 			peer.assigned, peer.lastBatch = false, nil
 			if len(p.batches) > 0 {
 				peer.lastBatch = p.batches[len(p.batches)-1]
 			}
 		}
 	}
-	for index, entry := range shard.Peers {
-		if p.peers[index] == nil {
-			p.peers[index] = &peerConnection{prober: p, index: index}
+	for _, index := range slices.Sorted(maps.Keys(shard.Peers)) {
+		if p.peersByIndex[index] == nil {
+			p.peersByIndex[index] = &peerConnection{prober: p, index: index}
+			p.peers = append(p.peers, p.peersByIndex[index])
 		}
-		peer := p.peers[index]
-		peer.entry, peer.assigned = entry, true
+		peer := p.peersByIndex[index]
+		peer.entry, peer.assigned = shard.Peers[index], true
 	}
-	p.maintainPeers(ctx, p.readClock())
+	p.maintainPeers(p.Runtime.ReadClock())
 }
 
 func (p *Prober) applyGrant(grant *control.Grant) {
@@ -76,30 +74,30 @@ func (p *Prober) applyGrant(grant *control.Grant) {
 	}
 	batch.usedGrants = append(batch.usedGrants, grant.ID)
 	for _, write := range grant.Writes {
-		messages, query := batch.BuildRequest(write)
-		peer := p.peers[write.Peer]
-		if peer != nil && p.readClock() < grant.Deadline && peer.sendRequest(batch, grant.ID, messages, query) {
-			p.metrics.messages.Add(float64(len(messages)))
+		messages, query := batch.buildRequest(write)
+		peer := p.peersByIndex[write.Peer]
+		if peer != nil && p.Runtime.ReadClock() < grant.Deadline && peer.sendRequest(batch, grant.ID, messages, query) {
+			p.Statistics.MessageCount += len(messages)
 		} else {
-			p.updates.Add(control.UpdateFailed, grant.Batch, grant.ID, p.readClock(), write.Peer)
+			p.updates.addEvent(control.UpdateFailed, grant.Batch, grant.ID, p.Runtime.ReadClock(), write.Peer)
 		}
 	}
 }
 
 func (p *Prober) applyCheck(check control.Check) {
 	batch := p.findBatch(check.Batch)
-	if batch == nil || batch.CheckedAt != 0 {
+	if batch == nil || batch.checkedAt != 0 {
 		return
 	}
-	batch.Check, batch.CheckedAt = check, p.readClock()
-	for index, peer := range p.peers {
-		if peer.sendRequest(batch, 0, nil, batch.ListVersions(index)) {
-			batch.UnansweredCount++
+	batch.Check, batch.checkedAt = check, p.Runtime.ReadClock()
+	for _, peer := range p.peers {
+		if peer.sendRequest(batch, 0, nil, batch.listVersions(peer.index)) {
+			batch.unansweredCount++
 		}
 	}
 }
 
-func (p *Prober) findBatch(id measurement.BatchID) *BatchRecorder {
+func (p *Prober) findBatch(id measurement.BatchID) *batchRecorder {
 	for _, batch := range p.batches {
 		if batch.Batch == id {
 			return batch

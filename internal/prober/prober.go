@@ -1,149 +1,102 @@
-// Package prober is the prober: it connects to a shard of peers, sends the
-// messages that the leader grants, records echoes and submits observations.
+// Package prober is the core of a prober: it keeps connections to a shard of peers, sends
+// the messages that the leader grants, records echoes and submits observations.
 //
-// One mutex guards all state of a prober. The methods that goroutines start
-// with take it; all others expect it to be held.
+// The core performs no I/O and is not safe for concurrent use. Package daemon drives it
+// with sockets, and the simulator in virtual time. A time.Duration that names a moment is
+// a reading of Runtime.ReadClock.
 package prober
 
 import (
-	"context"
-	"errors"
 	"log/slog"
-	"math/rand/v2"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
-	"github.com/prometheus/client_golang/prometheus"
 
+	"gossipmap/gossip"
 	"gossipmap/internal/control"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/platform/clock"
 	"gossipmap/protocol"
 )
 
 const (
-	// tickInterval bounds the delay of an update.
-	tickInterval        = 20 * time.Millisecond
-	maintenanceInterval = 100 * time.Millisecond
 	// maxLagSample keeps a single pause from dominating the smoothed lag.
 	maxLagSample = 200 * time.Millisecond
 	lagSmoothing = 16
 )
 
-// Config holds the parameters of a prober.
-type Config struct {
-	// Name is unique in the cluster. Region matches the directory's region names.
-	Name, Region string
-	// Coordinators holds the prober addresses of all coordinators.
-	Coordinators []string
-	// CoordinatorDialer connects to them, with or without TLS.
-	CoordinatorDialer ContextDialer
-	// SpoolDirectory holds observations until they are acknowledged.
-	SpoolDirectory string
-	PeerDialer     protocol.Dialer
-	Logger         *slog.Logger
-	Metrics        prometheus.Registerer
+// Runtime provides the clock and performs the I/O. No method blocks or calls the core.
+type Runtime interface {
+	// ReadClock returns the time on the prober's monotonic clock.
+	ReadClock() time.Duration
+	// ReadWallOrigins returns control.Heartbeat.WallOrigins.
+	ReadWallOrigins() [2]time.Time
+	// DialPeer starts a connection, whose events the runtime passes to stream.
+	DialPeer(entry gossip.DirectoryEntry, stream *Stream)
+	// SpoolObservation starts to store observation. The runtime then passes it to SubmitObservation.
+	SpoolObservation(observation *measurement.Observation)
+	// RemoveObservation starts to delete a spooled observation.
+	RemoveObservation(id measurement.ObservationID)
 }
 
-// Prober is one prober process.
-type Prober struct {
-	config  Config
-	hello   control.Hello
-	start   clock.Anchor
-	spool   *spool
-	metrics metrics
-	// background tracks the goroutines that Run waits for.
-	background sync.WaitGroup
-	dialCount  atomic.Int32
+// Config holds the parameters of a core.
+type Config struct {
+	Hello   control.Hello
+	Runtime Runtime
+	// Indexer is nil unless the peer protocol needs one.
+	Indexer protocol.VersionIndexer
+	Logger  *slog.Logger
+}
 
-	mutex   sync.Mutex
+// Statistics are the values behind a prober's metrics.
+type Statistics struct {
+	ConnectionCount, MessageCount, AcknowledgedCount int
+	// Lag is the smoothed scheduling delay of the process.
+	Lag time.Duration
+}
+
+// Prober is the state of one prober process.
+type Prober struct {
+	Config
+	Statistics Statistics
+
 	session session
 	// term is the highest leader term seen, at termSeenAt.
 	term       uint64
 	termSeenAt time.Duration
 	scope      control.Scope
-	peers      map[measurement.PeerIndex]*peerConnection
+	// peers holds the values of peersByIndex in a deterministic order.
+	peers        []*peerConnection
+	peersByIndex map[measurement.PeerIndex]*peerConnection
 	// usable holds the peers that were usable at the last maintenance. It is immutable.
 	usable            *bitset.BitSet
 	nextMaintenanceAt time.Duration
-	// connectionCount numbers the connections of this incarnation.
-	connectionCount uint32
-	batches         []*BatchRecorder
-	updates         UpdateLog
-	lag             time.Duration
+	// streamCount numbers the connections of this incarnation, of which dialCount are opening.
+	streamCount    uint32
+	dialCount      int
+	batches        []*batchRecorder
+	updates        updateLog
+	unacknowledged []*measurement.Observation
 }
 
-// New validates config and opens the spool.
-func New(config Config) (*Prober, error) {
-	hello := control.Hello{Version: control.ProtocolVersion, Name: config.Name, Region: config.Region, Incarnation: rand.Uint64()}
-	if err := hello.Validate(); err != nil {
-		return nil, err
-	}
-	if len(config.Coordinators) == 0 {
-		return nil, errors.New("the list of coordinators is empty")
-	}
-	spool, err := openSpool(config.SpoolDirectory, config.Name, config.Logger)
-	if err != nil {
-		return nil, err
-	}
-	return &Prober{
-		config: config, hello: hello, start: clock.NewAnchor(), spool: spool, metrics: newMetrics(config.Metrics),
-		peers: map[measurement.PeerIndex]*peerConnection{},
-	}, nil
+// New returns a prober without a session.
+func New(config Config) *Prober {
+	return &Prober{Config: config, peersByIndex: map[measurement.PeerIndex]*peerConnection{}}
 }
 
-// Run serves the leader until ctx ends.
-func (p *Prober) Run(ctx context.Context) {
-	for _, address := range p.config.Coordinators {
-		p.background.Go(func() { p.followCoordinator(ctx, address) })
-	}
-	for ctx.Err() == nil {
-		sleepStart := time.Now()
-		time.Sleep(tickInterval)
-		p.handleTick(ctx, time.Since(sleepStart)-tickInterval)
-	}
-	p.mutex.Lock()
-	p.applyScope(control.Scope{})
-	p.mutex.Unlock()
-	p.background.Wait()
-}
-
-// IsReady reports whether the prober has heard from a leader recently.
-func (p *Prober) IsReady() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.session.connection != nil && p.readClock()-p.session.commandReceivedAt < readinessTimeout
-}
-
-func (p *Prober) handleTick(ctx context.Context, lag time.Duration) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.lag += (min(lag, maxLagSample) - p.lag) / lagSmoothing
-	p.metrics.lag.Set(p.lag.Seconds())
-	now := p.readClock()
+// HandleTick must be called every timing.ProberTick. lag is the lateness of the call.
+func (p *Prober) HandleTick(lag time.Duration) {
+	p.Statistics.Lag += (min(lag, maxLagSample) - p.Statistics.Lag) / lagSmoothing
+	now := p.Runtime.ReadClock()
 	if now >= p.nextMaintenanceAt {
-		p.maintainPeers(ctx, now)
+		p.maintainPeers(now)
 	}
 	for _, batch := range p.batches {
-		if batch.IsComplete(now) {
-			observation := batch.BuildObservation(p.hello, p.scope)
-			p.background.Go(func() { p.submitObservation(observation) })
+		if batch.isComplete(now) {
+			p.Runtime.SpoolObservation(batch.buildObservation(p.Hello, p.scope))
 		}
 	}
 	p.sendHeartbeat(now)
 }
 
-func (p *Prober) maintainPeers(ctx context.Context, now time.Duration) {
-	p.nextMaintenanceAt, p.usable = now+maintenanceInterval, bitset.New(0)
-	for index, peer := range p.peers {
-		if peer.runTimers(ctx, now); peer.isUsable() {
-			p.usable.Set(uint(index))
-		}
-	}
-	p.metrics.connections.Set(float64(p.usable.Count()))
-}
-
-// readClock returns the time on the prober's monotonic clock.
-func (p *Prober) readClock() time.Duration { return time.Since(p.start.Local) }
+// Stop closes all peer connections.
+func (p *Prober) Stop() { p.applyScope(control.Scope{}) }

@@ -9,20 +9,21 @@ import (
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/budget"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/timing"
 )
 
-// BatchRecorder collects the observation of one batch. The simulator uses it too.
-type BatchRecorder struct {
+// batchRecorder collects the observation of one batch.
+type batchRecorder struct {
 	*control.Watch
 	rules      gossip.Rules
 	epoch      time.Duration
 	usedGrants []budget.GrantID
 	traces     map[measurement.PeerIndex]*peerTrace
-	// CheckedAt is when the check started, or 0.
-	CheckedAt time.Duration
+	// checkedAt is when the check started, or 0.
+	checkedAt time.Duration
 	Check     control.Check
-	// UnansweredCount is the number of the check's queries that await an answer.
-	UnansweredCount int
+	// unansweredCount is the number of the check's queries that await an answer.
+	unansweredCount int
 	submitted       bool
 }
 
@@ -33,13 +34,13 @@ type peerTrace struct {
 	hitLayers measurement.LayerMask
 }
 
-// NewBatchRecorder starts to record the batch of watch at the clock reading now.
-func NewBatchRecorder(watch *control.Watch, rules gossip.Rules, now time.Duration) *BatchRecorder {
-	return &BatchRecorder{Watch: watch, rules: rules, epoch: now, traces: map[measurement.PeerIndex]*peerTrace{}}
+// newBatchRecorder starts to record the batch of watch at the clock reading now.
+func newBatchRecorder(watch *control.Watch, rules gossip.Rules, now time.Duration) *batchRecorder {
+	return &batchRecorder{Watch: watch, rules: rules, epoch: now, traces: map[measurement.PeerIndex]*peerTrace{}}
 }
 
-// ListVersions returns the release and then the version of peer in each layer.
-func (b *BatchRecorder) ListVersions(peer measurement.PeerIndex) []gossip.Message {
+// listVersions returns the release and then the version of peer in each layer.
+func (b *batchRecorder) listVersions(peer measurement.PeerIndex) []gossip.Message {
 	versions := append(make([]gossip.Message, 0, 1+len(b.Layers)), b.NewRelease())
 	for layerIndex := range b.Layers {
 		role, level := b.GetRole(layerIndex, peer), b.GetLevel(layerIndex, peer)
@@ -48,9 +49,9 @@ func (b *BatchRecorder) ListVersions(peer measurement.PeerIndex) []gossip.Messag
 	return versions
 }
 
-// BuildRequest returns the messages of write and the query that confirms them.
-func (b *BatchRecorder) BuildRequest(write control.Write) (messages, query []gossip.Message) {
-	messages, query = make([]gossip.Message, 0, write.CountMessages()), b.ListVersions(write.Peer)
+// buildRequest returns the messages of write and the query that confirms them.
+func (b *batchRecorder) buildRequest(write control.Write) (messages, query []gossip.Message) {
+	messages, query = make([]gossip.Message, 0, write.CountMessages()), b.listVersions(write.Peer)
 	for layerIndex, version := range query[1:] {
 		if write.Layers.Contains(layerIndex) {
 			messages = append(messages, version)
@@ -64,7 +65,7 @@ func (b *BatchRecorder) BuildRequest(write control.Write) (messages, query []gos
 
 // getTrace returns the trace of peer. An observation has the times of one
 // connection per peer, so a later connection gets a trace that is discarded.
-func (b *BatchRecorder) getTrace(peer measurement.PeerIndex, connection uint32) *peerTrace {
+func (b *batchRecorder) getTrace(peer measurement.PeerIndex, connection uint32) *peerTrace {
 	trace := b.traces[peer]
 	if trace == nil {
 		trace = &peerTrace{PeerRecord: measurement.PeerRecord{Peer: peer, Connection: connection}}
@@ -78,7 +79,7 @@ func (b *BatchRecorder) getTrace(peer measurement.PeerIndex, connection uint32) 
 
 // recordEcho reports whether messages contain the peer's first relay of the
 // release, and returns their new hits. It ignores unplanned versions.
-func (b *BatchRecorder) recordEcho(peer measurement.PeerIndex, connection uint32, messages []gossip.Message, at time.Duration) (released bool, hits []measurement.Probe) {
+func (b *batchRecorder) recordEcho(peer measurement.PeerIndex, connection uint32, messages []gossip.Message, at time.Duration) (released bool, hits []measurement.Probe) {
 	offset := max(1, measurement.Microseconds((at - b.epoch).Microseconds()))
 	for index := range messages {
 		message := &messages[index]
@@ -109,11 +110,11 @@ func (b *BatchRecorder) recordEcho(peer measurement.PeerIndex, connection uint32
 	return released, hits
 }
 
-// RecordCheckAnswer records the answer to a query for ListVersions. A version
+// recordCheckAnswer records the answer to a query for listVersions. A version
 // counts only if the peer holds the release too, because a proof needs it to be
 // shown after the release.
-func (b *BatchRecorder) RecordCheckAnswer(peer measurement.PeerIndex, connection uint32, held []bool, roundTrip time.Duration) {
-	b.UnansweredCount--
+func (b *batchRecorder) recordCheckAnswer(peer measurement.PeerIndex, connection uint32, held []bool, roundTrip time.Duration) {
+	b.unansweredCount--
 	trace := b.getTrace(peer, connection)
 	trace.RoundTrip = max(1, measurement.Microseconds(roundTrip.Microseconds()))
 	for layerIndex, isHeld := range held[1:] {
@@ -123,13 +124,13 @@ func (b *BatchRecorder) RecordCheckAnswer(peer measurement.PeerIndex, connection
 	}
 }
 
-// IsComplete reports whether the observation is due.
-func (b *BatchRecorder) IsComplete(now time.Duration) bool {
-	return b.CheckedAt != 0 && !b.submitted && (b.UnansweredCount == 0 || now-b.CheckedAt > answerTimeout)
+// isComplete reports whether the observation is due.
+func (b *batchRecorder) isComplete(now time.Duration) bool {
+	return b.checkedAt != 0 && !b.submitted && (b.unansweredCount == 0 || now-b.checkedAt > timing.AnswerTimeout)
 }
 
-// BuildObservation returns what was recorded, and marks the batch as submitted.
-func (b *BatchRecorder) BuildObservation(hello control.Hello, scope control.Scope) *measurement.Observation {
+// buildObservation returns what was recorded, and marks the batch as submitted.
+func (b *batchRecorder) buildObservation(hello control.Hello, scope control.Scope) *measurement.Observation {
 	b.submitted = true
 	observation := &measurement.Observation{
 		Sweep: scope.Sweep, Batch: b.Batch, Prober: hello.Name, Incarnation: hello.Incarnation,

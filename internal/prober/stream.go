@@ -1,7 +1,6 @@
 package prober
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,14 +16,14 @@ import (
 // granted write, or the check if grant is 0.
 type request struct {
 	id     uint32
-	batch  *BatchRecorder
+	batch  *batchRecorder
 	grant  budget.GrantID
 	sentAt time.Duration
 }
 
-// stream is one connection to a peer. It implements protocol.Handler, and
-// ignores events once it is no longer the peer's current stream.
-type stream struct {
+// Stream is one connection to a peer. It ignores events once it is no longer the peer's
+// current stream. Its methods correspond to those of protocol.Handler.
+type Stream struct {
 	peer   *peerConnection
 	number uint32
 	// connection is nil during the dial.
@@ -37,91 +36,82 @@ type stream struct {
 	waitTime time.Duration
 }
 
-func newStream(peer *peerConnection) *stream {
-	peer.prober.connectionCount++
-	return &stream{peer: peer, number: peer.prober.connectionCount, lastSentAt: peer.prober.readClock()}
+func newStream(peer *peerConnection) *Stream {
+	p := peer.prober
+	p.streamCount++
+	p.dialCount++
+	return &Stream{peer: peer, number: p.streamCount, lastSentAt: p.Runtime.ReadClock()}
 }
 
-// runIfCurrent calls action under the prober's mutex, and reports whether it did.
-func (s *stream) runIfCurrent(action func(p *Prober)) bool {
-	p := s.peer.prober
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if s.peer.stream != s {
-		return false
-	}
-	action(p)
-	return true
-}
+func (s *Stream) isCurrent() bool { return s.peer.stream == s }
 
-func (s *stream) dial(ctx context.Context, entry gossip.DirectoryEntry) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	connection, err := s.peer.prober.config.PeerDialer.Dial(ctx, entry, s)
-	s.peer.prober.dialCount.Add(-1)
-	if err != nil {
+// HandleDial reports the result of Runtime.DialPeer, exactly once.
+func (s *Stream) HandleDial(connection protocol.Connection, err error) {
+	s.peer.prober.dialCount--
+	switch {
+	case err != nil:
 		s.HandleClose(err)
-	} else if !s.runIfCurrent(func(*Prober) { s.connection = connection }) {
+	case s.isCurrent():
+		s.connection = connection
+	default:
 		_ = connection.Close()
 	}
 }
 
-// HandleEcho implements protocol.Handler.
-func (s *stream) HandleEcho(messages []gossip.Message, receivedAt protocol.Timestamp) {
-	s.runIfCurrent(func(p *Prober) {
-		p.updates.AddEcho(p.batches, s.peer.index, s.number, messages, receivedAt.At.Sub(p.start.Local))
-	})
+// HandleEcho records the messages of one relayed frame.
+func (s *Stream) HandleEcho(messages []gossip.Message, at time.Duration) {
+	if p := s.peer.prober; s.isCurrent() {
+		p.updates.addEcho(p.batches, s.peer.index, s.number, messages, at)
+	}
 }
 
-// HandleAnswer implements protocol.Handler.
-func (s *stream) HandleAnswer(requestID uint32, held []bool, receivedAt protocol.Timestamp) {
-	s.runIfCurrent(func(p *Prober) {
-		index := slices.IndexFunc(s.pending, func(r request) bool { return r.id == requestID })
-		if index < 0 {
-			return
-		}
-		answered, at := s.pending[index], receivedAt.At.Sub(p.start.Local)
-		batch := answered.batch
-		if batch != nil && len(held) != 1+len(batch.Layers) {
-			s.handleFailure(fmt.Errorf("the answer has %d entries, expected %d", len(held), 1+len(batch.Layers)))
-			return
-		}
-		s.pending, s.answerTimes = slices.Delete(s.pending, index, index+1), append(s.answerTimes, at)
-		s.waitTime, s.peer.redialInterval = 0, 0
-		switch {
-		case answered.grant != 0:
-			p.updates.AddAnswer(batch.Batch, answered.grant, at, s.peer.index, held)
-		case batch != nil:
-			batch.RecordCheckAnswer(s.peer.index, s.number, held, at-answered.sentAt)
-		}
-	})
+// HandleAnswer records the answer to a request.
+func (s *Stream) HandleAnswer(requestID uint32, held []bool, at time.Duration) {
+	index := slices.IndexFunc(s.pending, func(r request) bool { return r.id == requestID })
+	if index < 0 || !s.isCurrent() {
+		return
+	}
+	answered := s.pending[index]
+	batch := answered.batch
+	if batch != nil && len(held) != 1+len(batch.Layers) {
+		s.HandleClose(fmt.Errorf("the answer has %d entries, expected %d", len(held), 1+len(batch.Layers)))
+		return
+	}
+	s.pending, s.answerTimes = slices.Delete(s.pending, index, index+1), append(s.answerTimes, at)
+	s.waitTime, s.peer.redialInterval = 0, 0
+	switch {
+	case answered.grant != 0:
+		s.peer.prober.updates.addAnswer(batch.Batch, answered.grant, at, s.peer.index, held)
+	case batch != nil:
+		batch.recordCheckAnswer(s.peer.index, s.number, held, at-answered.sentAt)
+	}
 }
 
-// HandleClose implements protocol.Handler.
-func (s *stream) HandleClose(err error) { s.runIfCurrent(func(*Prober) { s.handleFailure(err) }) }
-
-// handleFailure disconnects. Pending writes are reported as failed only if the
+// HandleClose disconnects. Pending writes are reported as failed only if the
 // peer closed the connection. In any other case they can still arrive.
-func (s *stream) handleFailure(err error) {
+func (s *Stream) HandleClose(err error) {
+	if !s.isCurrent() {
+		return
+	}
 	p := s.peer.prober
-	p.config.Logger.Debug("peer connection failed", "peer", s.peer.entry.ID, "error", err)
+	p.Logger.Debug("peer connection failed", "peer", s.peer.entry.ID, "error", err)
 	if errors.Is(err, protocol.ErrClosedByPeer) {
 		for _, r := range s.pending {
 			if r.grant != 0 {
-				p.updates.Add(control.UpdateFailed, r.batch.Batch, r.grant, p.readClock(), s.peer.index)
+				p.updates.addEvent(control.UpdateFailed, r.batch.Batch, r.grant, p.Runtime.ReadClock(), s.peer.index)
 			}
 		}
 	}
 	s.peer.disconnect()
 }
 
-func (s *stream) close() {
+func (s *Stream) close() {
 	if s.connection != nil {
 		_ = s.connection.Close()
 	}
 	for _, r := range s.pending {
 		if r.batch != nil && r.grant == 0 {
-			r.batch.UnansweredCount--
+			r.batch.unansweredCount--
 		}
 	}
 }

@@ -10,15 +10,15 @@ import (
 	"gossipmap/internal/measurement"
 )
 
-// UpdateLog holds the updates of all active batches, so that a new leader can
+// updateLog holds the updates of all active batches, so that a new leader can
 // be told what its predecessor knew. An update in history is immutable.
-type UpdateLog struct {
+type updateLog struct {
 	history, unsent []*control.Update
 	resendHistory   bool
 }
 
-// Add merges an event into the unsent update of the same kind, batch and grant, and returns that update.
-func (l *UpdateLog) Add(kind control.UpdateKind, batch measurement.BatchID, grant budget.GrantID, at time.Duration, peers ...measurement.PeerIndex) *control.Update {
+// addEvent merges an event into the unsent update of the same kind, batch and grant, and returns that update.
+func (l *updateLog) addEvent(kind control.UpdateKind, batch measurement.BatchID, grant budget.GrantID, at time.Duration, peers ...measurement.PeerIndex) *control.Update {
 	index := slices.IndexFunc(l.unsent, func(u *control.Update) bool { return u.Kind == kind && u.Batch == batch && u.Grant == grant })
 	if index < 0 {
 		index = len(l.unsent)
@@ -29,39 +29,39 @@ func (l *UpdateLog) Add(kind control.UpdateKind, batch measurement.BatchID, gran
 	return update
 }
 
-// AddAnswer reports the answer to the query of BatchRecorder.BuildRequest.
-func (l *UpdateLog) AddAnswer(batch measurement.BatchID, grant budget.GrantID, at time.Duration, peer measurement.PeerIndex, held []bool) {
-	l.Add(control.UpdateAnswered, batch, grant, at, peer)
+// addAnswer reports the answer to the query of batchRecorder.buildRequest.
+func (l *updateLog) addAnswer(batch measurement.BatchID, grant budget.GrantID, at time.Duration, peer measurement.PeerIndex, held []bool) {
+	l.addEvent(control.UpdateAnswered, batch, grant, at, peer)
 	if !slices.Contains(held[1:], false) {
-		l.Add(control.UpdateStaged, batch, 0, at, peer)
+		l.addEvent(control.UpdateStaged, batch, 0, at, peer)
 	}
 	if held[0] {
-		l.Add(control.UpdateReleased, batch, 0, at, peer)
+		l.addEvent(control.UpdateReleased, batch, 0, at, peer)
 	}
 }
 
-// AddEcho passes a relayed frame to the recorders, and reports what is new in it.
-func (l *UpdateLog) AddEcho(batches []*BatchRecorder, peer measurement.PeerIndex, connection uint32, messages []gossip.Message, at time.Duration) {
+// addEcho passes a relayed frame to the recorders, and reports what is new in it.
+func (l *updateLog) addEcho(batches []*batchRecorder, peer measurement.PeerIndex, connection uint32, messages []gossip.Message, at time.Duration) {
 	for _, batch := range batches {
 		released, hits := batch.recordEcho(peer, connection, messages, at)
 		if released {
-			l.Add(control.UpdateReleased, batch.Batch, 0, at, peer)
+			l.addEvent(control.UpdateReleased, batch.Batch, 0, at, peer)
 		}
 		if len(hits) > 0 {
-			update := l.Add(control.UpdateHit, batch.Batch, 0, at)
+			update := l.addEvent(control.UpdateHit, batch.Batch, 0, at)
 			update.Hits = append(update.Hits, hits...)
 		}
 	}
 }
 
-// HasUnsent reports whether an update was added since the last TakeUnsent.
-func (l *UpdateLog) HasUnsent() bool { return len(l.unsent) > 0 }
+// hasUnsent reports whether an update was added since the last takeUnsent.
+func (l *updateLog) hasUnsent() bool { return len(l.unsent) > 0 }
 
-// requeueHistory makes the next TakeUnsent return the history too.
-func (l *UpdateLog) requeueHistory() { l.resendHistory = true }
+// requeueHistory makes the next takeUnsent return the history too.
+func (l *updateLog) requeueHistory() { l.resendHistory = true }
 
-// TakeUnsent returns the updates for the next heartbeat.
-func (l *UpdateLog) TakeUnsent() []*control.Update {
+// takeUnsent returns the updates for the next heartbeat.
+func (l *updateLog) takeUnsent() []*control.Update {
 	updates := l.unsent
 	l.history, l.unsent = append(l.history, l.unsent...), nil
 	if l.resendHistory {
@@ -70,8 +70,8 @@ func (l *UpdateLog) TakeUnsent() []*control.Update {
 	return updates
 }
 
-// RetainBatches discards the updates of all other batches.
-func (l *UpdateLog) RetainBatches(batches []measurement.BatchID) {
+// retainBatches discards the updates of all other batches.
+func (l *updateLog) retainBatches(batches []measurement.BatchID) {
 	isInactive := func(update *control.Update) bool { return !slices.Contains(batches, update.Batch) }
 	l.history, l.unsent = slices.DeleteFunc(l.history, isInactive), slices.DeleteFunc(l.unsent, isInactive)
 }

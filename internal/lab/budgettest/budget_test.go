@@ -15,9 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/gossip"
-	"gossipmap/internal/leader/execute"
 	"gossipmap/internal/measurement"
-	probe "gossipmap/internal/prober"
+	"gossipmap/internal/prober/daemon"
 )
 
 const (
@@ -44,7 +43,7 @@ func TestBudgetHoldsOnRandomFaultSchedules(t *testing.T) {
 }
 
 type testProber struct {
-	config                  probe.Config
+	config                  daemon.Config
 	stop                    context.CancelFunc
 	peerStall, controlStall stall
 }
@@ -53,7 +52,7 @@ func (p *testProber) restart(ctx context.Context, t *testing.T) {
 	if p.stop != nil {
 		p.stop()
 	}
-	prober, err := probe.New(p.config)
+	prober, err := daemon.New(p.config)
 	require.NoError(t, err)
 	ctx, p.stop = context.WithCancel(ctx)
 	go prober.Run(ctx)
@@ -67,20 +66,11 @@ func runSchedule(t *testing.T, seed uint64, exclusiveChannels bool) {
 	limit := []int{3, 4, 5, 7, 10, 10, 13, 30}[seed%8]
 	rules := gossip.Rules{FloodLimit: limit, ReplaceBumpPercent: 1 + random.IntN(50)}
 	network := newTestNetwork(ctx, random, rules)
-	var roster measurement.RosterChange
-	for index := range listedPeerCount {
-		roster.Joined = append(roster.Joined, gossip.DirectoryEntry{ID: strconv.Itoa(index), Region: "europe"})
-	}
-	leader := &testLeader{t: t, ctx: ctx, random: rand.New(rand.NewPCG(seed, 1)), config: execute.Config{
-		Sweep: measurement.Sweep{ID: 1, Settings: measurement.Settings{Rules: rules, Budget: limit, MaxLinkDelay: maxLinkDelay, ExclusiveChannels: exclusiveChannels}},
-		State: map[string][]byte{}, RosterChanges: []measurement.RosterChange{roster},
-	}}
-	leader.batchesByKey = map[measurement.Slot]measurement.BatchID{}
-	leader.changeLeader()
+	leader := startTestLeader(ctx, t, seed, rules, exclusiveChannels)
 	var probers [proberCount]testProber
 	for index := range probers {
 		p := &probers[index]
-		p.config = probe.Config{
+		p.config = daemon.Config{
 			Name: strconv.Itoa(index), Region: "europe", Coordinators: []string{"leader"},
 			SpoolDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
 			CoordinatorDialer: leaderDialer{leader, drawDuration(random, time.Millisecond, 150*time.Millisecond), &p.controlStall},
@@ -121,12 +111,13 @@ func runSchedule(t *testing.T, seed uint64, exclusiveChannels bool) {
 	if exclusiveChannels { // a channel with all listed peers as members must become exclusive
 		leader.runFor(gossip.ChannelExpiry)
 	}
-	leader.results = nil
+	leader.takeResults()
 	leader.runFor(40 * time.Second)
 
-	require.NotEmpty(t, leader.results, "batches must complete after the faults")
-	assert.Empty(t, leader.results[len(leader.results)-1].Batch.Unconfirmed)
-	assert.Equal(t, exclusiveChannels, slices.ContainsFunc(leader.results, func(result *measurement.Result) bool { return result.Batch.Members != nil }))
+	results := leader.takeResults()
+	require.NotEmpty(t, results, "batches must complete after the faults")
+	assert.Empty(t, results[len(results)-1].Batch.Unconfirmed)
+	assert.Equal(t, exclusiveChannels, slices.ContainsFunc(results, func(result *measurement.Result) bool { return result.Batch.Members != nil }))
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
 	counters := network.meter.Counters

@@ -3,66 +3,105 @@ package budgettest
 import (
 	"cmp"
 	"context"
-	"maps"
+	"flag"
+	"log/slog"
 	"math/rand/v2"
 	"net"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/gossip"
 	"gossipmap/internal/control"
-	"gossipmap/internal/leader/execute"
+	"gossipmap/internal/leader"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/platform/clock"
+	"gossipmap/internal/storage/memory"
+	"gossipmap/internal/timing"
+	"gossipmap/protocol"
+	"gossipmap/snapshot"
 )
 
-// testLeader drives an executor with random plans, and saves its state in memory.
+// testLeader runs the leader's core with random plans, and saves its state in memory.
 type testLeader struct {
-	t      *testing.T
-	ctx    context.Context
-	random *rand.Rand
+	t       *testing.T
+	ctx     context.Context
+	config  leader.Config
+	runtime leader.Runtime
 
 	mutex    sync.Mutex
-	term     uint64
-	config   execute.Config
-	executor *execute.Executor
-	sessions map[string]*control.Connection
+	core     *leader.Leader
+	jobs     []*leader.Job
+	sessions []testSession
 	results  []*measurement.Result
 	// batchesByKey holds the batch of each conflict key so far.
 	batchesByKey map[measurement.Slot]measurement.BatchID
+}
+
+func startTestLeader(ctx context.Context, t *testing.T, seed uint64, rules gossip.Rules, exclusiveChannels bool) *testLeader {
+	config := leader.NewConfig(new(pflag.FlagSet), protocol.Capabilities{ExpiresChannels: true})
+	config.Settings.Rules, config.Settings.MaxLinkDelay, config.Settings.ExclusiveChannels = rules, maxLinkDelay, exclusiveChannels
+	config.SweepInterval = 0
+	require.NoError(t, config.Resolve())
+	var directory gossip.Directory
+	for index := range listedPeerCount {
+		directory.Peers = append(directory.Peers, gossip.DirectoryEntry{ID: strconv.Itoa(index), Region: "europe"})
+	}
+	l := &testLeader{t: t, ctx: ctx, config: *config, batchesByKey: map[measurement.Slot]measurement.BatchID{}}
+	engine := randomEngine{random: rand.New(rand.NewPCG(seed, 1))}
+	l.runtime = leader.Runtime{
+		Store: memory.NewStore(), Random: rand.New(rand.NewPCG(seed, 2)), Logger: newLogger(t),
+		OpenDirectory: func() leader.DirectoryReader {
+			return func(context.Context) (*gossip.Directory, error) { return &directory, nil }
+		},
+		StartJob:      func(job *leader.Job) { l.jobs = append(l.jobs, job) },
+		NewEngine:     func(measurement.Sweep, *snapshot.Snapshot, uint64) (leader.Engine, error) { return engine, nil },
+		ListWallTimes: func(now time.Time) []time.Time { return []time.Time{now} },
+		HandleOutcome: func(record measurement.Sweep) { t.Errorf("sweep %d has ended: %s", record.ID, record.Reason) },
+		HandleEvent: func(event measurement.Event) {
+			if event.Result != nil {
+				l.results = append(l.results, event.Result)
+			}
+		},
+	}
+	l.startSweep()
+	return l
+}
+
+var logsLeader = flag.Bool("leader-log", false, "print the leader's log")
+
+func newLogger(t *testing.T) *slog.Logger {
+	if *logsLeader {
+		return slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug}))
+	}
+	return slog.New(slog.DiscardHandler)
 }
 
 // changeLeader drops all unsaved state. Commands that are in transit still arrive.
 func (l *testLeader) changeLeader() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, connection := range l.sessions {
-		connection.Close()
+	for _, session := range l.sessions {
+		session.Close()
 	}
-	l.term++
-	l.config.Fleet, l.sessions = execute.NewFleet(l.term, time.Now()), map[string]*control.Connection{}
-	l.createExecutor()
+	l.runtime.Term++
+	l.jobs, l.sessions = nil, nil
+	l.core = leader.New(l.config, l.runtime, time.Now())
 }
 
-// startSweep cancels the running sweep and starts the next one immediately.
+// startSweep starts the next sweep immediately, as if the leader had failed before the
+// releases of a cancelled one had settled.
 func (l *testLeader) startSweep() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.config.Sweep.ID++
-	l.createExecutor()
-}
-
-func (l *testLeader) createExecutor() {
-	l.config.Anchor, l.config.PredecessorStoppedAt = clock.NewAnchor(), time.Now()
-	var err error
-	l.executor, err = execute.New(l.config, time.Now())
+	_, err := l.runtime.Store.CreateSweep(l.ctx, measurement.Sweep{Settings: l.config.Settings, StartedAt: time.Now(), Outcome: measurement.OutcomeRunning})
 	require.NoError(l.t, err)
+	l.changeLeader()
 }
 
 func (l *testLeader) runFor(duration time.Duration) {
-	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(timing.LeaderTick) {
 		l.step()
 	}
 }
@@ -70,88 +109,59 @@ func (l *testLeader) runFor(duration time.Duration) {
 func (l *testLeader) step() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	now := time.Now()
-	if request, isDue := l.executor.GetPlanRequest(l.config.Sweep.Settings.ExclusiveChannels, now); isDue {
-		l.executor.AddPlan(request, l.drawPlan(request.Shape), now)
+	for l.core.Step(time.Now()); len(l.jobs) > 0; l.jobs = l.jobs[1:] {
+		l.core.FinishJob(l.jobs[0], l.jobs[0].Run(l.ctx), time.Now())
 	}
-	l.executor.Step(now)
-	changes, err := l.executor.TakeStateChanges()
-	require.NoError(l.t, err)
-	maps.Copy(l.config.State, changes)
-	maps.DeleteFunc(l.config.State, func(_ string, value []byte) bool { return value == nil })
-	for name, command := range l.config.Fleet.TakeCommands(now) {
-		l.sessions[name].Send(command)
-		l.checkKeysAreNew(command.Watches)
-	}
-	for _, outcome := range l.executor.TakeOutcomes() {
-		if outcome.Result != nil {
-			l.results, l.config.LastResult = append(l.results, outcome.Result), outcome.Batch
-			l.executor.MarkSaved(outcome.Batch)
-		}
+	if err := l.core.Err(); err != nil {
+		l.t.Fatal(err)
 	}
 }
 
-func (l *testLeader) checkKeysAreNew(watches []*control.Watch) {
-	for _, watch := range watches {
+func (l *testLeader) takeResults() []*measurement.Result {
+	defer func() { l.results = nil }()
+	return l.results
+}
+
+// testSession checks that no two batches share a conflict key.
+type testSession struct {
+	*control.Connection
+	leader *testLeader
+}
+
+func (s testSession) Send(message any) {
+	l := s.leader
+	for _, watch := range message.(*control.Command).Watches {
 		for key := watch.Slot; key.ReleaseSequence <= watch.ReleaseSequence+uint32(len(watch.Layers)); key.ReleaseSequence++ {
 			require.Equal(l.t, watch.Batch, cmp.Or(l.batchesByKey[key], watch.Batch), "two batches use %+v", key)
 			l.batchesByKey[key] = watch.Batch
 		}
 	}
-}
-
-// drawPlan uses every permitted sink role, to cause as many relays as possible.
-func (l *testLeader) drawPlan(shape measurement.Shape) measurement.Plan {
-	plan := measurement.Plan{Layers: make([]measurement.Layer, shape.LayerCount)}
-	originFraction := l.random.Float64() * l.random.Float64()
-	for index := range measurement.PeerIndex(listedPeerCount) {
-		for rank, layerIndex := range l.random.Perm(shape.LayerCount) {
-			if layer := &plan.Layers[layerIndex]; rank < shape.SinkRoleLimit {
-				layer.Sinks = append(layer.Sinks, index)
-			} else if l.random.IntN(3) == 0 {
-				layer.Sources = append(layer.Sources, index)
-			}
-		}
-		if l.random.Float64() < originFraction {
-			plan.Origins = append(plan.Origins, index)
-		}
-	}
-	return plan
+	s.Connection.Send(message)
 }
 
 func (l *testLeader) serveProber(socket net.Conn) {
-	connection := control.NewConnection(l.ctx, socket)
-	defer connection.Close()
+	session := testSession{control.NewConnection(l.ctx, socket), l}
+	defer session.Close()
 	var hello control.Hello
-	if connection.Receive(&hello) != nil {
+	if session.Receive(&hello) != nil {
 		return
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.config.Fleet.OpenSession(hello, time.Now()) != nil {
-		return
-	}
-	l.sessions[hello.Name] = connection
-	for {
+	l.sessions = append(l.sessions, session)
+	for err := l.core.OpenSession(session, hello, time.Now()); err == nil; {
 		var report control.Report
 		l.mutex.Unlock()
-		err := connection.Receive(&report)
+		err = session.Receive(&report)
 		l.mutex.Lock()
-		switch {
-		case l.sessions[hello.Name] != connection:
-			return
-		case err != nil:
-			l.config.Fleet.CloseSession(hello.Name)
-			return
-		case report.Heartbeat != nil:
-			l.config.Fleet.HandleHeartbeat(hello.Name, report.Heartbeat, time.Now())
-		default:
-			l.config.Fleet.Acknowledge(report.Observation)
+		if err == nil {
+			err = l.core.HandleReport(session, hello.Name, &report, time.Now())
 		}
 	}
+	l.core.CloseSession(session, hello.Name)
 }
 
-// leaderDialer implements probe.ContextDialer.
+// leaderDialer implements daemon.ContextDialer.
 type leaderDialer struct {
 	leader  *testLeader
 	delay   time.Duration

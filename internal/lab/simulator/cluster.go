@@ -1,102 +1,102 @@
 package simulator
 
 import (
+	"context"
 	"fmt"
-	"maps"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
 	"time"
 
-	"gossipmap/internal/coordinator"
+	"gossipmap/gossip"
+	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator/virtual"
-	"gossipmap/internal/leader/execute"
+	"gossipmap/internal/leader"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/platform/clock"
+	"gossipmap/internal/storage/memory"
+	"gossipmap/internal/timing"
 )
 
+// The virtual durations of jobs. saveTime is an fsync on a majority of coordinators.
 const (
-	// saveTime is the virtual time of an fsync on a majority of coordinators.
-	saveTime = 5 * time.Millisecond
-	// registrationTime is how long the cluster runs before a sweep is requested.
-	registrationTime = time.Second
+	saveTime      = 5 * time.Millisecond
+	planningTime  = 300 * time.Millisecond
+	inferenceTime = 150 * time.Millisecond
 )
 
-// cluster connects the leader's executor to virtual probers for one sweep.
-type cluster struct {
+// Cluster runs the cores of one leader and its probers on a virtual network, which
+// several clusters can share.
+type Cluster struct {
+	Store leader.Store
+	// HandleEvent, if set, is called after the engine has applied a new event.
+	HandleEvent func(measurement.Event)
+
+	config  leader.Config
 	network *virtual.Network
-	fleet   *execute.Fleet
-	// executor is nil until the sweep starts.
-	executor  *execute.Executor
-	probers   []*prober
-	isStopped bool
+	random  *rand.Rand
+	logger  *slog.Logger
+	term    uint64
+	leader  *leaderProcess
+	probers []*proberProcess
 }
 
-// startCluster returns once every prober has a session.
-func startCluster(s *simulation) (*cluster, error) {
-	c := &cluster{network: s.network, fleet: execute.NewFleet(1, s.network.GetWallTime())}
-	for index, region := range s.config.Network.AssignRegions(s.config.Mapper.Probers) {
-		p := newProber(c, fmt.Sprintf("p%d", index), region, s.random)
-		if err := c.fleet.OpenSession(p.hello, s.network.GetWallTime()); err != nil {
-			return nil, err
+type leaderProcess struct {
+	process
+	core *leader.Leader
+}
+
+// StartCluster starts a leader with a resolved config, and a prober in each of regions.
+func StartCluster(network *virtual.Network, config leader.Config, regions []scenario.Region, random *rand.Rand, logger *slog.Logger) *Cluster {
+	c := &Cluster{Store: memory.NewStore(), config: config, network: network, random: random, logger: logger}
+	c.startLeader()
+	for index, region := range regions {
+		c.probers = append(c.probers, c.startProber(fmt.Sprintf("p%d", index), region))
+	}
+	return c
+}
+
+// GetLeader returns the core of the latest term.
+func (c *Cluster) GetLeader() *leader.Leader { return c.leader.core }
+
+func (c *Cluster) startLeader() {
+	c.term++
+	l := &leaderProcess{process: process{network: c.network}}
+	l.core = leader.New(c.config, leader.Runtime{
+		Term: c.term, Store: c.Store, OpenDirectory: c.openDirectory, StartJob: l.startJob, NewEngine: leader.NewSweepEngine,
+		ListWallTimes: func(now time.Time) []time.Time { return []time.Time{now} },
+		HandleEvent: func(event measurement.Event) {
+			if c.HandleEvent != nil {
+				c.HandleEvent(event)
+			}
+		},
+		HandleOutcome: func(measurement.Sweep) {}, Random: c.random, Logger: c.logger,
+	}, c.network.GetWallTime())
+	l.repeatEvent(timing.LeaderTick, func() { l.core.Step(c.network.GetWallTime()) })
+	c.leader = l
+}
+
+// startJob runs a computation in parallel with its virtual duration. It shares no mutable
+// state with the events of that time, so the result stays deterministic.
+func (l *leaderProcess) startJob(job *leader.Job) {
+	duration, getResult := saveTime, func() error { return job.Run(context.Background()) }
+	if job.Kind == leader.JobPlan || job.Kind == leader.JobInfer {
+		if duration = inferenceTime; job.Kind == leader.JobPlan {
+			duration = planningTime
 		}
-		c.probers = append(c.probers, p)
-		phase := time.Duration(s.random.Int64N(int64(tickInterval)))
-		s.network.ScheduleAfter(phase, func() { c.repeatAction(tickInterval, p.handleTick) })
-		c.repeatAction(keepaliveInterval, p.pingIdlePeers)
+		getResult = sync.OnceValue(getResult)
+		go func() { _ = getResult() }()
 	}
-	c.repeatAction(coordinator.StepInterval, c.stepLeader)
-	s.network.AdvanceTime(registrationTime)
-	return c, nil
+	l.scheduleEvent(duration, func() { l.core.FinishJob(job, getResult(), l.network.GetWallTime()) })
 }
 
-func (c *cluster) startExecutor(record measurement.Sweep, config execute.Config) (err error) {
-	now := c.network.GetWallTime()
-	config.Fleet, config.Sweep, config.Anchor = c.fleet, record, clock.Anchor{Local: now, Cluster: now}
-	c.executor, err = execute.New(config, now)
-	return err
-}
-
-// stopCluster lets the last releases settle, closes all connections, and returns what the next executor needs
-// to keep the budget.
-func (c *cluster) stopCluster() (execute.Config, error) {
-	for deadline := c.network.GetTime() + coordinator.SettleTimeout; c.network.GetTime() < deadline && !c.executor.Stop(c.network.GetWallTime()); {
-		c.network.AdvanceTime(coordinator.StepInterval)
-	}
-	c.isStopped = true
-	for _, p := range c.probers {
-		for _, peer := range p.peers {
-			peer.connection.Close()
+func (c *Cluster) openDirectory() leader.DirectoryReader {
+	var previous []gossip.DirectoryEntry
+	return func(context.Context) (*gossip.Directory, error) {
+		current := c.network.GetDirectory()
+		if len(previous) > 0 && len(previous) == len(current.Peers) && &previous[0] == &current.Peers[0] { // every change replaces the slice
+			return nil, nil
 		}
+		previous = current.Peers
+		return &current, nil
 	}
-	state, err := c.executor.TakeStateChanges()
-	maps.DeleteFunc(state, func(_ string, value []byte) bool { return value == nil })
-	return execute.Config{State: state, PredecessorStoppedAt: c.network.GetWallTime()}, err
-}
-
-func (c *cluster) stepLeader() {
-	now := c.network.GetWallTime()
-	if c.executor == nil {
-		c.fleet.StepIdle()
-	} else {
-		c.executor.Step(now)
-	}
-	commands := c.fleet.TakeCommands(now)
-	for _, p := range c.probers {
-		if command := commands[p.hello.Name]; command != nil {
-			c.scheduleAfter(saveTime+p.leaderDelay, func() { p.applyCommand(command) })
-		}
-	}
-}
-
-func (c *cluster) scheduleAfter(delay time.Duration, action func()) {
-	c.network.ScheduleAfter(delay, func() {
-		if !c.isStopped {
-			action()
-		}
-	})
-}
-
-func (c *cluster) repeatAction(interval time.Duration, action func()) {
-	c.scheduleAfter(interval, func() {
-		action()
-		c.repeatAction(interval, action)
-	})
 }

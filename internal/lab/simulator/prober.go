@@ -1,27 +1,21 @@
 package simulator
 
 import (
-	"maps"
-	"math/rand/v2"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
-	"github.com/bits-and-blooms/bitset"
-
 	"gossipmap/gossip"
 	"gossipmap/internal/control"
-	"gossipmap/internal/lab/network"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator/virtual"
 	"gossipmap/internal/measurement"
-	probe "gossipmap/internal/prober"
-)
-
-// The prober's timers.
-const (
-	tickInterval      = 20 * time.Millisecond
-	heartbeatInterval = 100 * time.Millisecond
-	keepaliveInterval = gossip.IdleTimeout / 3
+	"gossipmap/internal/prober"
+	"gossipmap/internal/timing"
+	"gossipmap/protocol"
 )
 
 // A prober's monotonic clock has a random offset and a random rate error.
@@ -30,169 +24,106 @@ const (
 	maxClockDrift  = 50e-6
 )
 
-// prober follows the control protocol without goroutines, sockets or a spool.
-// It has no processing delay and never fails.
-type prober struct {
-	cluster     *cluster
-	hello       control.Hello
+// proberProcess implements prober.Runtime. It has no processing delay, and no spool that outlives it.
+type proberProcess struct {
+	process
+	cluster     *Cluster
+	core        *prober.Prober
 	region      scenario.Region
-	leaderDelay time.Duration
 	clockOffset time.Duration
 	clockDrift  float64
-
-	scope   control.Scope
-	batches []*probe.BatchRecorder
-	updates probe.UpdateLog
-	// peers holds the values of peersByIndex in a deterministic order.
-	peers           []*peerConnection
-	peersByIndex    map[measurement.PeerIndex]*peerConnection
-	connectionCount uint32
-	usable          bitset.BitSet
-	usableChanged   bool
-	// commandReceivedAt is 0 until the first command opens the session.
-	commandSentAt, commandReceivedAt time.Duration
-	nextHeartbeatAt                  time.Duration
+	session     *sessionEnd
+	nextDialAt  time.Duration
 }
 
-type peerConnection struct {
-	index      measurement.PeerIndex
-	number     uint32
-	connection *virtual.Connection
-	pending    []request
-	// isIdle is true if nothing was sent in this keepalive interval.
-	isIdle bool
-	// isAssigned is false once the peer has left the shard. The connection then
-	// stays open until lastBatch is observed.
-	isAssigned bool
-	lastBatch  measurement.BatchID
-}
-
-func newProber(c *cluster, name string, region scenario.Region, random *rand.Rand) *prober {
-	return &prober{
-		cluster: c, region: region, leaderDelay: network.GetBaseDelay(region, scenario.CoordinatorRegion),
-		hello:        control.Hello{Version: control.ProtocolVersion, Name: name, Region: region.String(), Incarnation: random.Uint64()},
-		clockOffset:  time.Duration(random.Int64N(int64(maxClockOffset))),
-		clockDrift:   (2*random.Float64() - 1) * maxClockDrift,
-		peersByIndex: map[measurement.PeerIndex]*peerConnection{},
+func (c *Cluster) startProber(name string, region scenario.Region) *proberProcess {
+	p := &proberProcess{
+		process: process{network: c.network}, cluster: c, region: region,
+		clockOffset: time.Duration(c.random.Int64N(int64(maxClockOffset))), clockDrift: (2*c.random.Float64() - 1) * maxClockDrift,
 	}
+	hello := control.Hello{Version: control.ProtocolVersion, Name: name, Region: region.String(), Incarnation: c.random.Uint64()}
+	p.core = prober.New(prober.Config{Hello: hello, Runtime: p, Logger: slog.New(slog.DiscardHandler)})
+	p.scheduleEvent(time.Duration(c.random.Int64N(int64(timing.ProberTick))), func() {
+		p.repeatEvent(timing.ProberTick, func() {
+			p.followLeader()
+			p.core.HandleTick(0)
+		})
+	})
+	return p
 }
 
-func (p *prober) readClock() time.Duration {
-	now := p.cluster.network.GetTime()
+func (p *proberProcess) ReadClock() time.Duration {
+	now := p.network.GetTime()
 	return p.clockOffset + now + time.Duration(float64(now)*p.clockDrift)
 }
 
-func (p *prober) applyCommand(command *control.Command) {
-	p.commandSentAt, p.commandReceivedAt = command.SentAt, p.readClock()
-	if command.Scope != nil {
-		p.scope = *command.Scope
-		p.batches = slices.DeleteFunc(p.batches, func(batch *probe.BatchRecorder) bool { return !slices.Contains(p.scope.Batches, batch.Batch) })
-		p.updates.RetainBatches(p.scope.Batches)
-	}
-	if command.Shard != nil {
-		p.applyShard(command.Shard)
-	}
-	for _, watch := range command.Watches {
-		if p.findBatch(watch.Batch) == nil {
-			p.batches = append(p.batches, probe.NewBatchRecorder(watch, p.scope.Rules, p.readClock()))
-		}
-	}
-	for _, grant := range command.Grants {
-		for _, write := range grant.Writes {
-			p.sendWrite(p.findBatch(grant.Batch), grant.ID, write)
-		}
-	}
-	for _, check := range command.Checks {
-		p.startCheck(p.findBatch(check.Batch), check)
-	}
+func (p *proberProcess) ReadWallOrigins() [2]time.Time {
+	origin := p.network.GetWallTime().Add(-p.ReadClock())
+	return [2]time.Time{origin, origin}
 }
 
-func (p *prober) findBatch(id measurement.BatchID) *probe.BatchRecorder {
-	if index := slices.IndexFunc(p.batches, func(batch *probe.BatchRecorder) bool { return batch.Batch == id }); index >= 0 {
-		return p.batches[index]
+func (p *proberProcess) SpoolObservation(observation *measurement.Observation) {
+	p.scheduleEvent(0, func() { p.core.SubmitObservation(observation) })
+}
+
+func (*proberProcess) RemoveObservation(measurement.ObservationID) {}
+
+func (p *proberProcess) DialPeer(entry gossip.DirectoryEntry, stream *prober.Stream) {
+	c := &peerConnection{proberProcess: p, stream: stream, isDialing: true}
+	p.scheduleEvent(timing.DialTimeout, func() { c.finishDial(context.DeadlineExceeded) })
+	p.traffic.passEvent(func() {
+		c.connection = p.network.DialEntry(entry, virtual.Client{
+			Name: p.core.Hello.Name, Region: p.region,
+			HandleOpen: func() { p.receiveEvent(func() { c.finishDial(nil) }) },
+			HandleEcho: func(messages []gossip.Message) {
+				p.receiveEvent(func() { stream.HandleEcho(messages, p.ReadClock()) })
+			},
+			HandleClose: func(err error) { p.receiveEvent(func() { c.handleClose(err) }) },
+		})
+	})
+}
+
+// peerConnection implements protocol.Connection.
+type peerConnection struct {
+	*proberProcess
+	stream     *prober.Stream
+	connection *virtual.Connection
+	isDialing  bool
+}
+
+func (c *peerConnection) finishDial(err error) {
+	if !c.isDialing {
+		return
 	}
+	if c.isDialing = false; err != nil {
+		_ = c.Close()
+	}
+	c.stream.HandleDial(c, err)
+}
+
+func (c *peerConnection) handleClose(err error) {
+	if !errors.Is(err, virtual.ErrConnectionReset) {
+		err = fmt.Errorf("%w: %w", protocol.ErrClosedByPeer, err)
+	}
+	c.finishDial(err)
+	c.stream.HandleClose(err)
+}
+
+func (c *peerConnection) Send(request protocol.Request) error {
+	id, messages, query := request.ID, slices.Clone(request.Messages), slices.Clone(request.Query)
+	c.traffic.passEvent(func() {
+		if len(messages) > 0 {
+			c.connection.SendMessages(messages)
+		}
+		c.connection.SendQuery(query, func(held []bool) {
+			c.receiveEvent(func() { c.stream.HandleAnswer(id, held, c.ReadClock()) })
+		})
+	})
 	return nil
 }
 
-func (p *prober) handleTick() {
-	now := p.readClock()
-	for _, batch := range p.batches {
-		if batch.IsComplete(now) {
-			observation := batch.BuildObservation(p.hello, p.scope)
-			p.cluster.scheduleAfter(p.leaderDelay+saveTime, func() { p.cluster.fleet.Acknowledge(observation) })
-			p.closeUnassignedPeers(batch.Batch)
-		}
-	}
-	if p.commandReceivedAt != 0 && (now >= p.nextHeartbeatAt || p.updates.HasUnsent()) {
-		p.sendHeartbeat(now)
-	}
-}
-
-func (p *prober) sendHeartbeat(now time.Duration) {
-	c := p.cluster
-	heartbeat := &control.Heartbeat{
-		Time: now, CommandSentAt: p.commandSentAt, CommandReceivedAt: p.commandReceivedAt,
-		ClockOrigin: p.scope.ClockOrigin,
-		Sweep:       p.scope.Sweep, Updates: p.updates.TakeUnsent(),
-	}
-	if p.usableChanged {
-		heartbeat.Usable, p.usableChanged = p.usable.Clone(), false
-	}
-	p.nextHeartbeatAt = now + heartbeatInterval
-	c.scheduleAfter(p.leaderDelay, func() { c.fleet.HandleHeartbeat(p.hello.Name, heartbeat, c.network.GetWallTime()) })
-}
-
-func (p *prober) applyShard(shard *control.Shard) {
-	for _, peer := range p.peers {
-		if peer.isAssigned && len(p.batches) > 0 {
-			peer.lastBatch = p.batches[len(p.batches)-1].Batch
-		}
-		_, peer.isAssigned = shard.Peers[peer.index]
-	}
-	p.closeUnassignedPeers(0)
-	for _, index := range slices.Sorted(maps.Keys(shard.Peers)) {
-		if p.peersByIndex[index] == nil {
-			p.dialPeer(index, shard.Peers[index].ID)
-		}
-	}
-}
-
-func (p *prober) dialPeer(index measurement.PeerIndex, id string) {
-	p.connectionCount++
-	peer := &peerConnection{index: index, number: p.connectionCount, isAssigned: true}
-	p.peers, p.peersByIndex[index] = append(p.peers, peer), peer
-	peer.connection = p.cluster.network.Dial(id, virtual.Client{
-		Name: p.hello.Name, Region: p.region,
-		HandleOpen: func() { p.setUsable(index, true) },
-		HandleEcho: func(messages []gossip.Message) {
-			p.updates.AddEcho(p.batches, index, peer.number, messages, p.readClock())
-		},
-		HandleClose: func(error) { p.handleClose(peer) },
-	})
-}
-
-func (p *prober) setUsable(index measurement.PeerIndex, isUsable bool) {
-	p.usable.SetTo(uint(index), isUsable)
-	p.usableChanged = true
-}
-
-func (p *prober) closeUnassignedPeers(observedBatch measurement.BatchID) {
-	p.peers = slices.DeleteFunc(p.peers, func(peer *peerConnection) bool {
-		if peer.isAssigned || peer.lastBatch > observedBatch || len(peer.pending) > 0 {
-			return false
-		}
-		peer.connection.Close()
-		p.setUsable(peer.index, false)
-		delete(p.peersByIndex, peer.index)
-		return true
-	})
-}
-
-func (p *prober) pingIdlePeers() {
-	for _, peer := range p.peers {
-		if peer.isIdle {
-			peer.connection.SendQuery(nil, func([]bool) {})
-		}
-		peer.isIdle = true
-	}
+// Close lets the backlog arrive, which is the worse case for the budget.
+func (c *peerConnection) Close() error {
+	c.traffic.passEvent(func() { c.connection.Close() })
+	return nil
 }

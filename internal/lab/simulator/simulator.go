@@ -1,30 +1,34 @@
-// Package simulator runs sweeps in virtual time. The peers, the executor with its
-// budget, the planner and inference are the real code. Sockets, disks, Raft and
-// processing times are replaced by delays, and a scenario's faults are not applied.
+// Package simulator runs sweeps in virtual time. The peers and the cores of the leader and
+// the probers are the real code. Sockets, disks, Raft and processing times are replaced by delays.
 package simulator
 
 import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
+	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
+
+	"github.com/spf13/pflag"
 
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/score"
 	"gossipmap/internal/lab/simulator/virtual"
 	"gossipmap/internal/lab/truth"
-	"gossipmap/internal/leader/budget"
-	"gossipmap/internal/leader/execute"
+	"gossipmap/internal/leader"
 	"gossipmap/internal/measurement"
+	"gossipmap/protocol"
 	"gossipmap/snapshot"
 )
 
 // DefaultMaxWindow is the default of Options.MaxWindow.
 const DefaultMaxWindow = 6 * time.Hour
 
-// minProberCount gives each peer an owner and a witness.
-const minProberCount = 2
+// startupTime is how long the cluster runs before the first sweep is requested.
+const startupTime = 2 * time.Second
 
 // Options controls a simulation. The zero value runs sweeps back to back.
 type Options struct {
@@ -36,6 +40,10 @@ type Options struct {
 	TimeLimit time.Duration
 	// MaxWindow is the duration after which the mapper refuses a sweep.
 	MaxWindow time.Duration
+	// Log, if set, gets the leader's log, with virtual times.
+	Log io.Writer
+	// MapperFlags are further flags of the coordinator.
+	MapperFlags []string
 	// HandleEvent, if set, is called after the engine has applied each event.
 	HandleEvent func(event measurement.Event, sweep *Sweep)
 }
@@ -53,10 +61,11 @@ type Result struct {
 // Sweep is the state of one sweep. Durations are in virtual time.
 type Sweep struct {
 	// Outcome is OutcomeCancelled if Options.TimeLimit stopped the sweep.
-	Outcome         measurement.Outcome `json:"outcome"`
-	Reason          string              `json:"reason"`
-	SnapshotNumber  uint64              `json:"snapshot"`
-	DurationSeconds float64             `json:"duration_seconds"`
+	Outcome         measurement.Outcome     `json:"outcome"`
+	Reason          string                  `json:"reason"`
+	ReasonCode      measurement.RefusalCode `json:"reason_code,omitempty"`
+	SnapshotNumber  uint64                  `json:"snapshot"`
+	DurationSeconds float64                 `json:"duration_seconds"`
 	// ExtrapolatedSeconds is when a stopped sweep would have decided every pair at
 	// its average rate. It excludes later proofs, and is 0 if the rate is unknown.
 	ExtrapolatedSeconds float64              `json:"extrapolated_seconds,omitempty"`
@@ -71,32 +80,32 @@ type Sweep struct {
 
 // simulation is the state that outlasts a sweep.
 type simulation struct {
-	config  *scenario.Scenario
 	options Options
 	network *virtual.Network
-	// random serves the mapper's side: planner seeds and prober clocks.
-	random *rand.Rand
-	latest *snapshot.Snapshot
-	// handover holds what the previous sweep's executor left for the next.
-	handover execute.Config
+	cluster *Cluster
+	// faults have not been applied yet.
+	faults []scenario.Fault
 }
 
 // Run simulates the sweeps of config. Equal arguments give an equal result.
 func Run(ctx context.Context, config *scenario.Scenario, options Options) (*Result, error) {
-	if err := validateInput(config, options); err != nil {
+	mapperConfig, err := buildMapperConfig(config, options)
+	if err != nil {
 		return nil, err
 	}
 	network, err := virtual.New(config)
 	if err != nil {
 		return nil, err
 	}
-	s := &simulation{config: config, options: options, network: network, random: rand.New(rand.NewPCG(config.Seed, 2))}
+	s := &simulation{options: options, network: network, faults: slices.Clone(config.Faults)}
+	s.cluster = StartCluster(network, *mapperConfig, config.Network.AssignRegions(config.Mapper.Probers), rand.New(rand.NewPCG(config.Seed, 2)), s.newLogger())
+	network.AdvanceTime(startupTime)
 	result := &Result{Simulated: true, Scenario: config.Name, Seed: config.Seed}
 	for index := range config.Mapper.Sweeps {
 		if index > 0 {
 			network.AdvanceTime(options.Gap)
 		}
-		sweep, err := s.runSweep(ctx, measurement.SweepID(index+1))
+		sweep, err := s.runSweep(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -108,23 +117,30 @@ func Run(ctx context.Context, config *scenario.Scenario, options Options) (*Resu
 	return result, nil
 }
 
-func validateInput(config *scenario.Scenario, options Options) error {
+func buildMapperConfig(config *scenario.Scenario, options Options) (*leader.Config, error) {
+	flags := pflag.NewFlagSet("coordinator", pflag.ContinueOnError)
+	mapper := leader.NewConfig(flags, protocol.Capabilities{ExpiresChannels: true})
 	switch {
-	case config.Network.FloodLimit < budget.MinLimit:
-		return fmt.Errorf("network.flood_limit is %d; a sweep needs at least %d", config.Network.FloodLimit, budget.MinLimit)
-	case config.Mapper.Probers < minProberCount:
-		return fmt.Errorf("mapper.probers is %d; a sweep needs at least %d", config.Mapper.Probers, minProberCount)
+	case config.Mapper.Probers < mapper.MinProbers:
+		return nil, fmt.Errorf("mapper.probers is %d; a sweep needs at least %d", config.Mapper.Probers, mapper.MinProbers)
 	case min(options.Gap, options.TimeLimit, options.MaxWindow) < 0:
-		return fmt.Errorf("gap (%v), time limit (%v) and max window (%v) must not be negative", options.Gap, options.TimeLimit, options.MaxWindow)
+		return nil, fmt.Errorf("gap (%v), time limit (%v) and max window (%v) must not be negative", options.Gap, options.TimeLimit, options.MaxWindow)
 	}
-	return config.Validate()
+	s := &mapper.Settings
+	s.Rules, s.MaxLinkDelay, s.MaxFalseLinks = config.GetMapperRules(), config.Mapper.MaxLinkDelay, config.Mapper.MaxFalseLinks
+	s.MaxWindow, s.Planner, s.ExclusiveChannels = cmp.Or(options.MaxWindow, s.MaxWindow), config.Mapper.Planner, config.Mapper.ExclusiveChannels
+	mapper.Provenance.Network, mapper.Provenance.Simulated, mapper.SweepInterval = config.Name, true, 0
+	return mapper, cmp.Or(flags.Parse(options.MapperFlags), mapper.Resolve(), config.Validate())
 }
 
-func (s *simulation) buildSettings() measurement.Settings {
-	return measurement.Settings{
-		Rules: s.config.Network.GetRules(), Budget: s.config.Network.FloodLimit,
-		MaxLinkDelay: s.config.Mapper.MaxLinkDelay, MaxFalseLinks: s.config.Mapper.MaxFalseLinks,
-		MaxWindow: cmp.Or(s.options.MaxWindow, DefaultMaxWindow), Planner: s.config.Mapper.Planner,
-		ExclusiveChannels: s.config.Mapper.ExclusiveChannels,
+func (s *simulation) newLogger() *slog.Logger {
+	if s.options.Log == nil {
+		return slog.New(slog.DiscardHandler)
 	}
+	return slog.New(slog.NewTextHandler(s.options.Log, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			return slog.Duration(slog.TimeKey, (s.network.GetTime() - startupTime).Round(time.Millisecond))
+		}
+		return attribute
+	}}))
 }

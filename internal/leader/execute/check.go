@@ -2,9 +2,11 @@ package execute
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/codec"
 )
 
 const (
@@ -47,15 +49,17 @@ func (e *Executor) isNearRelease(now time.Time) bool {
 
 // ListExpectedObservations returns the IDs of the observations that batches without
 // a result have requested. A new leader passes the saved ones to AddObservation.
-func (e *Executor) ListExpectedObservations() []measurement.ObservationID {
+func (c *Config) ListExpectedObservations() []measurement.ObservationID {
 	var ids []measurement.ObservationID
-	for _, f := range e.flights {
-		for name := range f.Checks {
-			if !f.closed {
-				ids = append(ids, (&measurement.Observation{Sweep: e.sweep.ID, Batch: f.Batch.ID, Prober: name}).ID())
+	for key, data := range c.State {
+		var f flightRecord
+		if strings.HasPrefix(key, flightKeyPrefix) && codec.Unmarshal(data, &f) == nil && f.Batch.ID > c.LastResult { // New reports an error
+			for name := range f.Checks {
+				ids = append(ids, (&measurement.Observation{Sweep: c.Sweep.ID, Batch: f.Batch.ID, Prober: name}).ID())
 			}
 		}
 	}
+	slices.Sort(ids)
 	return ids
 }
 

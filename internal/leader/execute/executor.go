@@ -136,10 +136,6 @@ func (e *Executor) Step(now time.Time) {
 		}
 		m.updates = nil
 	}
-	for _, observation := range e.fleet.observations {
-		e.AddObservation(observation)
-	}
-	e.fleet.observations = nil
 	e.fleet.updateHealth(now)
 	e.placement.update(e.fleet, e.sweep.ID, e.updateGrants(now), now)
 

@@ -2,6 +2,7 @@ package execute
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -24,8 +25,6 @@ type Fleet struct {
 	byName    map[string]*member
 	// Drained holds the names of the probers that get no peers.
 	Drained map[string]bool
-	// observations were saved since the last step.
-	observations []*measurement.Observation
 }
 
 // NewFleet returns an empty fleet for a term that starts at now.
@@ -59,7 +58,6 @@ func (f *Fleet) HandleHeartbeat(name string, heartbeat *control.Heartbeat, recei
 
 // Acknowledge accepts an observation that is saved, and tells its prober.
 func (f *Fleet) Acknowledge(observation *measurement.Observation) {
-	f.observations = append(f.observations, observation)
 	command := f.byName[observation.Prober].getCommand()
 	command.Acknowledged = append(command.Acknowledged, observation.ID())
 }
@@ -67,7 +65,6 @@ func (f *Fleet) Acknowledge(observation *measurement.Observation) {
 // StepIdle makes the probers close their peer connections. It takes the place
 // of Executor.Step while no sweep is running.
 func (f *Fleet) StepIdle() {
-	f.observations = nil
 	for _, m := range f.members {
 		if m.needsState || !m.idle {
 			m.getCommand().Scope = &control.Scope{}
@@ -78,17 +75,19 @@ func (f *Fleet) StepIdle() {
 
 // TakeCommands returns the commands to send, by prober name. The caller first
 // saves the result of Executor.TakeStateChanges.
-func (f *Fleet) TakeCommands(now time.Time) map[string]*control.Command {
-	commands := map[string]*control.Command{}
-	for _, m := range f.members {
-		if m.connected && (m.command != nil || now.Sub(m.commandSentAt) > commandInterval) {
-			command := m.getCommand()
-			command.Term, command.SentAt = f.term, now.Sub(f.startedAt)
-			commands[m.Name], m.commandSentAt = command, now
+func (f *Fleet) TakeCommands(now time.Time) iter.Seq2[string, *control.Command] {
+	return func(yield func(string, *control.Command) bool) {
+		for _, m := range f.members {
+			if m.connected && (m.command != nil || now.Sub(m.commandSentAt) > commandInterval) {
+				command := m.getCommand()
+				command.Term, command.SentAt = f.term, now.Sub(f.startedAt)
+				if m.commandSentAt = now; !yield(m.Name, command) {
+					return
+				}
+			}
+			m.command = nil
 		}
-		m.command = nil
 	}
-	return commands
 }
 
 // CountWorking returns the number of probers that can take peers.

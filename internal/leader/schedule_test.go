@@ -1,4 +1,4 @@
-package coordinator
+package leader
 
 import (
 	"testing"
@@ -35,8 +35,8 @@ func TestDecideSchedule(t *testing.T) {
 }
 
 func TestCheckWindow(t *testing.T) {
-	require.NoError(t, checkWindow(time.Minute, 0, 6*time.Hour))
-	require.NoError(t, checkWindow(time.Hour, 0.2, 6*time.Hour))
+	require.Nil(t, checkWindow(time.Minute, 0, 6*time.Hour))
+	require.Nil(t, checkWindow(time.Hour, 0.2, 6*time.Hour))
 	require.ErrorContains(t, checkWindow(20*time.Minute, 0.001, 6*time.Hour), "would exceed max_window (6h0m0s)")
 	require.ErrorContains(t, checkWindow(11*time.Second, 0.9, 10*time.Second), "exceeded max_window (10s)")
 }

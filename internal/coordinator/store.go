@@ -1,0 +1,55 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/storage/archive"
+	"gossipmap/snapshot"
+)
+
+// store implements leader.Store.
+type store struct {
+	*archive.Archive
+	*archive.Writer
+	metrics *metrics
+}
+
+func ignoreNotFound[T any](value T, err error) (T, error) {
+	if errors.Is(err, archive.ErrNotFound) {
+		err = nil
+	}
+	return value, err
+}
+
+func (s store) GetLatestSweep(ctx context.Context) (measurement.Sweep, error) {
+	return ignoreNotFound(s.Archive.GetLatestSweep(ctx))
+}
+
+func (s store) GetLatestManifest(ctx context.Context) (snapshot.Manifest, error) {
+	return ignoreNotFound(s.Archive.GetLatestManifest(ctx))
+}
+
+func (s store) FindObservation(ctx context.Context, id measurement.ObservationID) (*measurement.Observation, error) {
+	return ignoreNotFound(s.GetObservation(ctx, id))
+}
+
+func (s store) LoadSnapshot(ctx context.Context, number uint64) (*snapshot.Snapshot, error) {
+	document, err := s.ReadSnapshot(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.Decode(document)
+}
+
+func (s store) SaveObservation(ctx context.Context, observation *measurement.Observation) (measurement.ObservationID, error) {
+	id, err := observation.ID(), s.Writer.SaveObservation(ctx, observation)
+	if errors.Is(err, archive.ErrObservationConflict) {
+		id, err = s.SaveConflictingObservation(ctx, observation)
+	}
+	if err == nil {
+		s.metrics.observations.Inc()
+	}
+	return id, err
+}

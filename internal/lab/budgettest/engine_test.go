@@ -1,0 +1,45 @@
+package budgettest
+
+import (
+	"math/rand/v2"
+
+	"gossipmap/internal/leader"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep"
+)
+
+// randomEngine plans batches forever. The leader never calls the methods that it lacks.
+type randomEngine struct {
+	leader.Engine
+	random *rand.Rand
+}
+
+func (randomEngine) Apply(measurement.Event)                               {}
+func (randomEngine) AddEarlyHits(measurement.BatchID, []measurement.Probe) {}
+func (randomEngine) AbandonBatch(measurement.BatchID)                      {}
+func (randomEngine) GetStep() sweep.Step                                   { return sweep.StepProbe }
+func (randomEngine) NeedsExclusiveBatches() bool                           { return true }
+
+func (randomEngine) GetProgress() measurement.Progress {
+	return measurement.Progress{PeerCount: listedPeerCount, Fraction: 1}
+}
+
+// PlanBatch uses every permitted sink role, to cause as many relays as possible.
+func (e randomEngine) PlanBatch(constraints measurement.Constraints) (measurement.Plan, bool) {
+	shape := constraints.Shape
+	plan := measurement.Plan{Layers: make([]measurement.Layer, shape.LayerCount)}
+	originFraction := e.random.Float64() * e.random.Float64()
+	for index := range measurement.PeerIndex(listedPeerCount) {
+		for rank, layerIndex := range e.random.Perm(shape.LayerCount) {
+			if layer := &plan.Layers[layerIndex]; rank < shape.SinkRoleLimit {
+				layer.Sinks = append(layer.Sinks, index)
+			} else if e.random.IntN(3) == 0 {
+				layer.Sources = append(layer.Sources, index)
+			}
+		}
+		if e.random.Float64() < originFraction {
+			plan.Origins = append(plan.Origins, index)
+		}
+	}
+	return plan, true
+}

@@ -1,0 +1,76 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"gossipmap/internal/lab/scenario"
+)
+
+// electionTime is the virtual time from the failure of a leader to the start of the next.
+const electionTime = 1200 * time.Millisecond
+
+func (s *simulation) applyDueFaults(elapsed time.Duration, progress float64) {
+	s.faults = slices.DeleteFunc(s.faults, func(fault scenario.Fault) bool {
+		isDue := fault.At != nil && elapsed >= *fault.At || fault.AtProgress != nil && progress >= *fault.AtProgress
+		if isDue {
+			s.cluster.ApplyFault(fault)
+		}
+		return isDue
+	})
+}
+
+// ApplyFault kills, pauses or partitions the target of fault now. The other actions, and
+// faults of followers, concern what the simulator does not model.
+func (c *Cluster) ApplyFault(fault scenario.Fault) {
+	if !slices.Contains([]scenario.Action{scenario.ActionKill, scenario.ActionPause, scenario.ActionPartition}, fault.Action) {
+		return
+	}
+	region, _ := fault.Target.GetRegion()
+	for rank, index := range c.random.Perm(len(c.probers)) {
+		if fault.Target == scenario.TargetEverything || c.probers[index].region.String() == region || fault.Target == scenario.TargetProber && rank < fault.Count {
+			c.failProber(index, fault)
+		}
+	}
+	if fault.Target == scenario.TargetLeader {
+		c.failLeader(electionTime)
+	} else if fault.Target == scenario.TargetAllCoordinators || fault.Target == scenario.TargetEverything {
+		c.failLeader(fault.Duration + electionTime)
+	}
+}
+
+func (c *Cluster) failProber(index int, fault scenario.Fault) {
+	p := c.probers[index]
+	if fault.Action != scenario.ActionKill {
+		p.suspend(fault)
+		return
+	}
+	if p.core.Stop(); p.session != nil {
+		p.session.Close()
+	}
+	if !p.isKilled && fault.Duration > 0 {
+		c.network.ScheduleAfter(fault.Duration, func() { c.probers[index] = c.startProber(p.core.Hello.Name, p.region) })
+	}
+	p.isKilled = true
+}
+
+// failLeader starts a new term after outage. A failed leader can save, and so command, nothing.
+func (c *Cluster) failLeader(outage time.Duration) {
+	l := c.leader
+	l.isKilled = true
+	c.network.ScheduleAfter(outage, func() {
+		if c.leader == l {
+			c.startLeader()
+		}
+	})
+}
+
+func (p *process) suspend(fault scenario.Fault) {
+	closed := &p.traffic
+	if fault.Action == scenario.ActionPause {
+		closed = &p.execution
+	}
+	if open := closed.close(); fault.Duration > 0 {
+		p.network.ScheduleAfter(fault.Duration, open)
+	}
+}

@@ -1,0 +1,169 @@
+package leader
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep"
+	"gossipmap/internal/timing"
+	"gossipmap/snapshot"
+)
+
+// Engine has the methods of sweep.Engine. The budget tests replace it with the worst plans.
+type Engine interface {
+	Apply(event measurement.Event)
+	GetStep() sweep.Step
+	GetProgress() measurement.Progress
+	NeedsExclusiveBatches() bool
+	AddEarlyHits(id measurement.BatchID, hits []measurement.Probe)
+	PlanBatch(constraints measurement.Constraints) (measurement.Plan, bool)
+	AbandonBatch(id measurement.BatchID)
+	ChooseInstant(now time.Time) time.Time
+	BuildSnapshot(end time.Time) (*snapshot.Snapshot, error)
+}
+
+// NewSweepEngine is sweep.New as a Runtime.NewEngine.
+func NewSweepEngine(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (Engine, error) {
+	engine, err := sweep.New(record, previous, seed)
+	if err != nil {
+		return nil, err
+	}
+	return engine, nil
+}
+
+// engineView is what the event loop knows of the engine.
+type engineView struct {
+	step                  sweep.Step
+	needsExclusiveBatches bool
+	// progress is nil before the engine exists. It is immutable.
+	progress *measurement.Progress
+}
+
+// startEngineJob runs a job that uses the engine. It omits finish if the sweep has ended.
+func (r *sweepRun) startEngineJob(kind JobKind, run func(context.Context) error, finish func(now time.Time)) {
+	var view engineView
+	r.startJob(&r.engineJobs, kind, func(ctx context.Context) error {
+		if err := run(ctx); err != nil || r.engine == nil {
+			return err
+		}
+		if view.progress = new(r.engine.GetProgress()); view.progress.PeerCount > 0 {
+			view.step, view.needsExclusiveBatches = r.engine.GetStep(), r.engine.NeedsExclusiveBatches()
+		}
+		return nil
+	}, func(now time.Time) {
+		if r.view = view; r.isRunning() {
+			finish(now)
+		}
+	})
+}
+
+// saveOutcomes saves the results of the batches that have ended.
+func (r *sweepRun) saveOutcomes() {
+	for _, outcome := range r.executor.TakeOutcomes() {
+		if outcome.Result == nil {
+			r.startEngineJob(JobUpdate, func(context.Context) error {
+				r.engine.AbandonBatch(outcome.Batch)
+				return nil
+			}, func(time.Time) { r.runtime.Logger.Warn("batch abandoned", "batch", outcome.Batch) })
+			continue
+		}
+		r.saveEvent(measurement.Event{Result: outcome.Result}, func(time.Time) {
+			r.executor.MarkSaved(outcome.Batch)
+			countResult(&r.record, outcome.Result)
+			batch := outcome.Result.Batch
+			r.runtime.Logger.Info("batch saved", "batch", batch.ID, "released_at", batch.ReleasedAt, "checked_at", batch.CheckedAt,
+				"origin_count", len(batch.Origins), "unconfirmed_count", len(batch.Unconfirmed),
+				"observation_count", len(batch.Observations), "progress", r.view.progress)
+		})
+	}
+	if probeCount := r.executor.CountProbesInFlight(); probeCount > r.record.PeakProbesInFlight {
+		r.record.PeakProbesInFlight = probeCount
+		record := r.record
+		r.startJob(&r.recordJobs, JobStore, func(ctx context.Context) error { return r.runtime.Store.UpdateSweep(ctx, record) }, nil)
+	}
+}
+
+// saveEvent calls handleSaved, and gives the engine the event, only after it is saved.
+func (r *sweepRun) saveEvent(event measurement.Event, handleSaved func(now time.Time)) {
+	id := r.record.ID
+	r.startJob(&r.recordJobs, JobStore, func(ctx context.Context) error { return r.runtime.Store.AppendEvent(ctx, id, event) }, func(now time.Time) {
+		if !r.isRunning() {
+			return
+		}
+		handleSaved(now)
+		kind := JobUpdate
+		if event.Result != nil {
+			kind = JobInfer
+		}
+		r.startEngineJob(kind, func(context.Context) error {
+			r.engine.Apply(event)
+			return nil
+		}, func(time.Time) {
+			r.nextPlanAt = time.Time{}
+			r.runtime.HandleEvent(event)
+		})
+	})
+}
+
+// advanceEngine takes the engine's next step, once it has seen every saved event.
+func (r *sweepRun) advanceEngine(now time.Time) {
+	switch {
+	case r.state != sweepMeasuring || len(r.roster.Peers) == 0 || !r.engineJobs.isIdle() || !r.recordJobs.isIdle():
+	case r.view.step == sweep.StepCommitInstant:
+		instant := r.engine.ChooseInstant(r.readClusterTime(now))
+		r.saveEvent(measurement.Event{Instant: &instant}, func(time.Time) {
+			r.runtime.Logger.Info("instant committed", "sweep", r.record.ID, "instant", instant)
+		})
+	case r.view.step == sweep.StepPublish:
+		r.buildSnapshot(now)
+	case now.After(r.nextPlanAt):
+		r.planBatch(now)
+	}
+}
+
+func (r *sweepRun) planBatch(startedAt time.Time) {
+	request, isDue := r.executor.GetPlanRequest(r.view.needsExclusiveBatches, startedAt)
+	if !isDue {
+		return
+	}
+	var plan measurement.Plan
+	var hasWork bool
+	r.startEngineJob(JobPlan, func(context.Context) error {
+		for batch, hits := range request.EarlyHits {
+			r.engine.AddEarlyHits(batch, hits)
+		}
+		plan, hasWork = r.engine.PlanBatch(request.Constraints)
+		return nil
+	}, func(now time.Time) {
+		if !hasWork {
+			r.nextPlanAt = startedAt.Add(timing.ReplanInterval)
+			return
+		}
+		r.executor.AddPlan(request, plan, now)
+		r.runtime.Logger.Info("batch planned", "batch", request.Batch, "layer_count", len(plan.Layers), "exclusive", request.IsExclusive,
+			"unavailable_count", len(request.Unavailable), "planning_ms", now.Sub(startedAt).Milliseconds())
+	})
+}
+
+func (r *sweepRun) buildSnapshot(now time.Time) {
+	r.runtime.Logger.Info("building snapshot", "sweep", r.record.ID)
+	r.enterState(sweepBuilding, now)
+	r.executor.Stop(now)
+	var content *snapshot.Snapshot
+	var err error
+	end := r.readClusterTime(now)
+	r.startEngineJob(JobInfer, func(context.Context) error {
+		content, err = r.engine.BuildSnapshot(end)
+		return nil
+	}, func(now time.Time) {
+		if refusal, hasCode := errors.AsType[*measurement.RefusalError](err); hasCode {
+			r.refuseSweep(refusal, now)
+		} else if err != nil {
+			r.refuseSweep(measurement.NewRefusal(measurement.RefusalEvidence, "%v", err), now)
+		} else {
+			r.endSweep(measurement.OutcomePublished, nil, content, now)
+		}
+	})
+}

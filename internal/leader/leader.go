@@ -1,0 +1,153 @@
+// Package leader is the core of the leading coordinator. It starts sweeps, passes plans
+// from the sweep engine to the executor, saves observations and results, and publishes.
+//
+// The core performs no I/O, reads no clock and is not safe for concurrent use. One event
+// loop, that of package coordinator or of the simulator,
+//  1. passes it the events of the probers' connections and the clients' requests,
+//  2. calls Step every timing.LeaderTick,
+//  3. runs each Job apart from the loop, and then calls FinishJob,
+//  4. and discards the core once Err is set or the term ends.
+//
+// Parameters named now are readings of the local monotonic clock.
+package leader
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"gossipmap/internal/control"
+	"gossipmap/internal/leader/execute"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
+	"gossipmap/snapshot"
+)
+
+// drainedKeyPrefix precedes the name of a drained prober in the saved state.
+const drainedKeyPrefix = "coordinator/v1/drained/"
+
+// Runtime is what a core needs from its event loop. No function blocks or calls the core.
+type Runtime struct {
+	Term uint64
+	// RestoreCount changes when the store is restored from a backup.
+	RestoreCount uint64
+	// Store and the result of OpenDirectory are used only inside jobs.
+	Store         Store
+	OpenDirectory func() DirectoryReader
+	StartJob      func(*Job)
+	NewEngine     func(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (Engine, error)
+	// ListWallTimes returns this process's votes on the wall-clock time of now.
+	ListWallTimes func(now time.Time) []time.Time
+	// HandleEvent and HandleOutcome report what has been saved.
+	HandleEvent   func(measurement.Event)
+	HandleOutcome func(measurement.Sweep)
+	Random        *rand.Rand
+	Logger        *slog.Logger
+}
+
+// Leader is the state of one period of leadership.
+type Leader struct {
+	config    Config
+	runtime   Runtime
+	startedAt time.Time
+	// err ends the leadership. A failed write may still take effect, so the next core
+	// starts from the store.
+	err      error
+	isLoaded bool
+
+	anchor   clock.Anchor
+	fleet    *execute.Fleet
+	sessions map[string]control.Sender
+	// stateJobs saves the working state, and recordJobs the records of sweeps.
+	stateJobs, recordJobs jobQueue
+	schedule              schedule
+	// peerCount is the number of listed peers when this leader last prepared a sweep, or 0.
+	peerCount int
+	// run is nil between sweeps. requests wait until it is running or gone.
+	run      *sweepRun
+	requests []sweepRequest
+	// executorStoppedAt is when the last executor, of this or an earlier leader, stopped.
+	executorStoppedAt time.Time
+}
+
+// New returns a core for a valid config, and starts to load the saved state.
+func New(config Config, runtime Runtime, now time.Time) *Leader {
+	l := &Leader{
+		config: config, runtime: runtime, startedAt: now, executorStoppedAt: now,
+		fleet: execute.NewFleet(runtime.Term, now), sessions: map[string]control.Sender{},
+	}
+	var state map[string][]byte
+	var latest measurement.Sweep
+	l.startJob(nil, JobStore, func(ctx context.Context) (err error) {
+		if state, err = runtime.Store.LoadState(ctx); err == nil {
+			latest, err = runtime.Store.GetLatestSweep(ctx)
+		}
+		return err
+	}, func(now time.Time) {
+		for key := range state {
+			if name, found := strings.CutPrefix(key, drainedKeyPrefix); found {
+				l.fleet.Drained[name] = true
+			}
+		}
+		if l.isLoaded = true; latest.Outcome == measurement.OutcomeRunning {
+			l.run = &sweepRun{Leader: l, record: latest, isResumed: true, state: sweepCreating}
+			l.run.loadSweep(now)
+		}
+	})
+	return l
+}
+
+// Err returns the error that has ended the leadership, or nil.
+func (l *Leader) Err() error { return l.err }
+
+// IsLoaded reports whether the core can take the requests of clients.
+func (l *Leader) IsLoaded() bool { return l.isLoaded }
+
+// Step runs the timers and sends the commands that are due.
+func (l *Leader) Step(now time.Time) {
+	if !l.isLoaded || l.err != nil {
+		return
+	}
+	l.stepSchedule(now)
+	l.stepRequests(now)
+	if l.run != nil {
+		l.run.step(now)
+	}
+	if l.stateJobs.isIdle() {
+		l.stepExecutor(now)
+	}
+}
+
+// stepExecutor advances the executor, saves its state, and only then sends its commands.
+func (l *Leader) stepExecutor(now time.Time) {
+	var changes map[string][]byte
+	if l.run == nil {
+		l.fleet.StepIdle()
+	} else if executor := l.run.executor; executor != nil {
+		isOver := l.run.state == sweepSettling && l.run.isSettled(now)
+		executor.Step(now)
+		if changes, l.err = executor.TakeStateChanges(); l.err != nil {
+			return
+		}
+		if isOver {
+			l.run.enterState(sweepOver, now)
+		}
+	}
+	var deliveries []func()
+	for name, command := range l.fleet.TakeCommands(now) {
+		session := l.sessions[name]
+		deliveries = append(deliveries, func() { session.Send(command) })
+	}
+	sendCommands := func(time.Time) {
+		for _, deliver := range deliveries {
+			deliver()
+		}
+	}
+	if len(changes) == 0 {
+		sendCommands(now)
+		return
+	}
+	l.startJob(&l.stateJobs, JobStore, func(ctx context.Context) error { return l.runtime.Store.SaveState(ctx, changes) }, sendCommands)
+}

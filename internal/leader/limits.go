@@ -1,0 +1,73 @@
+package leader
+
+import (
+	"maps"
+	"time"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/timing"
+)
+
+// A sweep's duration is projected from its progress once it is minProjectionTime
+// old and has used 1 part in projectionInverse of its window. Progress is an
+// estimate, so only projectionSlack times the window is refused.
+const (
+	minProjectionTime = 2 * time.Minute
+	projectionInverse = 20
+	projectionSlack   = 2
+)
+
+// countRequiredProbers returns the number of working probers that a sweep of peerCount
+// peers needs. Each peer has two connections.
+func (l *Leader) countRequiredProbers(peerCount int) int {
+	return max(l.config.MinProbers, (2*peerCount-1)/l.config.MaxProberConnections+1)
+}
+
+// FindShortage returns 0 if enough probers are working. Otherwise it returns the number
+// that a sweep needs, and the names of the probers that do not count.
+func (l *Leader) FindShortage(now time.Time) (requiredCount int, drained map[string]bool) {
+	if requiredCount = l.countRequiredProbers(l.peerCount); l.fleet.CountWorking(now) >= requiredCount {
+		return 0, nil
+	}
+	return requiredCount, maps.Clone(l.fleet.Drained)
+}
+
+// checkProberCount returns nil if the working probers suffice for peerCount peers.
+func (l *Leader) checkProberCount(peerCount int, now time.Time) *measurement.RefusalError {
+	switch workingCount := l.fleet.CountWorking(now); {
+	case workingCount < l.config.MinProbers:
+		return measurement.NewRefusal(measurement.RefusalTooFewProbers,
+			"too few probers: %d are working, and min-probers is %d", workingCount, l.config.MinProbers)
+	case workingCount < l.countRequiredProbers(peerCount):
+		return measurement.NewRefusal(measurement.RefusalTooFewProbers,
+			"too few probers: %d are working, %d peers need %d connections, and max-prober-connections is %d",
+			workingCount, peerCount, 2*peerCount, l.config.MaxProberConnections)
+	}
+	return nil
+}
+
+// checkLimits returns a refusal if the sweep lacks capacity or cannot end within its window.
+func (r *sweepRun) checkLimits(now time.Time) *measurement.RefusalError {
+	refusal := r.checkProberCount(r.peerCount, now)
+	if refusal == nil && r.executor.CountAvailablePeers() == 0 {
+		refusal = measurement.NewRefusal(measurement.RefusalUnreachable,
+			"no prober has reached any of the %d listed peers for %s", r.peerCount, timing.CapacityTimeout)
+	}
+	if refusal == nil {
+		r.sufficientAt = now
+	} else if now.Sub(r.sufficientAt) > timing.CapacityTimeout {
+		return refusal
+	}
+	return checkWindow(r.readClusterTime(now).Sub(r.record.StartedAt), r.view.progress.Fraction, r.record.Settings.MaxWindow)
+}
+
+func checkWindow(elapsed time.Duration, fraction float64, maxWindow time.Duration) *measurement.RefusalError {
+	if elapsed > maxWindow {
+		return measurement.NewRefusal(measurement.RefusalWindow, "the sweep exceeded max_window (%s) at %.0f%% progress", maxWindow, 100*fraction)
+	}
+	if elapsed > max(minProjectionTime, maxWindow/projectionInverse) && elapsed.Seconds() > fraction*projectionSlack*maxWindow.Seconds() {
+		return measurement.NewRefusal(measurement.RefusalWindow,
+			"the sweep would exceed max_window (%s): progress is %.2f%% after %s", maxWindow, 100*fraction, elapsed.Round(time.Second))
+	}
+	return nil
+}

@@ -1,0 +1,120 @@
+package leader
+
+import (
+	"context"
+	"time"
+
+	"gossipmap/internal/leader/execute"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
+	"gossipmap/internal/sweep"
+	"gossipmap/internal/timing"
+	"gossipmap/snapshot"
+)
+
+// savedSweep is what the store holds of a running sweep.
+type savedSweep struct {
+	// config.Sweep has the counts of the saved results.
+	config       execute.Config
+	observations []*measurement.Observation
+	refusal      *measurement.RefusalError
+}
+
+// loadSweep builds the engine from what is saved of the sweep.
+func (r *sweepRun) loadSweep(now time.Time) {
+	r.runtime.Logger.Info("sweep started", "sweep", r.record.ID, "resumed", r.isResumed)
+	r.enterState(sweepLoading, now)
+	saved, seed := savedSweep{config: execute.Config{Sweep: r.record, RestoreCount: r.runtime.RestoreCount}}, r.runtime.Random.Uint64()
+	r.startEngineJob(JobStore, func(ctx context.Context) (err error) {
+		if r.engine, err = r.runtime.NewEngine(saved.config.Sweep, r.loadWarmStart(ctx, saved.config.Sweep.WarmStart), seed); err != nil {
+			saved.refusal = measurement.NewRefusal(measurement.RefusalSettings, "%v", err)
+			return nil
+		}
+		return saved.load(ctx, r.runtime.Store, r.engine)
+	}, func(now time.Time) {
+		if saved.refusal != nil {
+			r.refuseSweep(saved.refusal, now)
+			return
+		}
+		for _, change := range saved.config.RosterChanges {
+			r.roster.Apply(change)
+		}
+		r.record, r.executorConfig, r.peerCount = saved.config.Sweep, saved.config, r.roster.CountListed()
+		r.addObservations(saved.observations...)
+		r.enterState(sweepAwaitingProbers, now)
+	})
+}
+
+func (r *sweepRun) loadWarmStart(ctx context.Context, number uint64) *snapshot.Snapshot {
+	if number == 0 {
+		return nil
+	}
+	previous, err := r.runtime.Store.LoadSnapshot(ctx, number)
+	if err != nil {
+		r.runtime.Logger.Warn("starting cold: the previous snapshot is not readable", "snapshot", number, "error", err)
+	}
+	return previous
+}
+
+// load applies the saved events to engine. It leaves their latest time in config.Anchor.
+func (s *savedSweep) load(ctx context.Context, store Store, engine Engine) (err error) {
+	config, latestTime := &s.config, s.config.Sweep.StartedAt
+	config.Sweep.BatchCount, config.Sweep.LayerCount = 0, 0
+	for event, err := range store.ReadEvents(ctx, config.Sweep.ID) {
+		switch {
+		case err != nil:
+			return err
+		case event.Roster != nil:
+			config.RosterChanges, latestTime = append(config.RosterChanges, *event.Roster), clock.GetLater(latestTime, event.Roster.At)
+		case event.Result != nil:
+			config.LastResult, latestTime = event.Result.Batch.ID, clock.GetLater(latestTime, event.Result.Batch.CheckedAt)
+			countResult(&config.Sweep, event.Result)
+		case event.Instant != nil:
+			latestTime = clock.GetLater(latestTime, *event.Instant)
+		}
+		engine.Apply(event)
+	}
+	config.Anchor.Cluster = latestTime
+	if config.State, err = store.LoadState(ctx); err != nil {
+		return err
+	}
+	// Probers do not send again what an earlier leader has acknowledged.
+	for _, id := range config.ListExpectedObservations() {
+		if observation, err := store.FindObservation(ctx, id); err != nil {
+			return err
+		} else if observation != nil {
+			s.observations = append(s.observations, observation)
+		}
+	}
+	return nil
+}
+
+func countResult(record *measurement.Sweep, result *measurement.Result) {
+	record.BatchCount++
+	record.LayerCount += len(result.Batch.Layers)
+}
+
+// awaitProbers creates the executor once enough probers work.
+func (r *sweepRun) awaitProbers(now time.Time) {
+	refusal := r.checkProberCount(r.peerCount, now)
+	if refusal != nil && now.Sub(r.enteredAt) > timing.CapacityTimeout {
+		r.refuseSweep(refusal, now)
+	}
+	if refusal != nil || now.Sub(r.startedAt) < timing.RegistrationTime {
+		return
+	}
+	config := r.executorConfig
+	if r.isResumed {
+		_, clusterTimes := r.fleet.ListTimes(r.record.ID, now)
+		clusterTime := clock.GetMedian(clusterTimes, r.estimateWallTime(now))
+		r.anchor = clock.Anchor{Local: now, Cluster: clock.GetLater(clusterTime, config.Anchor.Cluster.Add(sweep.GuardGap))}
+	}
+	config.Fleet, config.Anchor, config.PredecessorStoppedAt = r.fleet, r.anchor, r.executorStoppedAt
+	if r.executor, r.err = execute.New(config, now); r.err != nil {
+		return
+	}
+	r.addObservations(r.observations...)
+	r.anchor, r.sufficientAt, r.executorConfig, r.observations = r.executor.GetAnchor(), now, execute.Config{}, nil
+	r.directory.read = r.runtime.OpenDirectory()
+	r.enterState(sweepMeasuring, now)
+}

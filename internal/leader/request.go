@@ -1,0 +1,134 @@
+package leader
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/serve/status"
+	"gossipmap/internal/settings"
+	"gossipmap/internal/timing"
+)
+
+// sweepRequest is a sweep without a saved record.
+type sweepRequest struct {
+	record      measurement.Sweep
+	isColdStart bool
+	// deadline ends the wait for enough probers.
+	deadline time.Time
+	reply    func(measurement.Sweep, error)
+}
+
+// StartSweep passes the result of status.Controller.StartSweep to reply.
+func (l *Leader) StartSweep(request status.SweepRequest, now time.Time, reply func(measurement.Sweep, error)) {
+	s := l.config.Settings
+	s.Planner, s.Budget = cmp.Or(request.Planner, s.Planner), cmp.Or(request.Budget, s.Budget)
+	if request.MaxFalseLinks != nil {
+		s.MaxFalseLinks = *request.MaxFalseLinks
+	}
+	if err := settings.Resolve(&s); err != nil {
+		reply(measurement.Sweep{}, fmt.Errorf("%w: %w", status.ErrInvalidRequest, err))
+		return
+	}
+	l.requests = append(l.requests, sweepRequest{measurement.Sweep{Settings: s}, request.ColdStart, now.Add(timing.StartTimeout), reply})
+}
+
+func (l *Leader) stepRequests(now time.Time) {
+	if len(l.requests) == 0 {
+		return
+	}
+	request, refusal := l.requests[0], l.checkProberCount(0, now) // their clocks decide the start time
+	switch {
+	case l.run != nil && l.run.isRunning():
+		l.rejectRequest(request)
+	case l.run != nil, now.Sub(l.startedAt) < timing.RegistrationTime, refusal != nil && now.Before(request.deadline):
+		return
+	default:
+		l.createSweep(request, refusal, now)
+	}
+	l.requests = l.requests[1:]
+}
+
+// rejectRequest replies that a sweep is running if a quorum agrees. A deposed leader keeps
+// its run although the sweep may have ended.
+func (l *Leader) rejectRequest(request sweepRequest) {
+	var reason error = &status.NotLeaderError{}
+	l.startJob(nil, JobStore, func(ctx context.Context) error {
+		if latest, err := l.runtime.Store.GetLatestSweep(ctx); err == nil && latest.Outcome == measurement.OutcomeRunning {
+			reason = status.ErrSweepRunning
+		}
+		return nil
+	}, func(time.Time) { request.reply(measurement.Sweep{}, reason) })
+}
+
+// createSweep saves the record of request, and runs the sweep unless refusal is set.
+func (l *Leader) createSweep(request sweepRequest, refusal *measurement.RefusalError, now time.Time) {
+	record := request.record
+	record.StartedAt, record.Outcome, record.Provenance = l.readClusterTime(now), measurement.OutcomeRunning, l.config.Provenance
+	if refusal != nil {
+		record.EndedAt, record.Outcome, record.ReasonCode, record.Reason = record.StartedAt, measurement.OutcomeRefused, refusal.Code, refusal.Reason
+	}
+	l.run = &sweepRun{Leader: l, state: sweepCreating}
+	l.startJob(&l.recordJobs, JobStore, func(ctx context.Context) error {
+		latest, err := l.runtime.Store.GetLatestManifest(ctx)
+		if err != nil {
+			return err
+		}
+		if !request.isColdStart {
+			record.WarmStart = latest.Number
+		}
+		record, err = l.runtime.Store.CreateSweep(ctx, record)
+		return err
+	}, func(now time.Time) {
+		if l.run.record = record; refusal == nil {
+			l.run.loadSweep(now)
+		} else {
+			l.run = nil
+			l.reportOutcome(record)
+		}
+		request.reply(record, nil)
+	})
+}
+
+// CancelSweep ends sweep id if it is running here. It calls reply once that sweep's outcome
+// is saved, or at once with false.
+func (l *Leader) CancelSweep(id measurement.SweepID, now time.Time, reply func(wasRunning bool)) {
+	if l.run == nil || l.run.record.ID != id || l.run.state > sweepEnding {
+		reply(false)
+		return
+	}
+	l.run.outcomeWaiters = append(l.run.outcomeWaiters, reply)
+	l.run.endSweep(measurement.OutcomeCancelled, &measurement.RefusalError{Reason: "cancelled by a client"}, nil, now)
+}
+
+// SetProberDrained passes the result of status.Controller.SetProberDrained to reply.
+func (l *Leader) SetProberDrained(name string, isDrained bool, now time.Time, reply func(error)) {
+	if !l.fleet.Drained[name] && !slices.ContainsFunc(l.fleet.ListProbers(now), func(p status.Prober) bool { return p.Name == name }) {
+		reply(fmt.Errorf("%w: %q", status.ErrUnknownProber, name))
+		return
+	}
+	changes := map[string][]byte{drainedKeyPrefix + name: nil}
+	if isDrained {
+		changes[drainedKeyPrefix+name] = []byte{1}
+	}
+	l.startJob(&l.stateJobs, JobStore, func(ctx context.Context) error { return l.runtime.Store.SaveState(ctx, changes) }, func(time.Time) {
+		l.fleet.Drained[name] = isDrained
+		reply(nil)
+	})
+}
+
+// GetCluster returns the leader's view of the mapper, without its own name.
+func (l *Leader) GetCluster(now time.Time) status.Cluster {
+	cluster := status.Cluster{Term: l.runtime.Term, Probers: l.fleet.ListProbers(now), Budget: status.Budget{Limit: l.config.Settings.Budget}}
+	slices.SortFunc(cluster.Probers, func(a, b status.Prober) int { return cmp.Compare(a.Name, b.Name) })
+	if r := l.run; r != nil && r.record.Outcome == measurement.OutcomeRunning {
+		cluster.Sweep = &status.Sweep{Sweep: r.record, Progress: r.view.progress}
+		if r.executor != nil {
+			cluster.Budget = r.executor.GetBudget(now)
+		}
+	}
+	return cluster
+}

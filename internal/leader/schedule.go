@@ -1,0 +1,105 @@
+package leader
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
+	"gossipmap/internal/timing"
+)
+
+const (
+	schedulePollInterval = time.Second
+	// firstRetryDelay follows a slot's first refusal. Each further one doubles it.
+	firstRetryDelay = 15 * time.Second
+	pruneInterval   = time.Hour
+)
+
+// scheduleDecision is the next action of the schedule. A slot is a multiple of
+// the sweep interval, so every leader derives the same slots.
+type scheduleDecision struct {
+	// slot is served by a sweep that starts at startAt or later.
+	slot, startAt time.Time
+	// missedCount is the number of slots before it that have no record.
+	missedCount int
+}
+
+// decideSchedule derives the next action from the sweep history alone.
+func decideSchedule(history []measurement.Sweep, interval time.Duration, now time.Time) scheduleDecision {
+	slot := now.Truncate(interval)
+	scheduled := slices.DeleteFunc(slices.Clone(history), func(s measurement.Sweep) bool {
+		return s.ScheduledFor.IsZero() || s.ScheduledFor.After(now.Add(interval)) // the latter was written under a wrong clock
+	})
+	if len(scheduled) == 0 {
+		return scheduleDecision{slot: slot, startAt: slot}
+	}
+	last := slices.MaxFunc(scheduled, func(a, b measurement.Sweep) int { return int(a.ID) - int(b.ID) })
+	nextSlot := last.ScheduledFor.Truncate(interval).Add(interval)
+	if !slot.Before(nextSlot) {
+		return scheduleDecision{slot: slot, startAt: slot, missedCount: int(slot.Sub(nextSlot) / interval)}
+	}
+	if last.Outcome == measurement.OutcomeRefused {
+		attempts := slices.DeleteFunc(scheduled, func(s measurement.Sweep) bool { return !s.ScheduledFor.Equal(last.ScheduledFor) })
+		if retryAt := last.EndedAt.Add(firstRetryDelay << (len(attempts) - 1)); retryAt.Before(nextSlot) {
+			return scheduleDecision{slot: last.ScheduledFor, startAt: retryAt}
+		}
+	}
+	return scheduleDecision{slot: nextSlot, startAt: nextSlot}
+}
+
+// schedule is the state of the leader's periodic work.
+type schedule struct {
+	// startAt is that of the latest decision.
+	startAt              time.Time
+	nextPollAt, prunedAt time.Time
+}
+
+// stepSchedule starts scheduled sweeps and applies the retention period, between sweeps.
+func (l *Leader) stepSchedule(now time.Time) {
+	s := &l.schedule
+	if now.Before(s.nextPollAt) || l.run != nil || len(l.requests) > 0 || !l.recordJobs.isIdle() {
+		return
+	}
+	s.nextPollAt = now.Add(schedulePollInterval)
+	clusterTime := l.readClusterTime(now)
+	if now.Sub(clock.GetLater(s.prunedAt, l.startedAt)) > min(pruneInterval, l.config.Retention) {
+		s.prunedAt = now
+		l.startJob(nil, JobStore, func(ctx context.Context) error {
+			return l.runtime.Store.Prune(ctx, clusterTime.Add(-l.config.Retention))
+		}, nil)
+	}
+	isStartingUp := now.Sub(l.startedAt) < timing.CapacityTimeout && l.checkProberCount(0, now) != nil
+	wait := s.startAt.Sub(clusterTime) // exceeds the interval only if the clock was corrected
+	if l.config.SweepInterval == 0 || isStartingUp || (wait > 0 && wait <= l.config.SweepInterval) {
+		return
+	}
+	var history []measurement.Sweep
+	l.startJob(&l.recordJobs, JobStore, func(ctx context.Context) (err error) {
+		history, err = l.runtime.Store.ListSweeps(ctx)
+		return err
+	}, func(now time.Time) {
+		if l.run == nil && len(l.requests) == 0 {
+			l.followSchedule(history, now)
+		}
+	})
+}
+
+func (l *Leader) followSchedule(history []measurement.Sweep, now time.Time) {
+	clusterTime := l.readClusterTime(now)
+	decision := decideSchedule(history, l.config.SweepInterval, clusterTime)
+	request := sweepRequest{
+		record:   measurement.Sweep{Settings: l.config.Settings, ScheduledFor: decision.slot},
+		deadline: now.Add(timing.StartTimeout), reply: func(measurement.Sweep, error) {},
+	}
+	switch l.schedule.startAt = decision.startAt; {
+	case decision.missedCount > 0:
+		request.record.ScheduledFor = decision.slot.Add(-l.config.SweepInterval)
+		l.createSweep(request, measurement.NewRefusal(measurement.RefusalMissedSchedule,
+			"missed %d scheduled sweeps up to %s: the cluster had no leader, or another sweep was running",
+			decision.missedCount, request.record.ScheduledFor.Format(time.RFC3339)), now)
+	case !clusterTime.Before(decision.startAt):
+		l.requests = append(l.requests, request)
+	}
+}

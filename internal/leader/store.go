@@ -1,0 +1,40 @@
+package leader
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"gossipmap/gossip"
+	"gossipmap/internal/measurement"
+	"gossipmap/snapshot"
+)
+
+// Store is the archive, as the leader of one term uses it. A write returns once it is saved.
+type Store interface {
+	LoadState(ctx context.Context) (map[string][]byte, error)
+	// SaveState is atomic. A nil value deletes its key.
+	SaveState(ctx context.Context, changes map[string][]byte) error
+
+	CreateSweep(ctx context.Context, record measurement.Sweep) (measurement.Sweep, error)
+	UpdateSweep(ctx context.Context, record measurement.Sweep) error
+	ListSweeps(ctx context.Context) ([]measurement.Sweep, error)
+	// GetLatestSweep asks a quorum. It returns the zero value if there is no sweep.
+	GetLatestSweep(ctx context.Context) (measurement.Sweep, error)
+	Prune(ctx context.Context, before time.Time) error
+
+	AppendEvent(ctx context.Context, id measurement.SweepID, event measurement.Event) error
+	ReadEvents(ctx context.Context, id measurement.SweepID) iter.Seq2[measurement.Event, error]
+	// SaveObservation returns another ID than the observation's if that has other content.
+	SaveObservation(ctx context.Context, observation *measurement.Observation) (measurement.ObservationID, error)
+	// FindObservation returns nil for an unknown id.
+	FindObservation(ctx context.Context, id measurement.ObservationID) (*measurement.Observation, error)
+
+	Publish(ctx context.Context, record measurement.Sweep, content *snapshot.Snapshot) (snapshot.Manifest, error)
+	// GetLatestManifest returns the zero value if there is no snapshot.
+	GetLatestManifest(ctx context.Context) (snapshot.Manifest, error)
+	LoadSnapshot(ctx context.Context, number uint64) (*snapshot.Snapshot, error)
+}
+
+// DirectoryReader returns the directory, or nil if it is that of the previous call.
+type DirectoryReader func(ctx context.Context) (*gossip.Directory, error)

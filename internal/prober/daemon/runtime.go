@@ -1,0 +1,59 @@
+package daemon
+
+import (
+	"context"
+	"time"
+
+	"gossipmap/gossip"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
+	"gossipmap/internal/prober"
+	"gossipmap/internal/timing"
+	"gossipmap/protocol"
+)
+
+// coreRuntime implements prober.Runtime.
+type coreRuntime struct{ *Daemon }
+
+func (r coreRuntime) ReadClock() time.Duration { return r.readClock() }
+
+func (r coreRuntime) ReadWallOrigins() [2]time.Time {
+	now := time.Now()
+	return [2]time.Time{r.start.Cluster, clock.ConvertToWall(now).Add(r.start.Local.Sub(now))}
+}
+
+func (r coreRuntime) DialPeer(entry gossip.DirectoryEntry, stream *prober.Stream) {
+	r.background.Go(func() {
+		ctx, cancel := context.WithTimeout(r.ctx, timing.DialTimeout)
+		defer cancel()
+		connection, err := r.config.PeerDialer.Dial(ctx, entry, peerHandler{r.Daemon, stream})
+		r.runLocked(func() { stream.HandleDial(connection, err) })
+	})
+}
+
+func (r coreRuntime) SpoolObservation(observation *measurement.Observation) {
+	r.background.Go(func() {
+		r.spool.writeFile(observation)
+		r.runLocked(func() { r.core.SubmitObservation(observation) })
+	})
+}
+
+func (r coreRuntime) RemoveObservation(id measurement.ObservationID) {
+	r.background.Go(func() { r.spool.removeFile(id) })
+}
+
+// peerHandler implements protocol.Handler.
+type peerHandler struct {
+	*Daemon
+	stream *prober.Stream
+}
+
+func (h peerHandler) HandleEcho(messages []gossip.Message, receivedAt protocol.Timestamp) {
+	h.runLocked(func() { h.stream.HandleEcho(messages, receivedAt.At.Sub(h.start.Local)) })
+}
+
+func (h peerHandler) HandleAnswer(requestID uint32, held []bool, receivedAt protocol.Timestamp) {
+	h.runLocked(func() { h.stream.HandleAnswer(requestID, held, receivedAt.At.Sub(h.start.Local)) })
+}
+
+func (h peerHandler) HandleClose(err error) { h.runLocked(func() { h.stream.HandleClose(err) }) }

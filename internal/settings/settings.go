@@ -1,0 +1,72 @@
+// Package settings defines the flag, the default and the valid range of each sweep setting.
+package settings
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"gossipmap/internal/leader/budget"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep"
+	"gossipmap/protocol"
+)
+
+// binder passes the definition of each setting either to a flag set or to validation.
+type binder struct {
+	// flags is nil during validation.
+	flags *pflag.FlagSet
+	err   error
+}
+
+func (b *binder) defineAll(s *measurement.Settings, capabilities protocol.Capabilities) {
+	f := b.flags
+	defineNumber(b, f.IntVar, &s.FloodLimit, "flood-limit", 10, budget.MinLimit, 1_000_000,
+		"the network's limit on marked messages per second and connection")
+	defineNumber(b, f.IntVar, &s.Budget, "budget", 0, budget.MinLimit, s.FloodLimit,
+		"marked messages per second that a peer may get (default: --flood-limit)")
+	defineNumber(b, f.IntVar, &s.ReplaceBumpPercent, "replace-bump-percent", 10, 1, 10_000,
+		"the network's rank increase for a replacement")
+	defineNumber(b, f.DurationVar, &s.MaxLinkDelay, "max-link-delay", cmp.Or(capabilities.MaxLinkDelay, 3*time.Second), 1, 15*time.Second,
+		"longest link delay that is assumed until the delays are measured")
+	defineNumber(b, f.Float64Var, &s.MaxFalseLinks, "max-false-links", 0.05, 0, math.MaxFloat64,
+		"refuse a map with a higher expected number of false links")
+	defineNumber(b, f.DurationVar, &s.MaxWindow, "max-window", 6*time.Hour, 1, math.MaxInt64, "refuse a sweep that takes longer")
+	if f == nil {
+		return
+	}
+	f.BoolVar(&s.ExclusiveChannels, "exclusive-channels", capabilities.ExpiresChannels,
+		"prove links on channels that have expired at hidden relays; needs peers that expire channels")
+	f.BoolVar(&s.StrictProofs, "strict-proofs", false, "accept no rechecked star as a link's second proof")
+	f.StringVar(&s.Planner, "planner", "", "planning strategy (default: adaptive)")
+	f.StringVar(&s.RelayModel, "relay-model", capabilities.RelayModel, "how peers relay, for delay estimates (default: immediately)")
+	s.Receipts = capabilities.Receipts
+}
+
+func defineNumber[T cmp.Ordered](b *binder, addFlag func(*T, string, T, string), value *T, name string, initial, low, high T, usage string) {
+	if b.flags != nil {
+		addFlag(value, name, initial, usage)
+	} else if isValid := low <= *value && *value <= high; !isValid && b.err == nil {
+		b.err = fmt.Errorf("%s is %v, expected %v to %v", strings.ReplaceAll(name, "-", "_"), *value, low, high)
+	}
+}
+
+// AddFlags binds s to flags, with the defaults for a protocol of the given capabilities.
+func AddFlags(flags *pflag.FlagSet, s *measurement.Settings, capabilities protocol.Capabilities) {
+	(&binder{flags: flags}).defineAll(s, capabilities)
+}
+
+// Resolve fills in the settings that follow from others, and returns an error that names
+// the first invalid one.
+func Resolve(s *measurement.Settings) error {
+	s.Budget = cmp.Or(s.Budget, s.FloodLimit)
+	var b binder
+	if b.defineAll(s, protocol.Capabilities{}); b.err != nil {
+		return b.err
+	}
+	return sweep.ValidateSettings(*s)
+}

@@ -1,0 +1,16 @@
+package protocol
+
+import "time"
+
+// Capabilities states what the peers of a protocol do. It selects the defaults of a coordinator.
+type Capabilities struct {
+	// ExpiresChannels is true if peers drop idle channels. Proofs then exclude hidden relays.
+	ExpiresChannels bool
+	// Receipts is true if each Connection is a ReceiptQuerier, which excludes them too.
+	Receipts bool
+	// RelayModel and MaxLinkDelay, unless zero, replace the defaults of their flags.
+	RelayModel   string
+	MaxLinkDelay time.Duration
+	// RedialInterval is the time for which a peer may refuse a prober after a connection attempt.
+	RedialInterval time.Duration
+}
