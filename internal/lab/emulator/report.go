@@ -44,6 +44,10 @@ type NetworkReport struct {
 	LagP50Ms   float64 `json:"lag_p50_ms"`
 	LagMaxMs   float64 `json:"lag_max_ms"`
 	FrameCount uint64  `json:"frame_count"`
+	// The echo lag covers only writes of echoes, which is the lag within delay samples.
+	EchoLagP50Ms float64 `json:"echo_lag_p50_ms"`
+	EchoLagP90Ms float64 `json:"echo_lag_p90_ms"`
+	EchoLagP99Ms float64 `json:"echo_lag_p99_ms"`
 }
 
 // HostReport describes one host process.
@@ -79,11 +83,12 @@ func (d *Directory) buildReport() Report {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	var report Report
-	var lag control.Histogram
+	var lag, echoLag control.Histogram
 	for index, host := range d.hosts {
 		latest := &host.report
 		report.Network.Merge(latest.Counters)
 		lag.Merge(latest.Lag)
+		echoLag.Merge(latest.EchoLag)
 		report.Hosts = append(report.Hosts, HostReport{
 			Index: index, Address: host.join.ProberAddress, Alive: host.isAlive(),
 			PeerCount: latest.PeerCount, ProberConnectionCount: latest.ProberConnectionCount,
@@ -93,6 +98,8 @@ func (d *Directory) buildReport() Report {
 	}
 	totals := &report.Network
 	totals.LagP50Ms, totals.LagP99Ms, totals.LagMaxMs = lag.GetQuantileMs(0.5), lag.GetQuantileMs(0.99), lag.GetQuantileMs(1)
+	totals.EchoLagP50Ms, totals.EchoLagP90Ms = echoLag.GetQuantileMs(0.5), echoLag.GetQuantileMs(0.9)
+	totals.EchoLagP99Ms = echoLag.GetQuantileMs(0.99)
 	totals.FrameCount = lag.CountSamples()
 	return report
 }

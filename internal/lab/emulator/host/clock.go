@@ -14,7 +14,7 @@ const (
 )
 
 // clock is the monotonic clock of the process, and an estimate of its offset to
-// the directory's. Wall clocks play no part. One goroutine calls addSample.
+// the directory's. One goroutine calls addSample.
 type clock struct {
 	origin time.Time
 	offset atomic.Int64
@@ -23,6 +23,18 @@ type clock struct {
 }
 
 func (c *clock) getLocalTime() time.Duration { return time.Since(c.origin) }
+
+// convertKernelTime returns the local time of input that the kernel received at the
+// wall-clock time kernelTime, and after the local time emptyAt. If those disagree,
+// as after a step of the wall clock, it returns the current time.
+func (c *clock) convertKernelTime(kernelTime time.Time, emptyAt time.Duration) time.Duration {
+	now := time.Now()
+	local, age := now.Sub(c.origin), now.Sub(kernelTime)
+	if age < 0 || age > local-emptyAt {
+		return local
+	}
+	return local - age
+}
 
 // getOffset returns the directory's time minus the local time.
 func (c *clock) getOffset() time.Duration { return time.Duration(c.offset.Load()) }

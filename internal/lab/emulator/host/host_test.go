@@ -2,7 +2,6 @@ package host
 
 import (
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"testing"
@@ -35,7 +34,7 @@ func newTestHost() *host {
 // runEventsUntil runs events in virtual time.
 func runEventsUntil(h *host, limit time.Duration) {
 	h.clock.offset.Store(int64(limit))
-	for h.queue.getNextTime() <= limit {
+	for min(h.events.FindNextTime(limit+1), h.writes.FindNextTime(limit+1)) <= limit {
 		h.processEvents(limit)
 	}
 }
@@ -47,7 +46,7 @@ func injectMessages(h *host, at time.Duration, count int) *gossip.Message {
 	for index := range messages {
 		messages[index] = gossip.Message{Channel: uint64(at), Sequence: uint32(index)}
 	}
-	h.deliverMessages(h.peers[0], at, 0, messages)
+	h.deliverMessages(h.peers[0], at, h.newConnectionID(), messages)
 	return &messages[0]
 }
 
@@ -72,17 +71,17 @@ func TestBannedPeerCannotLinkAgainForTenMinutes(t *testing.T) {
 		injectMessages(h, time.Duration(second)*time.Second, 11)
 	}
 	runEventsUntil(h, 2*time.Minute)
-	require.Empty(t, h.linkEnds)
+	require.Empty(t, slices.Concat(h.peers[0].links, h.peers[1].links))
 	runEventsUntil(h, time.Hour)
-	require.Len(t, h.linkEnds, 2)
+	require.Len(t, slices.Concat(h.peers[0].links, h.peers[1].links), 2)
 	require.Equal(t, []control.Disconnect{{LinkIndex: 0, At: 2*time.Second + linkDelay}, {LinkIndex: 1, At: time.Minute}}, h.report.Disconnects)
 }
 
 func TestLateFrameDoesNotRelayBeforeAnEarlierRelay(t *testing.T) {
 	h := newTestHost()
-	h.deliverMessages(h.peers[0], 2*time.Second, h.linkEnds[0].connectionID, []gossip.Message{{Channel: 1}})
-	h.deliverMessages(h.peers[0], time.Second, 0, []gossip.Message{{Channel: 2}})
-	require.Equal(t, 2*time.Second+linkDelay, h.queue.getNextTime())
+	h.deliverMessages(h.peers[0], 2*time.Second, 0, []gossip.Message{{Channel: 1}})
+	h.deliverMessages(h.peers[0], time.Second, h.newConnectionID(), []gossip.Message{{Channel: 2}})
+	require.Equal(t, 2*time.Second+linkDelay, h.events.FindNextTime(time.Minute))
 }
 
 func TestIdleTimeoutAppliesDuringAStall(t *testing.T) {
@@ -101,7 +100,7 @@ func TestIdleTimeoutAppliesDuringAStall(t *testing.T) {
 		data, _ := wire.AppendFrame(nil, &frame)
 		_, err := socket.Write(data)
 		require.NoError(t, err)
-		for len(h.queue.events) < expectedEventCount {
+		for h.events.Len() < expectedEventCount {
 			require.NoError(t, loop.Poll(time.Second))
 		}
 	}
@@ -132,7 +131,7 @@ func TestRemoteFramesShareRepeatedMessages(t *testing.T) {
 	var sender, receiver remoteHost
 	var sizes []int
 	for index, selected := range [][]gossip.Message{messages, messages, messages[:1], messages[1:], nil, messages} {
-		data := sender.appendFrame(nil, event{at: time.Second, end: linkEndID(index), messages: selected})
+		data := sender.appendFrame(nil, linkFrame{at: time.Second, end: linkEndID(index), messages: selected})
 		_, _, err := receiver.decodeFrame(data[:len(data)-1])
 		require.ErrorContains(t, err, "truncated")
 		frame, size, err := receiver.decodeFrame(data)
@@ -141,22 +140,4 @@ func TestRemoteFramesShareRepeatedMessages(t *testing.T) {
 		sizes = append(sizes, size)
 	}
 	require.Equal(t, []int{50, 16, 33, 33, 16, 50}, sizes)
-}
-
-func TestEventQueueMatchesASortedList(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	var queue eventQueue
-	var expected []time.Duration
-	for step := 0; step < 3000 || len(expected) > 0; step++ {
-		if step < 3000 && random.IntN(3) > 0 || len(expected) == 0 {
-			at := time.Duration(random.IntN(1000))
-			queue.pushEvent(event{at: at})
-			index, _ := slices.BinarySearch(expected, at)
-			expected = slices.Insert(expected, index, at)
-		} else {
-			require.Equal(t, expected[0], queue.popEvent().at)
-			expected = expected[1:]
-		}
-	}
-	require.Equal(t, network.Never, queue.getNextTime())
 }

@@ -2,7 +2,6 @@ package host
 
 import (
 	"slices"
-	"strconv"
 	"time"
 
 	"gossipmap/gossip"
@@ -18,19 +17,33 @@ func newLinkEndID(linkIndex int32) linkEndID { return linkEndID(linkIndex) * 2 }
 func (id linkEndID) getOpposite() linkEndID  { return id ^ 1 }
 func (id linkEndID) getLinkIndex() int32     { return int32(id / 2) }
 
-// linkEnd is the state of an open link at one of its peers.
+// linkEnd is the receiving side of an open link at one of its peers.
 type linkEnd struct {
-	peer         *hostedPeer
-	limiter      peer.Limiter
-	connectionID peer.ConnectionID
-	id           linkEndID
-	outbound     direction
-	// remotePeer and remoteHost are the indexes of the opposite end.
-	remotePeer, remoteHost int32
+	peer    *hostedPeer
+	limiter peer.Limiter
+	id      linkEndID
+	// remotePeer is the index of the peer at the opposite end.
+	remotePeer int32
 }
 
-// getSenderName returns the name under which the peer at the opposite end is banned.
-func (e *linkEnd) getSenderName() string { return "peer " + strconv.Itoa(int(e.remotePeer)) }
+// outboundLink is the sending side of the linkEnd with the same id. A relay reads all of a peer's in sequence.
+type outboundLink struct {
+	direction
+	id         linkEndID
+	remoteHost int32
+}
+
+// findLinkEnd returns nil if the end is closed or on another host.
+func (h *host) findLinkEnd(id linkEndID) *linkEnd {
+	if int(id) >= len(h.linkEnds) {
+		return nil
+	}
+	return h.linkEnds[id]
+}
+
+func (h *host) getRemoteHost(end *linkEnd) int {
+	return control.GetHostIndex(end.remotePeer, h.hostCount)
+}
 
 // openLink creates the ends of link that are on this host.
 func (h *host) openLink(link network.Link) {
@@ -40,12 +53,11 @@ func (h *host) openLink(link network.Link) {
 		if p == nil {
 			continue
 		}
-		end := &linkEnd{
-			peer: p, connectionID: h.newConnectionID(), id: newLinkEndID(link.Index) + linkEndID(side),
-			outbound: direction{delay: link.Delay}, remotePeer: remotePeer, remoteHost: int32(control.GetHostIndex(remotePeer, h.hostCount)),
-		}
-		h.linkEnds[end.id], p.links = end, append(p.links, end)
-		if p.gate.IsBanned(link.Up, end.getSenderName()) {
+		end := &linkEnd{peer: p, id: newLinkEndID(link.Index) + linkEndID(side), remotePeer: remotePeer}
+		h.linkEnds = append(h.linkEnds, make([]*linkEnd, max(0, int(end.id)+1-len(h.linkEnds)))...)
+		h.linkEnds[end.id] = end
+		p.links = append(p.links, outboundLink{direction{delay: link.Delay}, end.id, int32(h.getRemoteHost(end))})
+		if p.gate.IsPeerBanned(link.Up, remotePeer) {
 			h.disconnectLink(end, link.Up)
 		}
 	}
@@ -54,28 +66,32 @@ func (h *host) openLink(link network.Link) {
 // removeLinkEnd does nothing if the end is closed or on another host. Frames in
 // flight to a removed end are lost.
 func (h *host) removeLinkEnd(id linkEndID) {
-	if end := h.linkEnds[id]; end != nil {
-		delete(h.linkEnds, id)
-		end.peer.links = slices.DeleteFunc(end.peer.links, func(other *linkEnd) bool { return other == end })
+	if end := h.findLinkEnd(id); end != nil {
+		h.linkEnds[id] = nil
+		end.peer.links = slices.DeleteFunc(end.peer.links, func(link outboundLink) bool { return link.id == id })
 	}
 }
 
 // disconnectLink closes both ends of a link and records that for the truth.
 func (h *host) disconnectLink(end *linkEnd, at time.Duration) {
 	h.removeLinkEnd(end.id)
-	h.sendLinkFrame(end, at+1, nil) // 1 ns later, to follow a churn event that opens the opposite end
+	// The frame is 1 ns later, to follow a churn event that opens the opposite end.
+	h.sendLinkFrame(h.getRemoteHost(end), linkFrame{at: at + 1, end: end.id.getOpposite()})
 	h.report.Disconnects = append(h.report.Disconnects, control.Disconnect{LinkIndex: end.id.getLinkIndex(), At: at})
 }
 
-// sendLinkFrame schedules a frame at the opposite end. A frame without messages closes that end.
-func (h *host) sendLinkFrame(end *linkEnd, arrival time.Duration, messages []gossip.Message) {
-	frame := event{at: arrival, end: end.id.getOpposite(), messages: messages}
-	if int(end.remoteHost) == h.index {
-		h.queue.pushEvent(frame)
+// sendLinkFrame schedules a frame on the host of its end. A frame without messages closes that end.
+func (h *host) sendLinkFrame(destination int, frame linkFrame) {
+	if destination == h.index {
+		h.scheduleLinkFrame(frame)
 		return
 	}
-	h.encodeBuffer = h.remoteHosts[end.remoteHost].appendFrame(h.encodeBuffer[:0], frame)
-	h.mesh.Send(int(end.remoteHost), h.encodeBuffer)
+	h.encodeBuffer = h.remoteHosts[destination].appendFrame(h.encodeBuffer[:0], frame)
+	h.mesh.Send(destination, h.encodeBuffer)
+}
+
+func (h *host) scheduleLinkFrame(frame linkFrame) {
+	h.events.Push(frame.at, event{end: frame.end, messages: frame.messages})
 }
 
 func (h *host) receiveRemoteFrames(source int, payload []byte) error {
@@ -84,7 +100,7 @@ func (h *host) receiveRemoteFrames(source int, payload []byte) error {
 		if err != nil {
 			return err
 		}
-		h.queue.pushEvent(frame)
+		h.scheduleLinkFrame(frame)
 		payload = payload[size:]
 	}
 	return nil
@@ -96,9 +112,9 @@ func (h *host) receiveLinkFrame(end *linkEnd, at time.Duration, messages []gossi
 		return
 	}
 	acceptedCount, mustClose := h.meter.AdmitLinkMessages(&end.limiter, end.peer.pool.GetRules().FloodLimit, at, len(messages))
-	h.deliverMessages(end.peer, at, end.connectionID, messages[:acceptedCount])
+	h.deliverMessages(end.peer, at, peer.ConnectionID(end.id), messages[:acceptedCount])
 	if mustClose {
-		end.peer.gate.Ban(at, end.getSenderName())
+		end.peer.gate.BanPeer(at, end.remotePeer)
 		h.disconnectLink(end, at)
 	}
 }
@@ -110,9 +126,9 @@ func (h *host) removeHost(failed int) {
 	}
 	h.remoteHosts[failed].hasFailed = true
 	h.mesh.RemoveHost(failed)
-	for id, end := range h.linkEnds {
-		if int(end.remoteHost) == failed {
-			h.removeLinkEnd(id)
+	for _, end := range h.linkEnds {
+		if end != nil && h.getRemoteHost(end) == failed {
+			h.removeLinkEnd(end.id)
 		}
 	}
 }

@@ -16,7 +16,7 @@ type hostedPeer struct {
 	pool peer.Peer
 	// lastRelayAt keeps relay times in order when a frame from another host is late.
 	lastRelayAt time.Duration
-	links       []*linkEnd
+	links       []outboundLink
 	probers     []*proberConnection
 	injections  peer.Injections
 	gate        peer.Gate
@@ -54,9 +54,10 @@ func (h *host) deliverMessages(p *hostedPeer, at time.Duration, sender peer.Conn
 		return
 	}
 	p.lastRelayAt = max(p.lastRelayAt, at)
-	for _, end := range p.links {
-		if selected := relay.SelectMessages(end.connectionID); len(selected) > 0 {
-			h.sendLinkFrame(end, h.drawArrival(&end.outbound, p.lastRelayAt), selected)
+	for index := range p.links {
+		link := &p.links[index]
+		if selected := relay.SelectMessages(peer.ConnectionID(link.id)); len(selected) > 0 {
+			h.sendLinkFrame(int(link.remoteHost), linkFrame{h.drawArrival(&link.direction, p.lastRelayAt), link.id.getOpposite(), selected})
 		}
 	}
 	for _, c := range p.probers {

@@ -35,23 +35,23 @@ type proberConnection struct {
 	// backlog holds the deliveries of both directions that became due during a stall.
 	backlog []action
 
-	// peer is nil before the peer accepts the connection and after isClosed is set.
+	// peer is nil before the peer accepts the connection and after it closes it at closedAt.
 	peer                         *hostedPeer
-	isClosed                     bool
+	closedAt                     time.Duration
 	lastFrameAt                  time.Duration
 	messageLimiter, queryLimiter peer.Limiter
 }
 
 func (h *host) newProberConnection(socket *reactor.Socket) reactor.Handler {
 	socket.MaxOutputSize = maxProberOutputSize
-	c := &proberConnection{host: h, socket: socket, id: h.newConnectionID(), lastFrameAt: h.getTime()}
+	c := &proberConnection{host: h, socket: socket, id: h.newConnectionID(), closedAt: network.Never, lastFrameAt: h.getTime()}
 	c.checkIdleTimeout(c.lastFrameAt)
 	return c
 }
 
 // HandleData implements reactor.Handler.
 func (c *proberConnection) HandleData(data []byte) (int, error) {
-	readAt := c.host.clock.getLocalTime()
+	readAt := c.host.clock.convertKernelTime(c.socket.KernelTime, c.host.socketsEmptyAt)
 	for consumedSize := 0; ; {
 		size, err := wire.DecodeFrame(data[consumedSize:], &c.host.decodedFrame)
 		if size > 0 {
@@ -59,7 +59,7 @@ func (c *proberConnection) HandleData(data []byte) (int, error) {
 		}
 		if err != nil {
 			c.host.logger.Warn("closing a prober connection", "prober", c.proberName, "error", err)
-			c.writeCloseFrame(err.Error())
+			c.socket.Write(c.host.encodeFrame(newCloseFrame(err.Error())))
 		}
 		if size == 0 || err != nil {
 			return consumedSize, err
@@ -70,10 +70,10 @@ func (c *proberConnection) HandleData(data []byte) (int, error) {
 
 // HandleClose implements reactor.Handler. The closure reaches the peer after the frames in flight.
 func (c *proberConnection) HandleClose(error) {
-	c.scheduleDelivery(&c.toPeer, c.host.getTime(), func(time.Duration) { c.detachPeer() })
+	c.scheduleAtPeer(c.host.getTime(), func(at time.Duration) { c.detachPeer(at) })
 }
 
-// scheduleFrame starts the delay of a frame that was read at the local time readAt.
+// scheduleFrame starts the delay of a frame that was readable by the local time readAt.
 func (c *proberConnection) scheduleFrame(frame *wire.Frame, readAt time.Duration) error {
 	sentAt := c.host.convertLocalTime(c.arrivals.estimateArrival(c.host.socketsEmptyAt, readAt))
 	switch {
@@ -102,7 +102,7 @@ func (c *proberConnection) scheduleHello(hello wire.Hello, sentAt time.Duration)
 	} else {
 		c.failHandshake(sentAt, hello.PeerID)
 	}
-	c.scheduleDelivery(&c.toPeer, sentAt, func(at time.Duration) { c.receiveHello(at, hello.PeerID) })
+	c.scheduleAtPeer(sentAt, func(at time.Duration) { c.receiveHello(at, hello.PeerID) })
 	return nil
 }
 
@@ -111,11 +111,11 @@ func (c *proberConnection) scheduleRequest(frame *wire.Frame, sentAt time.Durati
 		return fmt.Errorf("%d frames and messages in flight exceed the limit of %d", c.inFlightCount, maxInFlightCount)
 	}
 	isQuery, requestID, messages := frame.Type == wire.TypeQuery, frame.RequestID, slices.Clone(frame.Messages)
-	c.scheduleDelivery(&c.toPeer, sentAt, func(at time.Duration) {
+	c.scheduleAtPeer(sentAt, func(at time.Duration) {
 		c.inFlightCount -= 1 + len(messages)
 		c.lastFrameAt = at
 		switch {
-		case c.isClosed:
+		case c.isClosed():
 		case isQuery:
 			c.receiveQuery(at, requestID, messages)
 		default:
@@ -125,48 +125,15 @@ func (c *proberConnection) scheduleRequest(frame *wire.Frame, sentAt time.Durati
 	return nil
 }
 
-// scheduleDelivery runs deliver after the delay of d or, if the prober is stalled then, when it resumes.
-func (c *proberConnection) scheduleDelivery(d *direction, sentAt time.Duration, deliver action) {
+// scheduleAtPeer runs deliver after the delay to the peer or, if the prober is stalled then, when it resumes.
+func (c *proberConnection) scheduleAtPeer(sentAt time.Duration, deliver action) {
 	h := c.host
-	h.queue.pushAction(h.drawArrival(d, sentAt), func(at time.Duration) {
+	h.scheduleAction(h.drawArrival(&c.toPeer, sentAt), func(at time.Duration) {
 		h.report.Lag.AddSample(h.getTime() - at)
-		connections, isStalled := h.stalled[c.proberName]
-		if !isStalled {
+		if c.isStalled() {
+			c.addToBacklog(deliver)
+		} else {
 			deliver(at)
-		} else if c.backlog = append(c.backlog, deliver); len(c.backlog) == 1 {
-			h.stalled[c.proberName] = append(connections, c)
 		}
 	})
-}
-
-// setStalledProbers replaces the set of stalled probers, and delivers the whole
-// backlog of each resumed one at the time at.
-func (h *host) setStalledProbers(names []string, at time.Duration) {
-	previous := h.stalled
-	h.stalled = make(map[string][]*proberConnection, len(names))
-	for _, name := range names {
-		h.stalled[name] = previous[name]
-		delete(previous, name)
-	}
-	for _, connections := range previous {
-		for _, c := range connections {
-			for _, deliver := range c.backlog {
-				deliver(at)
-			}
-			c.backlog = nil
-		}
-	}
-}
-
-func (c *proberConnection) writeCloseFrame(reason string) {
-	c.writeFrame(wire.Frame{Type: wire.TypeClose, Reason: reason[:min(len(reason), wire.MaxStringLength)]})
-}
-
-// writeFrame discards a frame that was in flight when the peer closed the connection.
-func (c *proberConnection) writeFrame(frame wire.Frame) {
-	if c.isClosed && frame.Type != wire.TypeClose {
-		return
-	}
-	c.host.encodeBuffer, _ = wire.AppendFrame(c.host.encodeBuffer[:0], &frame) // callers keep within the limits
-	c.socket.Write(c.host.encodeBuffer)
 }

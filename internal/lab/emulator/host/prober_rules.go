@@ -17,7 +17,7 @@ func (c *proberConnection) receiveHello(at time.Duration, peerID string) {
 	if p == nil {
 		c.closeAtPeer(at, reasonPeerLeft)
 	}
-	if c.isClosed {
+	if c.isClosed() {
 		return
 	}
 	if err := p.gate.AdmitProber(at, c.proberName); err != nil {
@@ -25,16 +25,16 @@ func (c *proberConnection) receiveHello(at time.Duration, peerID string) {
 		return
 	}
 	c.peer, c.lastFrameAt, p.probers = p, at, append(p.probers, c)
-	c.scheduleDelivery(&c.toProber, at, func(time.Duration) { c.writeFrame(wire.Frame{Type: wire.TypeAccept}) })
+	c.sendFrame(at, wire.Frame{Type: wire.TypeAccept})
 }
 
 // failHandshake handles a hello for an ID at which no peer is reachable.
 func (c *proberConnection) failHandshake(at time.Duration, peerID string) {
 	switch c.host.deadEntries[peerID] {
 	case network.FailureMute:
-		c.detachPeer()
+		c.detachPeer(at)
 	case network.FailureReset:
-		c.detachPeer()
+		c.detachPeer(at)
 		c.socket.Reset()
 	default:
 		c.closeAtPeer(at, fmt.Sprintf("no peer with id %q at this address", peerID))
@@ -62,24 +62,22 @@ func (c *proberConnection) receiveQuery(at time.Duration, requestID uint32, vers
 	for index := range versions {
 		held[index] = c.peer.pool.Has(at, &versions[index])
 	}
-	c.scheduleDelivery(&c.toProber, at, func(time.Duration) {
-		c.writeFrame(wire.Frame{Type: wire.TypeAnswer, RequestID: requestID, Held: held})
-	})
+	c.sendFrame(at, wire.Frame{Type: wire.TypeAnswer, RequestID: requestID, Held: held})
 }
 
 func (c *proberConnection) sendEcho(at time.Duration, messages []gossip.Message) {
 	for chunk := range slices.Chunk(messages, wire.MaxMessageCount) {
-		c.scheduleDelivery(&c.toProber, at, func(time.Duration) { c.writeFrame(wire.Frame{Type: wire.TypeMessages, Messages: chunk}) })
+		c.sendFrame(at, wire.Frame{Type: wire.TypeMessages, Messages: chunk})
 	}
 }
 
 func (c *proberConnection) checkIdleTimeout(at time.Duration) {
 	switch deadline := c.lastFrameAt + gossip.IdleTimeout; {
-	case c.isClosed:
+	case c.isClosed():
 	case at >= deadline:
 		c.closeAtPeer(at, fmt.Sprintf("no frame for %v", gossip.IdleTimeout))
 	default:
-		c.host.queue.pushAction(deadline, c.checkIdleTimeout)
+		c.host.scheduleAction(deadline, c.checkIdleTimeout)
 	}
 }
 
@@ -90,20 +88,19 @@ func (c *proberConnection) banProber(at time.Duration, limitName string) {
 
 // closeAtPeer closes the peer's side now, and the socket after the delay to the prober.
 func (c *proberConnection) closeAtPeer(at time.Duration, reason string) {
-	if c.isClosed {
+	if c.isClosed() {
 		return
 	}
-	c.detachPeer()
-	c.scheduleDelivery(&c.toProber, at, func(time.Duration) {
-		c.writeCloseFrame(reason)
-		c.socket.Close()
-	})
+	c.detachPeer(at)
+	c.sendFrame(at, newCloseFrame(reason))
 }
 
-func (c *proberConnection) detachPeer() {
+func (c *proberConnection) isClosed() bool { return c.closedAt != network.Never }
+
+func (c *proberConnection) detachPeer(at time.Duration) {
 	if p := c.peer; p != nil {
 		p.gate.ReleaseProber()
 		p.probers = slices.DeleteFunc(p.probers, func(other *proberConnection) bool { return other == c })
 	}
-	c.peer, c.isClosed = nil, true
+	c.peer, c.closedAt = nil, min(c.closedAt, at)
 }

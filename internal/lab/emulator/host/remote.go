@@ -17,6 +17,13 @@ const (
 	repeatedMessages = math.MaxUint32
 )
 
+// linkFrame is a frame that reaches a link end at a scheduled time.
+type linkFrame struct {
+	at       time.Duration
+	end      linkEndID
+	messages []gossip.Message
+}
+
 // remoteHost encodes and decodes the link frames exchanged with one other host. A
 // frame is a scheduled arrival time (8 bytes), a link end (4), a size (4) and
 // messages. A relay to several peers of one host is encoded and stored once.
@@ -26,7 +33,7 @@ type remoteHost struct {
 	decodeBuffer           []gossip.Message
 }
 
-func (r *remoteHost) appendFrame(buffer []byte, frame event) []byte {
+func (r *remoteHost) appendFrame(buffer []byte, frame linkFrame) []byte {
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(frame.at))
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(frame.end))
 	buffer = binary.BigEndian.AppendUint32(buffer, repeatedMessages)
@@ -42,21 +49,21 @@ func (r *remoteHost) appendFrame(buffer []byte, frame event) []byte {
 }
 
 // decodeFrame returns the first frame of data and its size.
-func (r *remoteHost) decodeFrame(data []byte) (event, int, error) {
+func (r *remoteHost) decodeFrame(data []byte) (linkFrame, int, error) {
 	if len(data) < remoteHeaderSize {
-		return event{}, 0, fmt.Errorf("link frame header is truncated to %d bytes", len(data))
+		return linkFrame{}, 0, fmt.Errorf("link frame header is truncated to %d bytes", len(data))
 	}
 	size := remoteHeaderSize
 	if bodySize := binary.BigEndian.Uint32(data[12:]); bodySize != repeatedMessages {
 		if size += int(bodySize); size > len(data) {
-			return event{}, 0, fmt.Errorf("link frame is truncated to %d of %d bytes", len(data), size)
+			return linkFrame{}, 0, fmt.Errorf("link frame is truncated to %d of %d bytes", len(data), size)
 		}
 		var err error
 		if r.decodeBuffer, err = wire.DecodeMessages(r.decodeBuffer[:0], data[remoteHeaderSize:size]); err != nil {
-			return event{}, 0, err
+			return linkFrame{}, 0, err
 		}
 		r.lastReceived = slices.Clone(r.decodeBuffer)
 	}
 	at, end := time.Duration(binary.BigEndian.Uint64(data)), linkEndID(binary.BigEndian.Uint32(data[8:]))
-	return event{at: at, end: end, messages: r.lastReceived}, size, nil
+	return linkFrame{at: at, end: end, messages: r.lastReceived}, size, nil
 }

@@ -75,7 +75,11 @@ func (r *router) sendPayload(destination int, payload []byte) {
 		r.unsent = append(r.unsent, destination)
 	}
 	if allSent || len(s.records[len(s.records)-1].payload)+len(payload) > MaxPayloadSize {
-		s.records = append(s.records, record{recordType: recordData, source: r.index, destination: destination, offset: s.sendOffset})
+		added := record{recordType: recordData, source: r.index, destination: destination, offset: s.sendOffset}
+		if len(s.records) > 0 { // consecutive records have similar sizes
+			added.payload = make([]byte, 0, len(s.records[len(s.records)-1].payload)*5/4)
+		}
+		s.records = append(s.records, added)
 	}
 	last := &s.records[len(s.records)-1]
 	last.payload = append(last.payload, payload...)

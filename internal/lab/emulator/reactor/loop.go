@@ -9,10 +9,11 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"gossipmap/internal/platform/rawsocket"
 )
 
 const (
@@ -24,6 +25,10 @@ const (
 // Loop owns a set of sockets. Post, Adopt and ServeListener may be called from any
 // goroutine. All other methods, those of Socket too, belong to the goroutine that calls Poll.
 type Loop struct {
+	// AfterRead runs after each read, so that urgent work need not wait for a long Poll.
+	AfterRead func()
+
+	hadInput   bool
 	poller     *poller
 	logger     *slog.Logger
 	sockets    map[int]*Socket
@@ -44,7 +49,7 @@ func NewLoop(logger *slog.Logger) (*Loop, error) {
 		return nil, fmt.Errorf("create poller: %w", err)
 	}
 	loop := &Loop{
-		poller: poller, logger: logger, readBuffer: make([]byte, readBufferSize),
+		AfterRead: func() {}, poller: poller, logger: logger, readBuffer: make([]byte, readBufferSize),
 		sockets: map[int]*Socket{}, adopted: map[int]struct{}{},
 	}
 	if err := unix.Pipe(loop.wakePipe[:]); err != nil {
@@ -78,7 +83,7 @@ func (l *Loop) postLocked(task func()) {
 
 // Adopt moves a TCP connection into the loop. newHandler runs on the loop's goroutine.
 func (l *Loop) Adopt(connection net.Conn, newHandler func(*Socket) Handler) error {
-	descriptor, err := detachDescriptor(connection)
+	descriptor, err := rawsocket.DetachDescriptor(connection)
 	if err != nil {
 		return err
 	}
@@ -92,28 +97,13 @@ func (l *Loop) Adopt(connection net.Conn, newHandler func(*Socket) Handler) erro
 	return nil
 }
 
-// detachDescriptor closes connection and returns a non-blocking duplicate of its
-// descriptor, which the Go runtime does not poll.
-func detachDescriptor(connection net.Conn) (int, error) {
-	defer connection.Close()
-	raw, err := connection.(syscall.Conn).SyscallConn()
-	if err != nil {
-		return 0, err
-	}
-	var descriptor int
-	controlErr := raw.Control(func(original uintptr) {
-		descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0)
-	})
-	return descriptor, errors.Join(controlErr, err)
-}
-
 func (l *Loop) registerSocket(descriptor int, newHandler func(*Socket) Handler) {
 	l.mutex.Lock()
 	delete(l.adopted, descriptor)
 	l.mutex.Unlock()
 	socket := &Socket{loop: l, descriptor: descriptor}
 	l.sockets[descriptor] = socket
-	err := l.poller.addDescriptor(descriptor)
+	err := errors.Join(rawsocket.EnableTimestamps(descriptor), l.poller.addDescriptor(descriptor))
 	socket.handler = newHandler(socket)
 	if err != nil {
 		socket.closeWithError(err)
@@ -139,18 +129,21 @@ func (l *Loop) ServeListener(listener net.Listener, newHandler func(*Socket) Han
 
 // Poll waits up to timeout for input, reads every readable socket once, and runs
 // the posted tasks. A timeout below the poller's resolution of 1 ms is always
-// slept in full, which also batches the reads of a busy loop.
+// slept in full. So is a short one after a poll with input, which batches the
+// reads of a busy loop and spares each sender the cost of waking it.
 func (l *Loop) Poll(timeout time.Duration) error {
-	if timeout > 0 && timeout < time.Millisecond {
-		// time.Sleep rounds up to 1 ms in an idle process. An interrupted sleep is harmless.
-		interval := unix.NsecToTimeval(timeout.Nanoseconds())
-		_, _ = unix.Select(0, nil, nil, nil, &interval)
+	if timeout > 0 && (timeout < time.Millisecond || l.hadInput) {
+		rawsocket.SuspendThread(min(timeout, time.Millisecond))
+		timeout = 0
 	}
+	l.hadInput = false
 	hasTasks := false
 	err := l.poller.waitForEvents(int(max(timeout, 0).Milliseconds()), len(l.sockets)+1, func(descriptor int) {
 		if socket := l.sockets[descriptor]; socket != nil {
 			socket.flushOutput()
 			socket.readInput()
+			l.hadInput = true
+			l.AfterRead()
 		}
 		hasTasks = hasTasks || descriptor == l.wakePipe[0]
 	})

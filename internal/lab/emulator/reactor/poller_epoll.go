@@ -6,6 +6,8 @@ import (
 	"errors"
 
 	"golang.org/x/sys/unix"
+
+	"gossipmap/internal/platform/rawsocket"
 )
 
 // poller is a level-triggered epoll instance.
@@ -40,9 +42,13 @@ func (p *poller) waitForEvents(timeoutMs, descriptorCount int, handle func(descr
 	if len(p.events) < descriptorCount {
 		p.events = make([]unix.EpollEvent, 2*descriptorCount)
 	}
-	count, err := unix.EpollWait(p.descriptor, p.events, timeoutMs)
-	for errors.Is(err, unix.EINTR) {
-		count, err = unix.EpollWait(p.descriptor, p.events, 0)
+	var count int
+	var err error
+	if timeoutMs > 0 {
+		count, err = unix.EpollWait(p.descriptor, p.events, timeoutMs)
+	}
+	if timeoutMs == 0 || errors.Is(err, unix.EINTR) {
+		count, err = rawsocket.PollEvents(p.descriptor, p.events)
 	}
 	for _, event := range p.events[:max(count, 0)] {
 		handle(int(event.Fd))

@@ -3,8 +3,11 @@ package reactor
 import (
 	"errors"
 	"io"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"gossipmap/internal/platform/rawsocket"
 )
 
 // Handler receives the input of one socket.
@@ -21,6 +24,8 @@ type Socket struct {
 	// MaxOutputSize limits the bytes that wait for space in the kernel's buffer.
 	// Past it the connection fails. Zero means no limit.
 	MaxOutputSize int
+	// KernelTime is that of the latest input, as rawsocket.ReceiveData returns it.
+	KernelTime time.Time
 
 	loop          *Loop
 	descriptor    int // -1 after Close
@@ -49,12 +54,12 @@ func (s *Socket) Write(data []byte) {
 
 // writeAvailable returns the part of data that must be written later.
 func (s *Socket) writeAvailable(data []byte) []byte {
-	size, err := unix.Write(s.descriptor, data)
+	size, err := rawsocket.SendData(s.descriptor, data)
 	if err != nil && !isTransient(err) {
 		s.shutDown()
 		return nil
 	}
-	return data[max(size, 0):]
+	return data[size:]
 }
 
 func (s *Socket) flushOutput() {
@@ -77,9 +82,10 @@ func (s *Socket) setWriteInterest(enabled bool) {
 func (s *Socket) shutDown() { _ = unix.Shutdown(s.descriptor, unix.SHUT_RDWR) }
 
 func (s *Socket) readInput() {
-	size, err := unix.Read(s.descriptor, s.loop.readBuffer)
+	size, kernelTime, err := rawsocket.ReceiveData(s.descriptor, s.loop.readBuffer)
 	switch {
 	case size > 0:
+		s.KernelTime = kernelTime
 		err = s.dispatchInput(s.loop.readBuffer[:size])
 	case err == nil:
 		err = io.EOF
