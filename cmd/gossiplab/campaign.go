@@ -19,6 +19,8 @@ func newCampaignCommand() *cobra.Command {
 	command.Flags().Uint64Var(&config.FirstSeed, "seed", 1, "first seed")
 	command.Flags().IntVar(&config.RunCount, "seeds", 4, "number of consecutive seeds to run")
 	command.Flags().IntVar(&config.ParallelCount, "parallel", 4, "number of simultaneous runs")
+	command.Flags().BoolVar(&config.IsIrregular, "irregular", true,
+		"also draw wrong settings, peer classes, expiry, jitter, hidden peers, directory errors and faults during calibration")
 	flags, outputDirectory := addLaunchFlags(command), addOutputFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		launch, err := flags.buildLaunch()

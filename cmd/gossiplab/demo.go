@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"gossipmap/internal/lab/harness"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/scenarios"
 )
@@ -27,7 +28,7 @@ func newDemoCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := runScenario(command, loaded, launch, *outputDirectory); err != nil {
+		if err := runScenario(command, harness.Config{Scenario: loaded, OutputDirectory: *outputDirectory}, launch); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "\nTo explore the map in a browser, run:\n  %s serve %s\n",

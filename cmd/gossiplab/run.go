@@ -1,12 +1,12 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"gossipmap/internal/lab/harness"
-	"gossipmap/internal/lab/scenario"
 	"gossipmap/scenarios"
 )
 
@@ -22,22 +22,33 @@ func newRunCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	changes, launch, outputDirectory := addScenarioFlags(command), addLaunchFlags(command), addOutputFlag(command)
+	secondClusterDelay := command.Flags().Duration("second-cluster", 0,
+		"start an independent mapper on the same network, which requests its first sweep this much later (default: none)")
+	busyProcessCount := command.Flags().Uint8("busy-processes", 0, "number of processes that compete for the CPU from --busy-at until the sweeps end")
+	busyAt := command.Flags().Duration("busy-at", 0, "time from the first sweep request to the start of the busy processes")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		loaded, err := scenarios.Load(arguments[0], changes.listOverrides(command)...)
 		if err != nil {
 			return err
 		}
-		return runScenario(command, loaded, launch, *outputDirectory)
+		if min(*secondClusterDelay, *busyAt) < 0 {
+			return fmt.Errorf("--second-cluster (%v) and --busy-at (%v) must not be negative", *secondClusterDelay, *busyAt)
+		}
+		config := harness.Config{Scenario: loaded, OutputDirectory: *outputDirectory, BusyProcessCount: int(*busyProcessCount), BusyAt: *busyAt}
+		if command.Flags().Changed("second-cluster") {
+			config.SecondClusterDelay = secondClusterDelay
+		}
+		return runScenario(command, config, launch)
 	}
 	return command
 }
 
-func runScenario(command *cobra.Command, loaded *scenario.Scenario, flags *launchFlags, outputDirectory string) error {
+func runScenario(command *cobra.Command, config harness.Config, flags *launchFlags) error {
 	launch, err := flags.buildLaunch()
 	if err != nil {
 		return err
 	}
-	config := harness.Config{Scenario: loaded, OutputDirectory: outputDirectory, Console: command.OutOrStdout()}
+	config.Console = command.OutOrStdout()
 	_, err = harness.Run(command.Context(), config, launch)
 	return err
 }

@@ -20,6 +20,8 @@ type CampaignConfig struct {
 	FirstSeed uint64
 	// ParallelCount of the RunCount runs are active at a time.
 	RunCount, ParallelCount int
+	// IsIrregular selects GenerateIrregularScenario instead of GenerateScenario.
+	IsIrregular bool
 	// OutputDirectory gets the subdirectory seed-N for each run.
 	OutputDirectory string
 	// Console receives one line for each run, and the totals.
@@ -33,7 +35,7 @@ type campaignTotals struct {
 	failures []error
 }
 
-// RunCampaign runs GenerateScenario for consecutive seeds. The error joins those
+// RunCampaign runs generated scenarios for consecutive seeds. The error joins those
 // of the failed runs. The disks of the other runs are removed.
 func RunCampaign(ctx context.Context, config CampaignConfig, launch cluster.Launch) error {
 	if config.RunCount < 1 || config.ParallelCount < 1 {
@@ -44,10 +46,14 @@ func RunCampaign(ctx context.Context, config CampaignConfig, launch cluster.Laun
 		totals campaignTotals
 		group  errgroup.Group
 	)
+	generateScenario := GenerateScenario
+	if config.IsIrregular {
+		generateScenario = GenerateIrregularScenario
+	}
 	group.SetLimit(config.ParallelCount)
 	for index := 0; index < config.RunCount && ctx.Err() == nil; index++ {
 		group.Go(func() error {
-			generated := GenerateScenario(config.FirstSeed + uint64(index))
+			generated := generateScenario(config.FirstSeed + uint64(index))
 			outputPath := filepath.Join(config.OutputDirectory, fmt.Sprint("seed-", generated.Seed))
 			report, err := Run(ctx, Config{Scenario: generated, OutputDirectory: outputPath, Console: io.Discard}, launch)
 

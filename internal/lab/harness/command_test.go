@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/client"
+	"gossipmap/internal/lab/harness/measure"
 	"gossipmap/internal/lab/history"
 	"gossipmap/internal/lab/truth"
 )
@@ -62,7 +63,7 @@ func TestRunWritesItsFilesAndServeReopensThem(t *testing.T) {
 	require.NoError(t, json.Unmarshal(document, &report))
 	require.Equal(t, 9, report.Seed)
 	require.Equal(t, new(0), report.Lost)
-	require.Subset(t, report.Sweeps[0], map[string]any{"outcome": "published", "reason": "", "snapshot": 1.0})
+	require.Subset(t, report.Sweeps[0], map[string]any{"outcome": "published", "reason": "", "snapshot": 1.0, "verified": true})
 	require.Subset(t, report.Network, map[string]any{"flood_drops": 0.0, "flood_disconnects": 0.0, "flood_limit": 10.0})
 	for _, key := range []string{"duration_seconds", "layer_count", "peak_probes_in_flight"} {
 		require.Positive(t, report.Sweeps[0][key], key)
@@ -74,16 +75,30 @@ func TestRunWritesItsFilesAndServeReopensThem(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, actual.Peers, 60)
 
+	// The score command takes the sweep's period from the report, so that of another year fails.
+	snapshotPath, editedPath := filepath.Join(outputPath, "snapshots", "1.json"), filepath.Join(t.TempDir(), "report.json")
+	require.NoError(t, os.WriteFile(editedPath, regexp.MustCompile(`_at": "\d{4}`).ReplaceAll(document, []byte(`_at": "2001`)), 0o600))
+	summary, err = exec.CommandContext(t.Context(), programs.Lab,
+		"score", snapshotPath, filepath.Join(outputPath, "truth.jsonl"), "--report", editedPath).CombinedOutput()
+	require.Error(t, err)
+	require.Regexp(t, `FAIL +window errors`, string(summary))
+
 	serve := exec.CommandContext(t.Context(), programs.Lab, "serve", outputPath)
 	api := client.Config{URLs: []string{startAndWaitForOutput(t, serve, `http://[\d.:]+`)}}
 	reader, err := client.New(api)
 	require.NoError(t, err)
 	defer reader.Close()
-	expected, err := os.ReadFile(filepath.Join(outputPath, "snapshots", "1.json"))
+	expected, err := os.ReadFile(snapshotPath)
 	require.NoError(t, err)
 	served, err := reader.DownloadSnapshot(t.Context(), client.Latest)
 	require.NoError(t, err)
 	require.Equal(t, expected, served)
+	session, err := measure.NewSession(api)
+	require.NoError(t, err)
+	defer session.Close()
+	verification, err := session.VerifySnapshot(t.Context(), 1, append(served, ' '))
+	require.NoError(t, err)
+	require.False(t, verification.Verified)
 
 	logPaths, err := filepath.Glob(filepath.Join(outputPath, "logs", "p*.log"))
 	require.NoError(t, err)

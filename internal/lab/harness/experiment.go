@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"gossipmap/client"
+	"gossipmap/gossip"
 	"gossipmap/internal/lab/emulator"
 	"gossipmap/internal/lab/harness/measure"
 	"gossipmap/internal/lab/scenario"
@@ -30,6 +31,14 @@ type Config struct {
 	Budget int
 	// Console receives the progress and the summary.
 	Console io.Writer
+
+	// Only Run uses the other fields. Their times count from the first sweep request.
+
+	// SecondClusterDelay, if set, is when an independent mapper requests a sweep of the same network.
+	SecondClusterDelay *time.Duration
+	// BusyProcessCount processes compete for the CPU from BusyAt until the sweeps end.
+	BusyProcessCount int
+	BusyAt           time.Duration
 }
 
 // Endpoints identify a running cluster.
@@ -48,6 +57,8 @@ type experiment struct {
 	console   *console
 	endpoints Endpoints
 	session   *measure.Session
+	// sharesNetwork is true if two clusters map the network.
+	sharesNetwork bool
 	// stopReaders is set with session.
 	stopReaders func()
 	results     []measure.SweepResult
@@ -90,7 +101,7 @@ func newExperiment(config Config) (*experiment, error) {
 	}
 	return &experiment{
 		scenario: config.Scenario, output: output, console: newConsole(config.Console),
-		budget: cmp.Or(config.Budget, config.Scenario.GetMapperRules().FloodLimit),
+		budget: cmp.Or(config.Budget, config.Scenario.GetMapperRules().FloodLimit), sharesNetwork: config.SecondClusterDelay != nil,
 		report: Report{FormatVersion: formatVersion, Scenario: config.Scenario.Name, Seed: config.Scenario.Seed},
 	}, nil
 }
@@ -126,6 +137,10 @@ func (e *experiment) connectToCluster(ctx context.Context, endpoints Endpoints) 
 // sweep as refused, with the error as the reason.
 func (e *experiment) runSweeps(ctx context.Context, options measure.SweepOptions) error {
 	defer e.session.ReadLatestFromAll(ctx)
+	options.ExtraTimeout += max(0, e.getLongestExpiry()-gossip.ChannelExpiry)
+	if e.sharesNetwork {
+		options.ExtraTimeout += contentionTimeout
+	}
 	for range e.scenario.Mapper.Sweeps {
 		if err := e.endpoints.Emulator.BeginSweep(ctx); err != nil {
 			return fmt.Errorf("announce the sweep to the emulator: %w", err)

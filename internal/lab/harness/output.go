@@ -23,10 +23,12 @@ const (
 	snapshotDirectory = "snapshots"
 	logDirectory      = "logs"
 	stateDirectory    = "state"
+	// secondClusterDirectory is the output directory of the second cluster.
+	secondClusterDirectory = "second-cluster"
 )
 
 // generatedName matches the snapshots and logs that a run writes.
-var generatedName = regexp.MustCompile(`/(\d+\.json|(directory|(c|p|host)\d+)\.log)$`)
+var generatedName = regexp.MustCompile(`/(\d+\.json|(directory|(c|p|host|busy)\d+)\.log)$`)
 
 // outputDirectory is a locked output directory.
 type outputDirectory struct {

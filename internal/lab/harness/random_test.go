@@ -34,3 +34,24 @@ func TestGeneratedScenariosAreValidRepeatableAndVaried(t *testing.T) {
 	require.Len(t, targets, 5+scenario.RegionCount)
 	require.Contains(t, floodLimits, budget.MinLimit)
 }
+
+func TestIrregularScenariosAreValidRepeatableAndVaried(t *testing.T) {
+	var documents []byte
+	for seed := range uint64(200) {
+		document, err := GenerateIrregularScenario(seed).Encode()
+		require.NoError(t, err)
+		parsed, err := scenario.Parse(document, ".")
+		require.NoError(t, err, "seed %d", seed)
+		require.Equal(t, GenerateIrregularScenario(seed), parsed)
+		_, err = network.New(parsed)
+		require.NoError(t, err, "seed %d", seed)
+		require.Less(t, *parsed.Faults[0].At, calibrationTime)
+		require.GreaterOrEqual(t, parsed.GetMapperRules().FloodLimit, budget.MinLimit)
+		documents = append(documents, document...)
+	}
+	for _, expected := range []string{
+		"channel_expiry: 0s", "jitter: 50ms", "share: 0.4", "dead_fraction: 0.6", "alias_fraction: 0.2", "delisted_per_hour: 0.5", "unreachable_fraction: 0.2",
+	} {
+		require.Contains(t, string(documents), expected)
+	}
+}

@@ -43,6 +43,8 @@ type Report struct {
 	Faults                  []FaultReport         `json:"faults,omitempty"`
 	Sweeps                  []SweepReport         `json:"sweeps"`
 	Hosts                   []emulator.HostReport `json:"hosts"`
+	// SecondCluster is the report of Config.SecondClusterDelay. Failures and MapConditionsMet include it.
+	SecondCluster *Report `json:"second_cluster,omitempty"`
 
 	// err joins the errors behind Failures.
 	err error
@@ -131,6 +133,11 @@ func (r *Report) listMissedConditions() []string {
 			missed = append(missed, fmt.Sprintf("sweep %d published no map", sweep.ID))
 		} else {
 			missed = append(missed, sweep.Score.ListFailures()...)
+		}
+	}
+	if r.SecondCluster != nil {
+		for _, condition := range r.SecondCluster.listMissedConditions() {
+			missed = append(missed, "second cluster: "+condition)
 		}
 	}
 	return missed

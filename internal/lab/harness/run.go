@@ -6,6 +6,7 @@ import (
 	"errors"
 	"runtime"
 	"slices"
+	"time"
 
 	"gossipmap/client"
 	"gossipmap/internal/lab/harness/cluster"
@@ -33,19 +34,38 @@ func Run(ctx context.Context, config Config, launch cluster.Launch) (*Report, er
 	}
 	defer local.Stop()
 
-	err = e.startCluster(ctx, local)
-	if err == nil {
-		e.runSweepsUnderFaults(ctx, local)
-		local.StopRole(cluster.RoleProber) // completes the logs
-		err = e.evaluateHistory(ctx)
+	if err := e.startCluster(ctx, local); err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
 	}
-	if err != nil {
-		return nil, cmp.Or(context.Cause(ctx), errors.Join(e.report.err, err))
+	var second *secondCluster
+	if e.sharesNetwork {
+		if second, err = e.startSecondCluster(ctx, config, launch, local); err != nil {
+			return nil, err
+		}
+		defer second.Close()
+	}
+	defer time.AfterFunc(config.BusyAt, local.AddBusyProcesses(config.BusyProcessCount)).Stop()
+	e.runSweepsUnderFaults(ctx, local)
+	local.StopRole(cluster.RoleBusy)
+	if second != nil {
+		second.addToReport(&e.report)
+	}
+	if err := e.evaluateAndStop(ctx, local); err != nil {
+		return nil, err
+	}
+	e.report.Usage = append(e.report.Usage, cluster.GetOwnUsage())
+	return e.finishReport()
+}
+
+func (e *experiment) evaluateAndStop(ctx context.Context, local *cluster.Cluster) error {
+	local.StopRole(cluster.RoleProber) // completes the logs
+	if err := e.evaluateHistory(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), errors.Join(e.report.err, err))
 	}
 	e.report.addFailure(context.Cause(ctx))
 	local.Stop()
 	e.report.Usage = local.GetUsage()
-	return e.finishReport()
+	return nil
 }
 
 func (o *outputDirectory) buildClusterConfig(s *scenario.Scenario, launch cluster.Launch) cluster.Config {
@@ -59,6 +79,10 @@ func (e *experiment) startCluster(ctx context.Context, local *cluster.Cluster) e
 	if err := local.StartAll(e.output.getPath(scenarioFile)); err != nil {
 		return err
 	}
+	return e.connectToProcesses(ctx, local)
+}
+
+func (e *experiment) connectToProcesses(ctx context.Context, local *cluster.Cluster) error {
 	err := e.connectToCluster(ctx, Endpoints{
 		API: client.Config{URLs: local.APIURLs}, Emulator: local.Emulator, ProberLogPaths: local.ListLogPaths(cluster.RoleProber),
 	})
@@ -72,6 +96,8 @@ func (e *experiment) startCluster(ctx context.Context, local *cluster.Cluster) e
 // take part in the read-back.
 func (e *experiment) runSweepsUnderFaults(ctx context.Context, local *cluster.Cluster) {
 	faults := e.startInjector(ctx, local)
+	firstMessageAt := make(chan time.Time, 1)
+	go func() { firstMessageAt <- e.waitForFirstMessage(faults.schedule) }()
 	options := measure.SweepOptions{HandleProgress: func(sweep status.Sweep) {
 		faults.handleProgress(sweep)
 		e.console.showProgress(sweep)
@@ -85,9 +111,9 @@ func (e *experiment) runSweepsUnderFaults(ctx context.Context, local *cluster.Cl
 	}
 	e.report.Faults, err = faults.revertFaults()
 	e.report.addFailure(err)
-	advances := e.listAdvanceSeconds()
+	intervals := listIntervals(e.results, <-firstMessageAt, e.getLongestExpiry())
 	for index, fault := range e.report.Faults {
-		e.report.Faults[index].StallSeconds = computeStall(advances, fault, e.report.Faults)
+		e.report.Faults[index].StallSeconds = computeStall(intervals, fault, e.report.Faults)
 	}
 	e.report.addFailure(e.session.WaitForCoordinators(ctx))
 }

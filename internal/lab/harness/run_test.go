@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -129,4 +130,21 @@ func TestUnexpectedExitFailsTheRunWithItsLog(t *testing.T) {
 	_, err := runCluster(t, parseSmallScenario(t, "[]"), cluster.Launch{CoordinatorFlags: []string{"--no-such-flag"}})
 	require.ErrorContains(t, err, "ended unexpectedly")
 	require.ErrorContains(t, err, "unknown flag: --no-such-flag")
+}
+
+// Both sweeps exceed max_window, so the run is short.
+func TestSecondClusterAndBusyProcessesStartWhenDue(t *testing.T) {
+	programs, outputPath := prepareClusterTest(t)
+	s := parseSmallScenario(t, "[]")
+	s.Mapper.Coordinators, s.Mapper.Probers = 1, 2
+	report, err := Run(t.Context(), Config{
+		Scenario: s, OutputDirectory: outputPath, Console: t.Output(), SecondClusterDelay: new(2 * time.Second), BusyProcessCount: 1,
+	}, cluster.Launch{Programs: programs, CoordinatorFlags: []string{"--max-window=500ms"}})
+	require.NoError(t, err)
+	first, second := report.Sweeps[0], report.SecondCluster.Sweeps[0]
+	require.EqualValues(t, 1, second.ID, "the clusters share no state")
+	require.Greater(t, second.RequestedAt.Time().Sub(first.RequestedAt.Time()), time.Second)
+	require.Contains(t, report.listMissedConditions(), "second cluster: sweep 1 published no map")
+	require.Equal(t, cluster.RoleBusy, report.Usage[3].Role)
+	require.Positive(t, report.Usage[3].TotalCPUSeconds)
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"gossipmap/internal/lab/harness/cluster"
 	"gossipmap/internal/measurement"
 )
 
@@ -25,13 +26,20 @@ func (r *Report) writeSummary(writer io.Writer, output *outputDirectory) {
 		if sweep.Score != nil {
 			fmt.Fprintln(writer)
 			_ = sweep.Score.WriteSummary(writer)
-			fmt.Fprintf(writer, "  Map time %.1f s, at an emulator lag p99 of %.1f ms.\n", sweep.DurationSeconds, r.Network.LagP99Ms)
+			fmt.Fprintf(writer, "  Map time %.1f s, with a median delay error of %.2f ms, at an emulator lag p99 of %.1f ms.\n",
+				sweep.DurationSeconds, sweep.Score.Delay.MedianErrorMs, r.Network.LagP99Ms)
 		}
 	}
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
 	r.writeFaults(table)
 	r.writeUsage(table)
 	r.writeVerdicts(table)
+	if r.SecondCluster != nil {
+		for _, sweep := range r.SecondCluster.Sweeps {
+			fmt.Fprintf(table, "Second cluster:\t%s\n", sweep.describeOutcome())
+		}
+		fmt.Fprintf(table, "Its promises:\t%s\n", r.SecondCluster.describePromises())
+	}
 	for _, sweep := range r.Sweeps {
 		if sweep.Score != nil {
 			fmt.Fprintf(table, "Map:\t%s\n", output.getSnapshotPath(sweep.Snapshot))
@@ -56,19 +64,30 @@ func (r *Report) writeFaults(table io.Writer) {
 }
 
 func (r *Report) writeUsage(table io.Writer) {
-	if len(r.Usage) > 0 {
-		fmt.Fprintln(table, "\nRole\tNodes\tCPU, all\tCPU, highest\tPeak memory, all\tPeak memory, highest")
+	if len(r.Usage) == 0 {
+		return
 	}
+	fmt.Fprintln(table, "\nRole\tNodes\tCPU, all\tCPU, highest\tPeak memory, all\tPeak memory, highest")
+	var totalCPUSeconds float64
 	for _, usage := range r.Usage {
+		if usage.Role != cluster.RoleBusy {
+			totalCPUSeconds += usage.TotalCPUSeconds
+		}
 		fmt.Fprintf(table, "%s\t%d\t%.1f s\t%.1f s\t%d MiB\t%d MiB\n", usage.Role, usage.NodeCount,
 			usage.TotalCPUSeconds, usage.MaxCPUSeconds, usage.TotalPeakMemoryBytes/mebibyte, usage.MaxPeakMemoryBytes/mebibyte)
 	}
+	fmt.Fprintf(table, "The whole lab used %.0f CPU-seconds on %d cores.\n", totalCPUSeconds, r.CoreCount)
 }
 
 func (r *Report) writeVerdicts(table io.Writer) {
 	fmt.Fprintf(table, "\nMessages:\t%.0f for each peer, of which %.0f from probers\n", r.MessagesPerPeer, r.InjectedMessagesPerPeer)
 	fmt.Fprintf(table, "Checked:\t%d acknowledged observations (%d lost), %d snapshot reads, %d flood drops\n",
 		r.AcknowledgedObservations, r.LostObservations, r.SnapshotReads, r.Network.FloodDrops)
+	fmt.Fprintf(table, "Promises:\t%s\n", r.describePromises())
+	fmt.Fprintf(table, "Map conditions:\t%s\n", describeFailures(r.listMissedConditions(), "all met", "NOT MET"))
+}
+
+func (r *Report) describePromises() string {
 	var broken, unchecked []string
 	for _, promise := range r.Promises {
 		if !promise.Checked {
@@ -78,8 +97,7 @@ func (r *Report) writeVerdicts(table io.Writer) {
 		}
 	}
 	unbrokenText := describeFailures(unchecked, "all kept", "none seen broken, but NOT CHECKED")
-	fmt.Fprintf(table, "Promises:\t%s\n", describeFailures(broken, unbrokenText, "BROKEN"))
-	fmt.Fprintf(table, "Map conditions:\t%s\n", describeFailures(r.listMissedConditions(), "all met", "NOT MET"))
+	return describeFailures(broken, unbrokenText, "BROKEN")
 }
 
 func describeFailures(failures []string, successText, failureText string) string {

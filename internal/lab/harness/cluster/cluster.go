@@ -79,6 +79,7 @@ func New(ctx context.Context, config Config) (*Cluster, context.Context, error) 
 // Stop ends all processes and releases all ports. It is idempotent.
 func (c *Cluster) Stop() {
 	c.stopOnce.Do(func() {
+		c.StopRole(RoleBusy)
 		c.StopRole(RoleProber)
 		c.StopRole(RoleCoordinator)
 		c.cancel(nil) // a host exits by itself when the directory does
@@ -123,9 +124,9 @@ type Usage struct {
 	MaxPeakMemoryBytes   int64   `json:"max_peak_memory_bytes"`
 }
 
-// GetUsage returns one entry for each role. Call it after Stop.
+// GetUsage returns one entry for each role with a node. Call it after Stop.
 func (c *Cluster) GetUsage() []Usage {
-	usages := []Usage{{Role: RoleCoordinator}, {Role: RoleProber}, {Role: RoleEmulator}}
+	usages := []Usage{{Role: RoleCoordinator}, {Role: RoleProber}, {Role: RoleEmulator}, {Role: RoleBusy}}
 	for index := range usages {
 		usage := &usages[index]
 		for _, n := range c.listNodes(usage.Role) {
@@ -135,14 +136,23 @@ func (c *Cluster) GetUsage() []Usage {
 				peakMemoryBytes = max(peakMemoryBytes, exit.PeakMemoryBytes)
 			}
 			usage.NodeCount++
-			usage.RestartCount += len(n.exits) - 1
+			usage.RestartCount += max(0, len(n.exits)-1)
 			usage.TotalCPUSeconds += cpuSeconds
 			usage.MaxCPUSeconds = max(usage.MaxCPUSeconds, cpuSeconds)
 			usage.TotalPeakMemoryBytes += peakMemoryBytes
 			usage.MaxPeakMemoryBytes = max(usage.MaxPeakMemoryBytes, peakMemoryBytes)
 		}
 	}
-	return usages
+	return slices.DeleteFunc(usages, func(usage Usage) bool { return usage.NodeCount == 0 })
+}
+
+// GetOwnUsage returns what this process has consumed since its start.
+func GetOwnUsage() Usage {
+	own := process.GetOwnUsage()
+	return Usage{
+		Role: RoleHarness, NodeCount: 1, TotalCPUSeconds: own.CPUTime.Seconds(), MaxCPUSeconds: own.CPUTime.Seconds(),
+		TotalPeakMemoryBytes: own.PeakMemoryBytes, MaxPeakMemoryBytes: own.PeakMemoryBytes,
+	}
 }
 
 func (c *Cluster) listNodes(roles ...Role) []*node {

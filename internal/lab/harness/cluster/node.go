@@ -30,6 +30,9 @@ const (
 	RoleCoordinator Role = "coordinator"
 	RoleProber      Role = "prober"
 	RoleEmulator    Role = "emulator"
+	// RoleHarness is this process, and RoleBusy one that only consumes CPU time.
+	RoleHarness Role = "harness"
+	RoleBusy    Role = "busy"
 )
 
 // node is a named program over all of its restarts. Faults on it can overlap,
@@ -60,8 +63,12 @@ type node struct {
 // startProcess requires the mutex.
 func (n *node) startProcess() error {
 	path := n.cluster.config.Programs.Mapper
-	if n.role == RoleEmulator {
+	switch n.role {
+	case RoleEmulator:
 		path = n.cluster.config.Programs.Lab
+	case RoleBusy:
+		path = "/bin/sh"
+	default:
 	}
 	started, err := n.cluster.group.Start(process.Command{
 		Path: path, Arguments: n.arguments, Environment: n.buildEnvironment(), LogPath: n.getLogPath(),

@@ -21,6 +21,12 @@ func (c *Cluster) StartAll(scenarioPath string) error {
 	if err := c.startEmulator(scenarioPath); err != nil {
 		return err
 	}
+	return c.StartOnEmulatorOf(c)
+}
+
+// StartOnEmulatorOf starts the coordinators and the probers on the emulator that owner has started.
+func (c *Cluster) StartOnEmulatorOf(owner *Cluster) error {
+	c.directoryURL, c.Emulator = owner.directoryURL, owner.Emulator
 	if err := c.StartCoordinators(); err != nil {
 		return err
 	}

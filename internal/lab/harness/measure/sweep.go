@@ -18,6 +18,7 @@ const (
 	outageTimeout = time.Minute
 	// stallTimeout is how long a sweep may run without finishing a batch.
 	stallTimeout = 3 * time.Minute
+	minOutage    = time.Second
 )
 
 // The errors with which RunSweep stops following a sweep.
@@ -50,6 +51,11 @@ type Advance struct {
 	BatchCount int     `json:"batch_count"`
 	Phase      string  `json:"phase"`
 	Fraction   float64 `json:"fraction"`
+	// IsIdle is true if all that remains is the second proofs, which need an exclusive channel.
+	IsIdle bool `json:"is_idle,omitempty"`
+	// OutageSeconds is the longest time since the previous advance in which no leader reported
+	// progress, or 0 if that is below minOutage.
+	OutageSeconds float64 `json:"outage_seconds,omitempty"`
 }
 
 // RunSweep requests a sweep and follows it to its end. After an error, the
@@ -100,10 +106,17 @@ func (s *Session) startSweep(ctx context.Context) (started measurement.Sweep, er
 
 func (s *Session) followSweep(ctx context.Context, result *SweepResult, options SweepOptions) error {
 	id, answeredAt, advancedAt := result.Record.ID, time.Now(), time.Now()
+	progressAt, outage := time.Now(), time.Duration(0)
 	readSweep := func(ctx context.Context, c coordinator) (status.Sweep, error) {
 		return s.newReader(c).readSweep(ctx, id)
 	}
 	for sweep, err := range pollCoordinators(ctx, s, readSweep) {
+		if err == nil && sweep.Progress != nil {
+			if elapsed := time.Since(progressAt); elapsed >= minOutage {
+				outage = max(outage, elapsed)
+			}
+			progressAt = time.Now()
+		}
 		switch {
 		case isNotFound(err):
 			return fmt.Errorf("the record of sweep %d was lost: %w", id, err)
@@ -119,8 +132,9 @@ func (s *Session) followSweep(ctx context.Context, result *SweepResult, options 
 			result.Record, advancedAt = sweep.Sweep, time.Now()
 			result.Advances = append(result.Advances, Advance{
 				Seconds: time.Since(result.RequestedAt).Seconds(), BatchCount: sweep.BatchCount,
-				Phase: sweep.Progress.Phase, Fraction: sweep.Progress.Fraction,
+				Phase: sweep.Progress.Phase, Fraction: sweep.Progress.Fraction, IsIdle: isIdle(sweep), OutageSeconds: outage.Seconds(),
 			})
+			outage = 0
 		case time.Since(advancedAt) > stallTimeout+options.ExtraTimeout:
 			return fmt.Errorf("%w: batch_count has been %d for %v", ErrStalled, result.Record.BatchCount, time.Since(advancedAt).Round(time.Second))
 		}
@@ -130,6 +144,11 @@ func (s *Session) followSweep(ctx context.Context, result *SweepResult, options 
 		}
 	}
 	return context.Cause(ctx)
+}
+
+func isIdle(sweep status.Sweep) bool {
+	progress := sweep.Progress
+	return sweep.Settings.ExclusiveChannels && progress.UndecidedPairs == 0 && progress.ProvedOnce >= progress.CandidateLinks && progress.ProvedTwice == 0
 }
 
 // readSweep reports a published sweep only once its snapshot is readable.

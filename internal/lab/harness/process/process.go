@@ -64,10 +64,21 @@ func (p *Process) Wait() Exit {
 	state := p.child.ProcessState
 	exit := Exit{Status: state.String(), CPUTime: state.UserTime() + state.SystemTime(), PeakMemoryBytes: p.peakMemoryBytes.Load()}
 	if usage, ok := state.SysUsage().(*syscall.Rusage); ok && exit.PeakMemoryBytes == 0 {
-		exit.PeakMemoryBytes = usage.Maxrss
-		if runtime.GOOS != "darwin" { // other systems report KiB
-			exit.PeakMemoryBytes *= 1024
-		}
+		exit.PeakMemoryBytes = getPeakMemoryBytes(usage)
 	}
 	return exit
+}
+
+// GetOwnUsage returns the consumption of this process so far, without a Status.
+func GetOwnUsage() Exit {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for invalid arguments
+	return Exit{CPUTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), PeakMemoryBytes: getPeakMemoryBytes(&usage)}
+}
+
+func getPeakMemoryBytes(usage *syscall.Rusage) int64 {
+	if runtime.GOOS == "darwin" {
+		return usage.Maxrss
+	}
+	return 1024 * usage.Maxrss // other systems report KiB
 }
