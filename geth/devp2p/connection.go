@@ -142,7 +142,6 @@ func (c *connection) dispatchMessage(message arrival) error {
 // its whole pending pool to a new connection, and those are not relay times.
 func (c *connection) reportEcho(hashes []common.Hash, receivedAt time.Time) {
 	if versions := c.index.Load().findVersions(hashes, c.openedAt); len(versions) > 0 {
-	if versions := c.index.findVersions(hashes, c.openedAt); len(versions) > 0 {
 		c.handler.HandleEcho(versions, protocol.Timestamp{At: receivedAt})
 	}
 }

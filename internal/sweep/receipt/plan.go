@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxOriginShare limits the origins of a layer, so that the other peers lag behind them.
-	maxOriginShare = 0.2
+	maxOriginShare = 0.05
 	// followUpCount is the number of layers without any receipt that show a link to have closed.
 	followUpCount = 4
 )

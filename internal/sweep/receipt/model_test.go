@@ -1,0 +1,178 @@
+package receipt
+
+import (
+	"flag"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/measurement"
+)
+
+var seedCount = flag.Int("seeds", 10, "networks of each kind in TestHiddenPathsAreNotConfirmed")
+
+const listedCount = 60
+
+// model spreads a receipt layer as go-ethereum does. Nodes from listedCount up are hidden.
+type model struct {
+	random *rand.Rand
+	links  [][]modelLink
+}
+
+type modelLink struct {
+	neighbor int
+	delayMs  float64
+}
+
+func newModel(seed uint64, hiddenCount int) *model {
+	m := &model{random: rand.New(rand.NewPCG(seed, 0)), links: make([][]modelLink, listedCount+hiddenCount)}
+	for range 4 * len(m.links) {
+		a, b := m.drawUnlinkedPair(len(m.links))
+		delayMs := 5 + 150*m.random.Float64()
+		if m.random.IntN(10) == 0 {
+			delayMs += 800 * m.random.Float64()
+		}
+		m.addLink(a, b, delayMs)
+	}
+	return m
+}
+
+func (m *model) isLinked(a, b int) bool {
+	return slices.ContainsFunc(m.links[a], func(link modelLink) bool { return link.neighbor == b })
+}
+
+func (m *model) drawUnlinkedPair(nodeCount int) (a, b int) {
+	for a == b || m.isLinked(a, b) {
+		a, b = m.random.IntN(nodeCount), m.random.IntN(nodeCount)
+	}
+	return a, b
+}
+
+func (m *model) addLink(a, b int, delayMs float64) {
+	m.links[a], m.links[b] = append(m.links[a], modelLink{b, delayMs}), append(m.links[b], modelLink{a, delayMs})
+}
+
+// addRelays joins one unlinked pair by a hidden node for each element of delaysMs.
+func (m *model) addRelays(delaysMs ...[2]float64) {
+	a, b := m.drawUnlinkedPair(listedCount)
+	for _, delays := range delaysMs {
+		m.links = append(m.links, nil)
+		m.addLink(a, len(m.links)-1, delays[0])
+		m.addLink(b, len(m.links)-1, delays[1])
+	}
+}
+
+// listCandidates returns the pairs with a link or a common hidden neighbor.
+func (m *model) listCandidates() (candidates []Pair) {
+	for b := range listedCount {
+		for a := range b {
+			if slices.ContainsFunc(m.links[a], func(l modelLink) bool {
+				return l.neighbor == b || l.neighbor >= listedCount && m.isLinked(l.neighbor, b)
+			}) {
+				candidates = append(candidates, Pair{measurement.PeerIndex(a), measurement.PeerIndex(b)})
+			}
+		}
+	}
+	return candidates
+}
+
+// spreadRelease returns the owner of each node's version. A hidden node keeps the first one.
+func (m *model) spreadRelease(origins []measurement.PeerIndex) []int {
+	const stragglerMs, requestWaitMs = 2000, 500
+	owners, arrivals := make([]int, len(m.links)), slices.Repeat([]float64{math.MaxFloat64}, len(m.links))
+	for node := range owners {
+		if owners[node] = node; slices.Contains(origins, measurement.PeerIndex(node)) {
+			arrivals[node] = 100 * m.random.Float64()
+		} else if node < listedCount {
+			arrivals[node] = stragglerMs
+		}
+	}
+	for range owners {
+		now := slices.Min(arrivals)
+		node := slices.Index(arrivals, now)
+		arrivals[node] = math.Inf(1)
+		for _, link := range m.links[node] {
+			arrival := now + link.delayMs
+			if m.random.Float64() > 1/math.Sqrt(float64(len(m.links[node])+2)) {
+				arrival += 2*link.delayMs + requestWaitMs
+			}
+			if arrival < arrivals[link.neighbor] && !math.IsInf(arrivals[link.neighbor], 1) {
+				if arrivals[link.neighbor] = arrival; link.neighbor >= listedCount {
+					owners[link.neighbor] = owners[node]
+				}
+			}
+		}
+	}
+	return owners
+}
+
+// runLayers returns the tracker once no candidate is pending, and the number of layers.
+func (m *model) runLayers(candidates []Pair) (tracker *Tracker, layerCount int) {
+	tracker = newTestTracker()
+	usable := make([]measurement.PeerIndex, listedCount)
+	for index := range usable {
+		usable[index] = measurement.PeerIndex(index)
+	}
+	for pairs := tracker.ListPairs(candidates); len(pairs) > 0; pairs, layerCount = tracker.ListPairs(candidates), layerCount+1 {
+		plan, observation := tracker.ExtendPlan(measurement.Plan{}, pairs, usable, m.random), new(measurement.Observation)
+		owners := m.spreadRelease(plan.Origins)
+		for peer, partners := range plan.Receipts.GroupPartners() {
+			isReceived := make([]bool, len(partners))
+			for index, partner := range partners {
+				isReceived[index] = slices.ContainsFunc(m.links[peer], func(link modelLink) bool { return owners[link.neighbor] == int(partner) })
+			}
+			observation.Receipts = append(observation.Receipts, measurement.NewReceiptRecord(peer, partners, isReceived))
+		}
+		tracker.AddResult(&measurement.Result{Batch: &measurement.Batch{Plan: plan}, Observations: []*measurement.Observation{observation}})
+	}
+	return tracker, layerCount
+}
+
+func TestHiddenPathsAreNotConfirmed(t *testing.T) {
+	for _, test := range []struct {
+		name        string
+		hiddenCount int
+		relays      [][2]float64
+		// excessShare is the permitted number of refusals, and of false links beyond the estimate, for each map.
+		excessShare float64
+	}{
+		{name: "no hidden node"},
+		{name: "single relays", relays: [][2]float64{{5, 700}}},
+		{name: "a third hidden", hiddenCount: listedCount / 2},
+		{name: "two thirds hidden", hiddenCount: 2 * listedCount},
+		{name: "parallel relays at 100 ms", relays: [][2]float64{{5, 100}, {100, 5}}},
+		{name: "parallel relays at 300 ms", relays: [][2]float64{{5, 300}, {300, 5}}},
+		{name: "parallel relays at 700 ms", relays: [][2]float64{{5, 700}, {700, 5}}, excessShare: 0.2},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			var layerSum, falseCount, refusalCount int
+			var estimateSum float64
+			for seed := range uint64(*seedCount) {
+				m := newModel(seed, test.hiddenCount)
+				for range 3 {
+					m.addRelays(test.relays...)
+				}
+				candidates := m.listCandidates()
+				tracker, layerCount := m.runLayers(candidates)
+				if layerSum += layerCount; tracker.EstimateFalseLinks() > tracker.maxFalseLinks {
+					refusalCount++
+					continue
+				}
+				estimateSum += tracker.EstimateFalseLinks()
+				for _, pair := range candidates {
+					if m.isLinked(int(pair[0]), int(pair[1])) {
+						require.True(t, tracker.IsConfirmed(pair[0], pair[1]), "seed %d, link %v", seed, pair)
+					} else if tracker.IsConfirmed(pair[0], pair[1]) {
+						falseCount++
+					}
+				}
+			}
+			t.Logf("%d false links, %.2f expected, %d refusals, %d layers on average", falseCount, estimateSum, refusalCount, layerSum / *seedCount)
+			require.LessOrEqual(t, float64(falseCount), estimateSum+test.excessShare*float64(*seedCount))
+			require.LessOrEqual(t, float64(refusalCount), test.excessShare*float64(*seedCount))
+		})
+	}
+}

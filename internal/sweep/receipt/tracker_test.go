@@ -1,0 +1,69 @@
+package receipt
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/measurement"
+)
+
+func newTestTracker() *Tracker {
+	return NewTracker(measurement.Settings{Receipts: true, MaxFalseLinks: 0.05})
+}
+
+func newRecord(peer measurement.PeerIndex, received ...measurement.PeerIndex) measurement.ReceiptRecord {
+	return measurement.ReceiptRecord{Peer: peer, Received: received}
+}
+
+// addLayers tests the pair of peers 0 and 1 in layerCount layers, whose origins rotate through origins.
+func addLayers(tracker *Tracker, layerCount int, origins []measurement.PeerIndex, records ...measurement.ReceiptRecord) {
+	for index := range layerCount {
+		plan := measurement.Plan{Receipts: &measurement.ReceiptPlan{Pairs: []Pair{{0, 1}}, Origins: origins[index%len(origins):][:1]}}
+		tracker.AddResult(&measurement.Result{Batch: &measurement.Batch{Plan: plan}, Observations: []*measurement.Observation{{Receipts: records}}})
+	}
+}
+
+func TestRule(t *testing.T) {
+	both, mutual := []measurement.PeerIndex{0, 1}, []measurement.ReceiptRecord{newRecord(0, 1), newRecord(1, 0)}
+	t.Run("a link needs all layers", func(t *testing.T) {
+		tracker := newTestTracker()
+		addLayers(tracker, minLayerCount-1, both, mutual...)
+		require.False(t, tracker.IsConfirmed(1, 0))
+		addLayers(tracker, 1, both, mutual...)
+		require.True(t, tracker.IsConfirmed(1, 0))
+	})
+	t.Run("each end must lead", func(t *testing.T) {
+		tracker := newTestTracker()
+		addLayers(tracker, maxLayerCount, both[:1], mutual...)
+		require.Equal(t, minLeadCount, tracker.CountMissingLayers(0, 1))
+	})
+	t.Run("a late missing receipt rejects the pair and raises the requirement", func(t *testing.T) {
+		tracker := newTestTracker()
+		addLayers(tracker, minLayerCount-1, both, mutual...)
+		addLayers(tracker, 1, both, newRecord(0, 1), newRecord(1))
+		require.True(t, tracker.IsRejected(0, 1))
+		require.Greater(t, tracker.CountMissingLayers(2, 3), 3*minLayerCount)
+	})
+	t.Run("a closed link does not raise it", func(t *testing.T) {
+		tracker := newTestTracker()
+		addLayers(tracker, minLayerCount-1, both, mutual...)
+		addLayers(tracker, followUpCount, both, newRecord(0), newRecord(1))
+		require.True(t, tracker.IsRejected(0, 1))
+		require.Zero(t, tracker.EstimateFalseLinks())
+	})
+	t.Run("answers to two probers are ignored", func(t *testing.T) {
+		tracker := newTestTracker()
+		addLayers(tracker, 1, both, newRecord(0, 1), newRecord(1, 0), newRecord(1, 0))
+		require.Equal(t, minLayerCount, tracker.CountMissingLayers(0, 1))
+	})
+	t.Run("peers without a receipt or without an answer fail", func(t *testing.T) {
+		tracker := newTestTracker()
+		addLayers(tracker, 1, both, newRecord(0, 1), newRecord(1))
+		require.Equal(t, both[1:], tracker.ListFailedPeers())
+		require.NoError(t, tracker.CheckPeers())
+		addLayers(tracker, maxUnansweredCount, both, newRecord(1))
+		require.True(t, tracker.IsRejected(0, 2))
+		require.ErrorContains(t, tracker.CheckPeers(), "2 of 2 peers failed")
+	})
+}
