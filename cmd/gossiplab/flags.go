@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"runtime/pprof"
 
 	"github.com/spf13/cobra"
 
@@ -39,8 +41,32 @@ type launchFlags struct {
 func addLaunchFlags(command *cobra.Command) *launchFlags {
 	var f launchFlags
 	command.Flags().StringVar(&f.mapperPath, "mapper", "", "the gossipmap program (default: beside gossiplab, or on PATH)")
-	command.Flags().StringArrayVar(&f.coordinatorFlags, "coordinator-flag", nil, "additional coordinator flag, as in --coordinator-flag=--budget=5; repeatable")
+	addCoordinatorFlag(command, &f.coordinatorFlags)
 	return &f
+}
+
+func addCoordinatorFlag(command *cobra.Command, values *[]string) {
+	command.Flags().StringArrayVar(values, "coordinator-flag", nil, "additional coordinator flag, as in --coordinator-flag=--budget=5; repeatable")
+}
+
+// addProfileFlag wraps command.RunE, which must be set.
+func addProfileFlag(command *cobra.Command) {
+	path, runCommand := command.Flags().String("cpu-profile", "", "write a pprof CPU profile of this process to this file"), command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *path == "" {
+			return runCommand(command, arguments)
+		}
+		profile, err := os.Create(*path)
+		if err != nil {
+			return err
+		}
+		defer profile.Close()
+		if err := pprof.StartCPUProfile(profile); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+		return runCommand(command, arguments)
+	}
 }
 
 func (f *launchFlags) buildLaunch() (cluster.Launch, error) {

@@ -40,6 +40,7 @@ func newRunCommand() *cobra.Command {
 		}
 		return runScenario(command, config, launch)
 	}
+	addProfileFlag(command)
 	return command
 }
 

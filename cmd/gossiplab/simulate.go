@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"runtime"
-	"runtime/pprof"
 	"strings"
 	"sync"
 	"time"
@@ -17,22 +15,26 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"gossipmap/internal/lab/harness/cluster"
 	"gossipmap/internal/lab/scenario"
+	"gossipmap/internal/lab/score"
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/verify"
 	"gossipmap/scenarios"
 )
 
+const simulatedFaultsNote = "Only kill, pause and partition of probers and the leader are simulated; `gossiplab run` applies all faults."
+
 type simulateFlags struct {
-	options                      simulator.Options
-	seed                         uint64
-	seedCount, parallelCount     int
-	planner                      string
-	maxFalseLinks                float64
-	overrides                    []string
-	outputDirectory, profilePath string
-	printProgress                bool
+	options                  simulator.Options
+	seed                     uint64
+	seedCount, parallelCount int
+	planner                  string
+	maxFalseLinks            float64
+	overrides                []string
+	outputDirectory          string
+	printProgress, printLog  bool
 	// verifyMaps finds a map that is true but unproved. It is off by default because it keeps
 	// every observation in memory; set it after a change of inference (journal/lab-checks.md).
 	verifyMaps bool
@@ -43,7 +45,7 @@ func newSimulateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "simulate SCENARIO",
 		Short: "Run a scenario's sweeps in virtual time and score the maps",
-		Long: "Run a scenario's sweeps in virtual time and score the maps. Faults are not simulated.\n" +
+		Long: "Run a scenario's sweeps in virtual time and score the maps.\n" + simulatedFaultsNote + "\n" +
 			"The exit status is 1 if a promise was broken.\n\n" +
 			"SCENARIO is a YAML file or one of: " + strings.Join(scenarios.ListNames(), ", ") + ".",
 		Example: "  gossiplab simulate demo --seeds 3\n" +
@@ -66,7 +68,9 @@ func newSimulateCommand() *cobra.Command {
 	flags.DurationVar(&f.options.TimeLimit, "time-limit", 0, "stop a sweep after this simulated time and extrapolate its duration")
 	flags.DurationVar(&f.options.MaxWindow, "max-window", simulator.DefaultMaxWindow, "duration above which the mapper refuses a sweep")
 	flags.BoolVar(&f.printProgress, "progress", false, "print a line for each batch")
-	flags.StringVar(&f.profilePath, "cpu-profile", "", "write a pprof CPU profile to this file")
+	flags.BoolVar(&f.printLog, "log", false, "print the leader's log, in virtual time; implies --parallel 1")
+	addCoordinatorFlag(command, &f.options.MapperFlags)
+	addProfileFlag(command)
 	return command
 }
 
@@ -80,18 +84,10 @@ func (f *simulateFlags) runCommand(command *cobra.Command, arguments []string) e
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Simulating %q: %d peers, %d links.\n", config.Name, config.Network.Peers, config.Network.Links)
 	if len(config.Faults) > 0 {
-		command.PrintErrf("The scenario's %d faults are not simulated. Use `gossiplab run` to apply them.\n", len(config.Faults))
+		command.PrintErrln(simulatedFaultsNote)
 	}
-	if f.profilePath != "" {
-		profile, err := os.Create(f.profilePath)
-		if err != nil {
-			return err
-		}
-		defer profile.Close()
-		if err := pprof.StartCPUProfile(profile); err != nil {
-			return err
-		}
-		defer pprof.StopCPUProfile()
+	if f.printLog {
+		f.options.Log, f.parallelCount = command.ErrOrStderr(), 1
 	}
 	return f.runSeeds(command, config)
 }
@@ -171,6 +167,9 @@ func (f *simulateFlags) runSeed(ctx context.Context, config *scenario.Scenario,
 		return nil, nil, err
 	}
 	broken := result.ListBrokenPromises()
+	if len(broken) == 0 {
+		broken = score.ListOperatorBudgetViolations(result.Network, cluster.Launch{CoordinatorFlags: options.MapperFlags}.ParseBudget())
+	}
 	for index, sweep := range result.Sweeps {
 		if !f.verifyMaps || sweep.Snapshot == nil {
 			continue
