@@ -17,13 +17,15 @@ const defaultAccountCount = 700
 
 func newGenesisCommand() *cobra.Command {
 	command := &cobra.Command{Use: "genesis", Short: "Print a genesis that funds the probers' accounts", Args: cobra.NoArgs}
-	readSecret, accountCount := addRequiredSecretFlag(command), addAccountsFlag(command)
+	var accountCount int
+	addAccountsFlag(command, &accountCount)
+	readSecret := addRequiredSecretFlag(command)
 	command.RunE = func(*cobra.Command, []string) error {
 		secret, err := readSecret()
 		if err != nil {
 			return err
 		}
-		generated, err := chain.Generate(secret, *accountCount)
+		generated, err := chain.Generate(secret, accountCount)
 		if err != nil {
 			return err
 		}
@@ -34,7 +36,9 @@ func newGenesisCommand() *cobra.Command {
 
 func newAccountsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "accounts", Short: "Print the addresses of the probers' accounts, to fund them on a running chain", Args: cobra.NoArgs}
-	readSecret, accountCount := addRequiredSecretFlag(command), addAccountsFlag(command)
+	var accountCount int
+	addAccountsFlag(command, &accountCount)
+	readSecret := addRequiredSecretFlag(command)
 	command.RunE = func(*cobra.Command, []string) error {
 		secret, err := readSecret()
 		if err != nil {
@@ -44,7 +48,7 @@ func newAccountsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		addresses, err := keyring.ListAddresses(*accountCount)
+		addresses, err := keyring.ListAddresses(accountCount)
 		for _, address := range addresses {
 			if _, err := fmt.Fprintln(command.OutOrStdout(), address); err != nil {
 				return err
@@ -55,8 +59,8 @@ func newAccountsCommand() *cobra.Command {
 	return command
 }
 
-func addAccountsFlag(command *cobra.Command) *int {
-	return command.Flags().Int("accounts", defaultAccountCount, "number of accounts; each batch uses one")
+func addAccountsFlag(command *cobra.Command, accountCount *int) {
+	command.Flags().IntVar(accountCount, "accounts", defaultAccountCount, "number of accounts; each batch uses one")
 }
 
 func addRequiredSecretFlag(command *cobra.Command) func() ([]byte, error) {
