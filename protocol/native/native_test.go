@@ -146,6 +146,18 @@ func TestMalformedFrameClosesTheConnection(t *testing.T) {
 	require.ErrorIs(t, (<-peer.calls).(error), wire.ErrMalformed)
 }
 
+func TestFrameSplitAcrossReadsIsReassembled(t *testing.T) {
+	peer := connectMockPeer(t)
+	messages := make([]gossip.Message, wire.MaxMessageCount) // larger than the read buffer
+	for index := range messages {
+		messages[index].Sequence = uint32(index)
+	}
+	peer.writeFrame(t, wire.Frame{Type: wire.TypeMessages, Messages: messages})
+	peer.writeFrame(t, wire.Frame{Type: wire.TypeMessages, Messages: messages[:1]})
+	require.Equal(t, messages, <-peer.calls)
+	require.Equal(t, messages[:1], <-peer.calls)
+}
+
 func TestSendTimesOutWhenThePeerDoesNotRead(t *testing.T) {
 	peer := connectMockPeer(t)
 	request := protocol.Request{Messages: make([]gossip.Message, wire.MaxMessageCount)}
