@@ -9,16 +9,8 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
-
-// restoreTermMargin is added to a backup's term, so that a restored cluster
-// does not reuse the terms of elections that followed the backup.
-const restoreTermMargin = 100_000
-
-// CountRestores returns a number that every restore before term has increased.
-func CountRestores(term uint64) uint64 { return term / restoreTermMargin }
 
 // Backup writes a consistent, checksummed copy of the store that includes every
 // write acknowledged before the call.
@@ -42,7 +34,8 @@ func (n *Node) Backup(ctx context.Context, destination io.Writer) error {
 // already contains a store, and leaves none behind if the backup is damaged.
 //
 // The store keeps the backup's log position. To members with later data it is
-// an old disk, so it catches up and cannot overwrite them.
+// an old disk, so it catches up and cannot overwrite them. It has no voteRecord,
+// by which the first start recognizes it as restored.
 func Restore(path string, backup io.Reader) (err error) {
 	directory, err := lockDataDirectory(vfs.Default, path)
 	if err != nil {
@@ -57,26 +50,21 @@ func Restore(path string, backup io.Reader) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, tables.removeFiles()) }()
-	applied, err := readState(bufio.NewReaderSize(backup, streamBufferBytes), tables)
-	if err != nil {
+	if _, err := readState(bufio.NewReaderSize(backup, streamBufferBytes), tables); err != nil {
 		return fmt.Errorf("read backup: %w", err)
 	}
 	stagedStore := directory.fs.PathJoin(tables.directory, "store")
-	if err := createRestoredStore(stagedStore, tables, applied.Term+restoreTermMargin); err != nil {
+	if err := createRestoredStore(stagedStore, tables); err != nil {
 		return err
 	}
 	return errors.Join(os.Rename(stagedStore, directory.getStorePath()), syncDirectory(directory.fs, path))
 }
 
-func createRestoredStore(path string, tables *stagedTables, term uint64) error {
-	options := newPebbleOptions(tables.fs)
-	options.Logger = libraryLogger{slog.Default(), func(message string) { panic(message) }}
-	db, err := pebble.Open(path, options)
+func createRestoredStore(path string, tables *stagedTables) error {
+	db, err := openStore(tables.fs, path, slog.Default(), func(error) {}) // the calls below return each failure
 	if err != nil {
 		return err
 	}
-	return errors.Join(
-		tables.installInto(context.Background(), db),
-		setRecord(db, []byte(keyVote), voteRecord{Term: term}, pebble.Sync),
-		db.Close())
+	err = db.runUnlessFailed(func() error { return db.installTables(context.Background(), tables) })
+	return errors.Join(err, db.runUnlessFailed(db.Close))
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -24,6 +25,7 @@ type hello struct {
 	ClusterID uint64
 	// IsTransfer is true if the dialer sends one state transfer instead of messages.
 	IsTransfer bool
+	History    history
 }
 
 // closeOnCancel closes connection when ctx ends.
@@ -47,6 +49,9 @@ func (i *incarnation) dialMember(ctx context.Context, id uint64, address string,
 		connection = tls.Client(connection, config)
 	}
 	answer, err := i.exchangeHello(connection, isTransfer)
+	if errors.Is(err, ErrDiscardedHistory) { // only a member at a configured address can stop this one
+		i.cancel(err)
+	}
 	if err == nil && answer.Name != i.names.getName(id) {
 		err = fmt.Errorf("%w: address %q belongs to member %q, expected %q", ErrInvalidMember, address, answer.Name, i.names.getName(id))
 	}
@@ -58,10 +63,11 @@ func (i *incarnation) exchangeHello(connection net.Conn, isTransfer bool) (*hell
 		return nil, err
 	}
 	clusterID, err := getRecord[uint64](i.db, []byte(keyClusterID))
-	if err != nil {
+	own, historyErr := readHistory(i.db)
+	if err := errors.Join(err, historyErr); err != nil {
 		return nil, err
 	}
-	if err := writeControlFrame(connection, frameHello, hello{protocolVersion, i.config.Name, i.names, i.id, clusterID, isTransfer}); err != nil {
+	if err := writeControlFrame(connection, frameHello, hello{protocolVersion, i.config.Name, i.names, i.id, clusterID, isTransfer, own}); err != nil {
 		return nil, err
 	}
 	received := new(hello)
@@ -75,8 +81,10 @@ func (i *incarnation) exchangeHello(connection net.Conn, isTransfer bool) (*hell
 	case !slices.Equal(received.Members, i.names) || i.names.getID(received.Name) == 0 || received.Name == i.config.Name:
 		return nil, fmt.Errorf("%w: the remote is %q of members %q, this is %q of members %q",
 			ErrInvalidMember, received.Name, received.Members, i.config.Name, i.names)
+	case own.checkPosition(received.History.Applied) != nil:
+		return nil, fmt.Errorf("%w: member %q has a data directory from before the restore of the cluster", ErrInvalidMember, received.Name)
 	}
-	return received, connection.SetDeadline(time.Time{})
+	return received, errors.Join(received.History.checkPosition(own.Applied), connection.SetDeadline(time.Time{}))
 }
 
 // idleConnection fails a read or a write that takes longer than timeout.

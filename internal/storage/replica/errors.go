@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+
+	"gossipmap/internal/platform/codec"
 )
 
 // Errors that callers distinguish with errors.Is.
@@ -20,11 +22,13 @@ var (
 	// ErrConflict means that a transaction had no effect because a condition failed.
 	ErrConflict = errors.New("transaction condition failed")
 	// ErrTooLarge means that a transaction exceeds MaxTransactionBytes.
-	ErrTooLarge = errors.New("transaction too large")
+	ErrTooLarge = codec.ErrTooLarge
 	// ErrUnsupportedFormat means that a later version of the program wrote the data.
 	ErrUnsupportedFormat = errors.New("unsupported format version")
-	ErrUnknownMember     = errors.New("unknown member")
-	ErrInvalidMember     = errors.New("invalid member")
+	// ErrDiscardedHistory stops a member whose data conflicts with that of the restored cluster.
+	ErrDiscardedHistory = errors.New("the data directory is from before the restore of the cluster")
+	ErrUnknownMember    = errors.New("unknown member")
+	ErrInvalidMember    = errors.New("invalid member")
 )
 
 var (

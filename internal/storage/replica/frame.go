@@ -24,7 +24,7 @@ type frameKind uint8
 const (
 	frameHello        frameKind = 1 // hello
 	frameRaft         frameKind = 2 // raftpb.Message
-	frameQuery        frameKind = 3 // empty: requests a frameReport
+	frameQuery        frameKind = 3 // query
 	frameReport       frameKind = 4 // report
 	frameStreamHeader frameKind = 5 // streamHeader
 	frameKey          frameKind = 6 // a Pebble key

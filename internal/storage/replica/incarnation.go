@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 const eventQueueLength = 1024
@@ -17,13 +15,18 @@ type event func(*loop) error
 
 // incarnation is one opening of the store. Any goroutine may use it.
 type incarnation struct {
-	id          uint64
-	config      *Config
-	names       memberNames
-	fs          *retryingFS
-	db          *pebble.DB
+	id     uint64
+	config *Config
+	names  memberNames
+	fs     *retryingFS
+	db     *store
+	// watermark is nil unless this is the only member.
+	watermark   *watermark
 	stagingPath string
 	events      chan event
+	// dialed is closed once another member has accepted this one's history, or a dial to each has failed.
+	dialed      chan struct{}
+	closeDialed func()
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -39,19 +42,14 @@ type incarnation struct {
 func (n *Node) openIncarnation(trustDisk bool) (*loop, error) {
 	opened := &incarnation{
 		id: rand.Uint64(), config: &n.config, names: n.names, fs: n.fs,
-		stagingPath: n.directory.getStagingPath(), events: make(chan event, eventQueueLength),
+		stagingPath: n.directory.getStagingPath(), events: make(chan event, eventQueueLength), dialed: make(chan struct{}),
 	}
+	opened.closeDialed = sync.OnceFunc(func() { close(opened.dialed) })
 	if err := n.fs.RemoveAll(opened.stagingPath); err != nil {
 		return nil, err
 	}
 	opened.ctx, opened.cancel = context.WithCancelCause(n.ctx)
-	var created *loop
-	var err error
-	if opened.db, err = openDatabase(n.fs, n.directory.getStorePath(), n.config.Logger, opened.cancel); err == nil {
-		if created, err = newLoop(opened, &n.shared); err != nil {
-			err = errors.Join(err, opened.db.Close())
-		}
-	}
+	created, err := opened.openLoop(n.directory.getStorePath(), &n.shared)
 	if err != nil {
 		opened.cancel(err)
 		return nil, fmt.Errorf("open %q: %w", n.directory.getStorePath(), classifyOpenError(err))
@@ -61,6 +59,27 @@ func (n *Node) openIncarnation(trustDisk bool) (*loop, error) {
 	created.recovery.hasTarget = len(n.names) == 1 || trustDisk && !isEmpty
 	created.publishStatus(0, 0)
 	n.current.Store(opened)
+	return created, nil
+}
+
+// openLoop opens and verifies the store.
+func (i *incarnation) openLoop(storePath string, shared *sharedState) (_ *loop, err error) {
+	if i.db, err = openStore(i.fs, storePath, i.config.Logger, i.cancel); err != nil {
+		return nil, err
+	}
+	var created *loop
+	err = i.db.runUnlessFailed(func() (err error) {
+		if err := i.openChain(); err != nil {
+			return err
+		}
+		if created, err = newLoop(i, shared); err == nil && len(i.names) == 1 {
+			i.watermark, err = openWatermark(i.fs, storePath, created.log.last.Index)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, errors.Join(err, i.closeStore())
+	}
 	return created, nil
 }
 
@@ -96,8 +115,13 @@ func (i *incarnation) closeStore() error {
 	i.admission.Lock()
 	i.isClosed = true
 	i.admission.Unlock()
-	i.tasks.Wait()
-	return i.db.Close()
+	return i.db.runUnlessFailed(func() (err error) {
+		i.tasks.Wait()
+		if i.watermark != nil {
+			err = i.watermark.file.Close()
+		}
+		return errors.Join(err, i.db.Close())
+	})
 }
 
 // postEvent queues handle. Events run in the order in which they were queued.

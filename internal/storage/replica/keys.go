@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 
@@ -14,15 +15,18 @@ import (
 // The Pebble key space. Keys in [keyClusterID, replicatedEnd) are the same on
 // all members. A state transfer replaces [keyApplied, transferEnd) atomically.
 const (
-	keyApplied       = "a" // position of the last applied entry
-	keyClusterID     = "b" // the ID of the first command, which is random
-	prefixAddress    = "c" // member name -> address set by SetMemberAddress
-	prefixData       = "d" // the caller's key -> value
+	keyApplied       = "a"  // position of the last applied entry
+	keyClusterID     = "b"  // the ID of the first command, which is random
+	keyRestores      = "br" // list of restoreRecord
+	prefixAddress    = "c"  // member name -> address set by SetMemberAddress
+	prefixData       = "d"  // the caller's key -> value
 	replicatedEnd    = "e"
+	prefixChain      = "j" // number -> empty: the markers of the commit chain
 	prefixLogSummary = "k" // index -> entrySummary; the first is that of the last compacted entry
 	prefixLogEntry   = "l" // index -> raftpb.Entry
 	transferEnd      = "m"
 	keyMembers       = "n" // map of name to memberRecord
+	prefixWitness    = "p" // member ID -> fence.isWitness
 	keyVote          = "s" // voteRecord
 )
 
@@ -34,9 +38,11 @@ func (p position) isBefore(other position) bool {
 	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index)) < 0
 }
 
-func makeLogKey(prefix string, index uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte(prefix), index)
+func makeNumberKey(prefix string, number uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(prefix), number)
 }
+
+func parseKeyNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
 
 // getPrefixEnd returns the lowest key above all keys with prefix, whose first byte is below 0xff.
 func getPrefixEnd(prefix []byte) []byte {
@@ -50,6 +56,15 @@ func getPrefixEnd(prefix []byte) []byte {
 
 func newPrefixIterator(reader pebble.Reader, prefix string) (*pebble.Iterator, error) {
 	return reader.NewIter(&pebble.IterOptions{LowerBound: []byte(prefix), UpperBound: getPrefixEnd([]byte(prefix))})
+}
+
+// scanPrefix calls visit for each pair with prefix, in key order.
+func scanPrefix(ctx context.Context, reader pebble.Reader, prefix string, visit func(key, value []byte) error) error {
+	iterator, err := newPrefixIterator(reader, prefix)
+	if err != nil {
+		return err
+	}
+	return errors.Join(visitPairs(ctx, iterator, visit), iterator.Close())
 }
 
 // getValue returns a copy of key's value. The result is nil only if key is absent.
@@ -74,10 +89,10 @@ func getRecord[T any](reader pebble.Reader, key []byte) (T, error) {
 	return record, err
 }
 
-func setRecord(writer pebble.Writer, key []byte, record any, options *pebble.WriteOptions) error {
+func setRecord(batch *pebble.Batch, key []byte, record any) error {
 	value, err := codec.Marshal(record)
 	if err != nil {
 		return err
 	}
-	return writer.Set(key, value, options)
+	return batch.Set(key, value, nil)
 }

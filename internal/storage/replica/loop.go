@@ -32,7 +32,9 @@ type loop struct {
 	remotes  map[uint64]*remote
 
 	tickCount  uint64
+	queryCount uint64
 	isCaughtUp bool
+	isClosing  bool
 	// writes maps the command IDs of the current leadership to their callers.
 	writes map[uint64]chan<- error
 	reads  readQueue
@@ -40,11 +42,10 @@ type loop struct {
 	received *stagedTables
 }
 
-func newLoop(opened *incarnation, shared *sharedState) (_ *loop, err error) {
-	defer recoverError(&err)
+func newLoop(opened *incarnation, shared *sharedState) (*loop, error) {
 	l := &loop{
 		incarnation: opened, shared: shared,
-		recovery: recovery{memberCount: len(opened.names), reports: make(map[uint64]report)},
+		recovery: recovery{ownID: opened.names.getID(opened.config.Name), memberCount: len(opened.names), reports: make(map[uint64]report)},
 		remotes:  make(map[uint64]*remote), writes: make(map[uint64]chan<- error),
 	}
 	records, err := saveMembers(l.db, l.config)
@@ -52,8 +53,11 @@ func newLoop(opened *incarnation, shared *sharedState) (_ *loop, err error) {
 		return nil, err
 	}
 	for name, record := range records {
-		if name != l.config.Name {
-			l.remotes[l.names.getID(name)] = &remote{record: record}
+		if id := l.names.getID(name); name != l.config.Name {
+			l.remotes[id] = &remote{record: record}
+			if l.remotes[id].fence.isWitness, err = getRecord[bool](l.db, makeNumberKey(prefixWitness, id)); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if l.log, err = openRaftLog(l.db, l.names); err != nil {
@@ -67,6 +71,9 @@ func newLoop(opened *incarnation, shared *sharedState) (_ *loop, err error) {
 		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
 		Logger: libraryLogger{l.config.Logger, func(message string) { panic(message) }},
 	})
+	if err == nil && l.raft.BasicStatus().GetTerm() < l.log.last.Term { // see Restore
+		l.recovery.restoredTerm = reserveRestoredTerm(l.log.last.Term)
+	}
 	return l, err
 }
 
@@ -75,7 +82,11 @@ func (l *loop) processEvents() (err error) {
 	defer recoverError(&err)
 	ticker := time.NewTicker(l.config.TickInterval)
 	defer ticker.Stop()
-	if err = l.updateDialers(); len(l.remotes) == 0 {
+	if err = l.updateDialers(); l.recovery.hasTarget {
+		err = errors.Join(err, l.raiseTerm(l.recovery.restoredTerm))
+	}
+	if len(l.remotes) == 0 {
+		l.closeDialed()
 		err = errors.Join(err, l.raft.Campaign())
 	}
 	for err == nil {
@@ -127,12 +138,18 @@ func (l *loop) handleTick() error {
 	l.tickCount++
 	if l.recovery.hasTarget {
 		l.raft.Tick()
-	} else if l.tickCount%waitWarningTicks == 0 {
-		l.config.Logger.Warn("waiting for the other members to report their log positions",
-			"report_count", len(l.recovery.reports), "expected_count", len(l.remotes), "requires_data", l.recovery.requiresData)
+	}
+	if l.tickCount%waitWarningTicks == 0 {
+		if names := l.listAwaitedMembers(); len(names) > 0 {
+			l.config.Logger.Warn("waiting for other members", "members", names, "remedy", waitRemedy)
+		} else if !l.recovery.hasTarget {
+			l.config.Logger.Warn("the store was corrupt, and no other member has data", "remedy", "restore a backup")
+		}
 	}
 	for id := range l.remotes {
-		l.requestReport(id)
+		if err := l.requestReport(id); err != nil {
+			return err
+		}
 	}
 	l.retryReads()
 	if l.tickCount%electionTicks != 0 {
@@ -180,7 +197,7 @@ func (l *loop) persistReady(ready *raft.Ready) error {
 		if err := l.log.saveEntries(ready.HardState, nil); err != nil {
 			return err
 		}
-		if err := errors.Join(l.received.installInto(l.ctx, l.db), l.log.loadState()); err != nil {
+		if err := errors.Join(l.db.installTables(l.ctx, l.received), l.log.loadState()); err != nil {
 			return err
 		}
 		l.config.Logger.Info("installed the leader's state", "index", l.log.applied.Index)
@@ -188,7 +205,10 @@ func (l *loop) persistReady(ready *raft.Ready) error {
 	if !ready.MustSync {
 		return nil
 	}
-	return l.log.saveEntries(ready.HardState, ready.Entries)
+	if err := l.log.saveEntries(ready.HardState, ready.Entries); err != nil || l.watermark == nil {
+		return err
+	}
+	return l.watermark.saveIndex(l.log.last.Index)
 }
 
 // updateRole publishes the status, and grants or revokes the leadership.

@@ -48,7 +48,7 @@ func (n *Node) SetMemberAddress(ctx context.Context, name, address string) error
 
 // saveMembers records the configured members. It refuses names that differ from
 // the stored ones, since majorities of different sets need not intersect.
-func saveMembers(db *pebble.DB, config *Config) (map[string]memberRecord, error) {
+func saveMembers(db *store, config *Config) (map[string]memberRecord, error) {
 	stored, err := getRecord[map[string]memberRecord](db, []byte(keyMembers))
 	if err != nil {
 		return nil, err
@@ -67,7 +67,7 @@ func saveMembers(db *pebble.DB, config *Config) (map[string]memberRecord, error)
 		}
 		records[name] = record
 	}
-	return records, setRecord(db, []byte(keyMembers), records, pebble.Sync)
+	return records, db.saveRecord([]byte(keyMembers), records)
 }
 
 // updateDialers starts a dialer for each member whose address is new or has changed.
@@ -88,7 +88,7 @@ func (l *loop) updateDialers() error {
 		if remote.stopDialer != nil {
 			remote.stopDialer()
 			// After a crash the restart rule needs the address before the log is applied again.
-			if err := l.db.LogData(nil, pebble.Sync); err != nil {
+			if err := l.db.commitBatch(l.db.NewBatch(), pebble.Sync); err != nil {
 				return err
 			}
 		}

@@ -33,7 +33,8 @@ type Node struct {
 	lastCommandID atomic.Uint64
 }
 
-// Open starts a member. It does not wait for the other members.
+// Open starts a member. It tries once to reach the other members, so that it fails with
+// ErrDiscardedHistory before any read, but does not wait for those that are down.
 func Open(config Config) (*Node, error) {
 	config.applyDefaults()
 	if err := config.validate(); err != nil {
@@ -62,6 +63,14 @@ func Open(config Config) (*Node, error) {
 	select {
 	case <-opened:
 		go n.acceptConnections()
+		current := n.current.Load()
+		select {
+		case <-current.dialed:
+		case <-current.ctx.Done():
+		}
+		if cause := context.Cause(current.ctx); errors.Is(cause, ErrDiscardedHistory) {
+			return nil, errors.Join(cause, n.Close())
+		}
 		return n, nil
 	case <-n.ctx.Done():
 		return nil, errors.Join(n.Err(), n.Close())
@@ -110,8 +119,7 @@ func (n *Node) runIncarnations(opened chan<- struct{}) {
 		running.tasks.Go(func() { running.cancel(running.processEvents()) })
 		running.tasks.Go(running.runScrubber)
 		<-running.ctx.Done()
-		if err = context.Cause(running.ctx); !errors.Is(err, errStorageFailed) {
-			n.closeErr = running.closeStore()
+		if err, n.closeErr = context.Cause(running.ctx), running.closeStore(); !errors.Is(n.closeErr, errStorageFailed) {
 			current, err = n.replaceCorruptStore(err)
 		}
 	}
@@ -137,6 +145,9 @@ func (n *Node) Err() error {
 // Close stops the member. It is idempotent. While the disk is full it returns an
 // error, and the store closes in the background once space is available.
 func (n *Node) Close() error {
+	if current := n.current.Load(); current != nil {
+		current.awaitFence()
+	}
 	n.cancel(ErrClosed)
 	_ = n.listener.Close() // a second call fails harmlessly
 	for {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sort"
@@ -28,7 +27,7 @@ type voteRecord struct{ Term, Vote uint64 }
 
 // raftLog implements raft.Storage in constant memory. Only the loop uses it.
 type raftLog struct {
-	db     *pebble.DB
+	db     *store
 	voters []uint64
 	// clusterID is 0 until a command is applied.
 	clusterID uint64
@@ -39,7 +38,7 @@ type raftLog struct {
 	lastOffset                      uint64
 }
 
-func openRaftLog(db *pebble.DB, names memberNames) (*raftLog, error) {
+func openRaftLog(db *store, names memberNames) (*raftLog, error) {
 	log := &raftLog{db: db}
 	for _, name := range names {
 		log.voters = append(log.voters, names.getID(name))
@@ -53,12 +52,12 @@ func (l *raftLog) loadState() error {
 		return err
 	}
 	if iterator.First() {
-		l.compactedIndex = binary.BigEndian.Uint64(iterator.Key()[len(prefixLogSummary):])
+		l.compactedIndex = parseKeyNumber(iterator.Key())
 	} else if iterator.Error() == nil {
-		err = setRecord(l.db, makeLogKey(prefixLogSummary, 0), entrySummary{}, pebble.NoSync)
+		err = l.db.saveRecord(makeNumberKey(prefixLogSummary, 0), entrySummary{})
 	}
 	if iterator.Error() == nil && iterator.Last() {
-		l.last.Index = binary.BigEndian.Uint64(iterator.Key()[len(prefixLogSummary):])
+		l.last.Index = parseKeyNumber(iterator.Key())
 	}
 	first, firstErr := l.getSummary(l.compactedIndex)
 	last, lastErr := l.getSummary(l.last.Index)
@@ -70,7 +69,7 @@ func (l *raftLog) loadState() error {
 }
 
 func (l *raftLog) getSummary(index uint64) (entrySummary, error) {
-	return getRecord[entrySummary](l.db, makeLogKey(prefixLogSummary, index))
+	return getRecord[entrySummary](l.db, makeNumberKey(prefixLogSummary, index))
 }
 
 // InitialState implements raft.Storage.
@@ -111,7 +110,7 @@ func (l *raftLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	var entries []*raftpb.Entry
 	var byteCount uint64
 	for index := low; index < high; index++ {
-		value, err := getValue(l.db, makeLogKey(prefixLogEntry, index))
+		value, err := getValue(l.db, makeNumberKey(prefixLogEntry, index))
 		if err != nil {
 			return nil, err
 		}
@@ -136,20 +135,20 @@ func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) {
 
 // saveEntries writes hardState, if it is not empty, and entries with one fsync.
 // The entries replace any suffix that starts at their first index.
-func (l *raftLog) saveEntries(hardState *raftpb.HardState, entries []*raftpb.Entry) (err error) {
-	batch := l.db.NewBatch()
-	defer func() { err = errors.Join(err, batch.Close()) }()
-	if !raft.IsEmptyHardState(hardState) {
-		if err := setRecord(batch, []byte(keyVote), voteRecord{hardState.GetTerm(), hardState.GetVote()}, nil); err != nil {
-			return err
+func (l *raftLog) saveEntries(hardState *raftpb.HardState, entries []*raftpb.Entry) error {
+	return l.db.commitChanges(pebble.Sync, func(batch *pebble.Batch) error {
+		if !raft.IsEmptyHardState(hardState) {
+			if err := setRecord(batch, []byte(keyVote), voteRecord{hardState.GetTerm(), hardState.GetVote()}); err != nil {
+				return err
+			}
 		}
-	}
-	for _, entry := range entries {
-		if err := l.appendEntry(batch, entry); err != nil {
-			return err
+		for _, entry := range entries {
+			if err := l.appendEntry(batch, entry); err != nil {
+				return err
+			}
 		}
-	}
-	return batch.Commit(pebble.Sync)
+		return nil
+	})
 }
 
 func (l *raftLog) appendEntry(batch *pebble.Batch, entry *raftpb.Entry) error {
@@ -168,8 +167,8 @@ func (l *raftLog) appendEntry(batch *pebble.Batch, entry *raftpb.Entry) error {
 	l.last = position{entry.GetTerm(), index}
 	l.lastOffset += uint64(len(value)) + entryOverheadBytes
 	return errors.Join(
-		batch.Set(makeLogKey(prefixLogEntry, index), value, nil),
-		setRecord(batch, makeLogKey(prefixLogSummary, index), entrySummary{Term: l.last.Term, Offset: l.lastOffset}, nil))
+		batch.Set(makeNumberKey(prefixLogEntry, index), value, nil),
+		setRecord(batch, makeNumberKey(prefixLogSummary, index), entrySummary{Term: l.last.Term, Offset: l.lastOffset}))
 }
 
 // compactEntries deletes the oldest applied entries once the log exceeds
@@ -187,13 +186,13 @@ func (l *raftLog) compactEntries(retentionBytes uint64) error {
 	if searchErr != nil {
 		return searchErr
 	}
-	batch := l.db.NewBatch()
-	return errors.Join(deleteEntries(batch, l.compactedIndex, index), batch.Commit(pebble.NoSync), batch.Close(), l.loadState())
+	err := l.db.commitChanges(pebble.NoSync, func(batch *pebble.Batch) error { return deleteEntries(batch, l.compactedIndex, index) })
+	return errors.Join(err, l.loadState())
 }
 
 // deleteEntries deletes the entries and summaries in [low, high).
 func deleteEntries(batch *pebble.Batch, low, high uint64) error {
 	return errors.Join(
-		batch.DeleteRange(makeLogKey(prefixLogSummary, low), makeLogKey(prefixLogSummary, high), nil),
-		batch.DeleteRange(makeLogKey(prefixLogEntry, low), makeLogKey(prefixLogEntry, high), nil))
+		batch.DeleteRange(makeNumberKey(prefixLogSummary, low), makeNumberKey(prefixLogSummary, high), nil),
+		batch.DeleteRange(makeNumberKey(prefixLogEntry, low), makeNumberKey(prefixLogEntry, high), nil))
 }

@@ -35,13 +35,8 @@ func (n *Node) GetLast(prefix string) (key string, value []byte, err error) {
 // consistent local state. The value is valid only during the call.
 func (n *Node) ScanPrefix(prefix string, visit func(key string, value []byte) error) error {
 	return n.useIncarnation(func(current *incarnation) error {
-		iterator, err := newPrefixIterator(current.db, prefixData+prefix)
-		if err != nil {
-			return err
-		}
-		err = visitPairs(current.ctx, iterator, func(key, value []byte) error {
+		return scanPrefix(current.ctx, current.db, prefixData+prefix, func(key, value []byte) error {
 			return visit(string(key[len(prefixData):]), value)
 		})
-		return errors.Join(err, iterator.Close())
 	})
 }

@@ -34,7 +34,7 @@ func (n *Node) AwaitReadIndex(ctx context.Context) error {
 	}
 	switch status := n.GetStatus(); {
 	case len(status.WaitingFor) > 0:
-		return fmt.Errorf("%w: no quorum: member %q has started and is waiting for members %q", ErrUnavailable, status.Name, status.WaitingFor)
+		return fmt.Errorf("%w: no quorum: member %q is waiting for members %q: %s", ErrUnavailable, status.Name, status.WaitingFor, waitRemedy)
 	case status.Leader != "" && !status.CaughtUp:
 		return fmt.Errorf("%w: member %q is catching up", ErrUnavailable, status.Name)
 	default:

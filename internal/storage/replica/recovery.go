@@ -2,14 +2,9 @@ package replica
 
 import "go.etcd.io/raft/v3/raftpb"
 
-// report is a member's durable state at some time after the receiver started.
-type report struct {
-	Term uint64
-	Last position
-	// IsRecovered is true if the sender's log has reached its own recovery target.
-	IsRecovered bool
-	IsLeader    bool
-}
+// waitRemedy ends the errors and warnings of a member that waits for others.
+const waitRemedy = "start them; if one is lost, start a coordinator with its name and an empty data directory, " +
+	"or restart this member once with --trust-disk if its disk was never restored, copied or damaged"
 
 // recovery is the restart rule. It performs no I/O.
 //
@@ -20,65 +15,90 @@ type report struct {
 // term. While only a minority has lost data, either set includes a holder of
 // every committed entry. So a log that is at least as up to date as the highest
 // reported position, the target, contains all that this member may have forgotten.
+// The report of a fence's witness is sufficient too.
 //
 // The member then follows a leader, but supports no candidate, itself included,
 // whose log is behind the target, and abstains in every term in which it may
 // already have voted. docs/storage.md has the whole argument.
 type recovery struct {
+	ownID       uint64
 	memberCount int
 	// requiresData rejects an empty target: a member that has quarantined its
 	// store must not help to create a new, empty cluster.
 	requiresData bool
+	// restoredTerm is the first term of a restored store, or 0. It is discarded if a
+	// majority is already running, to which the store is only an old disk.
+	restoredTerm uint64
 	reports      map[uint64]report
 
 	hasTarget bool
 	target    position
 	// abstainTerm is the highest term in which an earlier incarnation may have voted.
 	abstainTerm uint64
+	// substitute is the vote that stands in for the member's own in a term up to abstainTerm.
+	substitute voteRecord
+}
+
+// reportSummary combines the latest report of each member.
+type reportSummary struct {
+	target      position
+	highestTerm uint64
+	// hasLeader is true if the leader of highestTerm has reported.
+	hasLeader, hasWitness bool
+	recoveredCount        int
+}
+
+func (r *recovery) summarizeReports() (summary reportSummary) {
+	var leaderTerm uint64
+	for _, current := range r.reports {
+		summary.highestTerm = max(summary.highestTerm, current.Term)
+		summary.hasWitness = summary.hasWitness || current.IsWitness
+		if summary.target.isBefore(current.Last) {
+			summary.target = current.Last
+		}
+		if current.IsRecovered {
+			summary.recoveredCount++
+		}
+		if current.IsLeader {
+			leaderTerm = max(leaderTerm, current.Term)
+		}
+	}
+	summary.hasLeader = leaderTerm > 0 && leaderTerm == summary.highestTerm
+	return summary
 }
 
 // addReport records a report. It returns the term that the member must adopt
 // before it processes another Raft message, or 0.
 func (r *recovery) addReport(from uint64, received report) (minimumTerm uint64) {
 	r.reports[from] = received
-	var target position
-	var highestTerm, leaderTerm uint64
-	recoveredCount := 0
-	for _, current := range r.reports {
-		highestTerm = max(highestTerm, current.Term)
-		if target.isBefore(current.Last) {
-			target = current.Last
-		}
-		if current.IsRecovered {
-			recoveredCount++
-		}
-		if current.IsLeader {
-			leaderTerm = max(leaderTerm, current.Term)
-		}
+	summary := r.summarizeReports()
+	isComplete := len(r.reports) == r.memberCount-1 || summary.hasWitness
+	hasMajority := summary.recoveredCount > r.memberCount/2 && summary.hasLeader
+	abstainTerm := summary.highestTerm
+	if !isComplete {
+		abstainTerm++ // a member that has not reported may be a candidate; see getPreVoteTerm
 	}
-	hasAll := len(r.reports) == r.memberCount-1
-	hasMajority := recoveredCount > r.memberCount/2 && leaderTerm > 0 && leaderTerm == highestTerm
 	switch {
-	case !hasAll && !hasMajority, r.requiresData && target.Index == 0:
+	case !isComplete && !hasMajority, r.requiresData && summary.target.Index == 0:
 		return 0
 	case r.hasTarget:
 		// Every sufficient set of reports gives a safe target. The lowest neither
 		// follows a busy leader nor waits for an uncommitted entry that was lost.
-		if target.isBefore(r.target) {
-			r.target = target
+		if summary.target.isBefore(r.target) {
+			r.target = summary.target
 		}
+		r.abstainTerm = min(r.abstainTerm, abstainTerm)
 		return 0
+	case summary.recoveredCount > r.memberCount/2:
+		r.restoredTerm = 0
 	}
-	r.hasTarget, r.target, r.abstainTerm = true, target, highestTerm
-	if !hasAll {
-		r.abstainTerm++ // a member that has not reported may be a candidate; see getPreVoteTerm
-	}
-	return highestTerm
+	r.hasTarget, r.target, r.abstainTerm = true, summary.target, abstainTerm
+	return max(summary.highestTerm, r.restoredTerm)
 }
 
-func (r *recovery) isWaitingFor(id uint64) bool {
-	_, hasReported := r.reports[id]
-	return !r.hasTarget && !hasReported
+func (r *recovery) hasReport(id uint64) bool {
+	_, exists := r.reports[id]
+	return exists
 }
 
 // isReachedBy reports whether a log that ends at last has reached the target.
@@ -92,10 +112,24 @@ func (r *recovery) allowsMessage(message *raftpb.Message) bool {
 	case raftpb.MsgPreVote:
 		return r.isReachedBy(candidateLog)
 	case raftpb.MsgVote:
-		return r.isReachedBy(candidateLog) && message.GetTerm() > r.abstainTerm
+		return r.isReachedBy(candidateLog) && (message.GetTerm() > r.abstainTerm || message.GetFrom() == r.ownID)
+	case raftpb.MsgVoteResp:
+		return r.hasTarget && !r.consumeVote(message)
 	default:
 		return r.hasTarget
 	}
+}
+
+// consumeVote reports whether a received vote must not be counted. Raft counts a candidate's
+// own vote, so in a term in which the member abstains, the first other voter stands in for it.
+func (r *recovery) consumeVote(message *raftpb.Message) bool {
+	if message.GetTo() != r.ownID || message.GetReject() || message.GetTerm() > r.abstainTerm {
+		return false
+	}
+	if r.substitute.Term < message.GetTerm() {
+		r.substitute = voteRecord{message.GetTerm(), message.GetFrom()}
+	}
+	return r.substitute.Vote == message.GetFrom()
 }
 
 // getPreVoteTerm returns the sender's current term if message requests a

@@ -8,7 +8,7 @@ import (
 )
 
 func newRecovery(memberCount int, reports ...report) *recovery {
-	created := &recovery{memberCount: memberCount, reports: make(map[uint64]report)}
+	created := &recovery{ownID: 1, memberCount: memberCount, reports: make(map[uint64]report)}
 	for index, received := range reports {
 		created.addReport(uint64(index+2), received)
 	}
@@ -53,4 +53,28 @@ func TestRecoveryTargetOnlyDecreases(t *testing.T) {
 	require.Equal(t, position{1, 12}, gate.target)
 	gate.addReport(3, report{})
 	require.Equal(t, position{1, 10}, gate.target)
+}
+
+func TestAbstainingCandidateNeedsOneMoreVote(t *testing.T) {
+	follower := report{Term: 5, IsRecovered: true}
+	gate := newRecovery(5, follower, follower, report{Term: 5, IsRecovered: true, IsLeader: true})
+	isCounted := func(voter, term uint64) bool {
+		return gate.allowsMessage(&raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), From: &voter, To: &gate.ownID, Term: &term})
+	}
+	require.False(t, isCounted(2, 6))
+	require.True(t, isCounted(3, 6))
+	require.False(t, isCounted(2, 6), "a repeated vote")
+	require.True(t, isCounted(2, 7))
+	gate.addReport(5, follower)
+	require.True(t, gate.allowsMessage(newVoteRequest(raftpb.MsgVote, 6, position{})), "the last report ends the abstention")
+}
+
+func TestFenceIgnoresReportsThatPrecedeItsLastRequest(t *testing.T) {
+	state := fence{isActive: true, requestSequence: 7}
+	for _, received := range []report{{Sequence: 6}, {Sequence: 7}, {Sequence: 8, IsWitness: true}} {
+		state.updateFence(received)
+		require.True(t, state.isActive)
+	}
+	state.updateFence(report{Sequence: 9})
+	require.False(t, state.isActive)
 }

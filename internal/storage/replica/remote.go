@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -20,8 +21,31 @@ type remote struct {
 	// Only frames of the incarnation that answered it are accepted.
 	link              *link
 	hasDroppedMessage bool
+	// dialErr ended the last link or attempt to connect. It is nil while a link is open.
+	dialErr error
+	// disconnectedAt and disconnectedTick are those of the first dialErr since the last link.
+	disconnectedAt   time.Time
+	disconnectedTick uint64
+	lastQuery        query
+	fence            fence
 	// cancelTransfer is nil unless a state transfer to the member is running.
 	cancelTransfer context.CancelFunc
+}
+
+func (r *remote) hasDialResult() bool { return r.link != nil || r.dialErr != nil }
+
+func (l *loop) recordDialError(id uint64, err error) {
+	remote := l.remotes[id]
+	if remote.dialErr == nil {
+		remote.disconnectedAt, remote.disconnectedTick = time.Now().UTC(), l.tickCount
+	}
+	remote.dialErr = err
+	for _, other := range l.remotes {
+		if !other.hasDialResult() {
+			return
+		}
+	}
+	l.closeDialed()
 }
 
 // attachLink makes connected the link to member id.
@@ -39,11 +63,12 @@ func (l *loop) attachLink(id uint64, connected *link) error {
 			return err
 		}
 	}
-	if connected.isOpen() {
-		remote.link = connected
-		l.requestReport(id)
+	if !connected.isOpen() {
+		return nil
 	}
-	return nil
+	remote.link, remote.dialErr, remote.disconnectedAt = connected, nil, time.Time{}
+	l.closeDialed()
+	return l.requestReport(id)
 }
 
 // resetProgress makes a leader forget what member id has acknowledged, without
@@ -71,11 +96,16 @@ func (l *loop) isCurrentSender(sender *hello) bool {
 func decodeFrame(id uint64, received frame) (event, error) {
 	switch received.kind {
 	case frameQuery:
-		return func(l *loop) error { return l.sendReport(id) }, nil
+		var decoded query
+		var err error
+		if len(received.payload) > 0 {
+			err = codec.Unmarshal(received.payload, &decoded)
+		}
+		return func(l *loop) error { return l.answerQuery(id, decoded) }, err
 	case frameReport:
 		var decoded report
 		err := codec.Unmarshal(received.payload, &decoded)
-		return func(l *loop) error { return l.raiseTerm(l.recovery.addReport(id, decoded)) }, err
+		return func(l *loop) error { return l.applyReport(id, decoded) }, err
 	case frameRaft:
 		message := new(raftpb.Message)
 		if err := proto.Unmarshal(received.payload, message); err != nil {
@@ -91,7 +121,7 @@ func decodeFrame(id uint64, received frame) (event, error) {
 }
 
 func (l *loop) stepMessage(message *raftpb.Message) error {
-	if !l.recovery.allowsMessage(message) {
+	if l.isFencedOut(message.GetFrom()) || !l.recovery.allowsMessage(message) {
 		return nil
 	}
 	if err := l.raiseTerm(getPreVoteTerm(message)); err != nil {
@@ -103,31 +133,10 @@ func (l *loop) stepMessage(message *raftpb.Message) error {
 	return nil
 }
 
-func (l *loop) requestReport(id uint64) {
-	if !l.recovery.isReachedBy(l.log.last) {
-		l.remotes[id].link.sendFrame(frame{kind: frameQuery})
-	}
-}
-
-func (l *loop) sendReport(id uint64) error {
-	if err := l.processReady(); err != nil { // a report states durable values
-		return err
-	}
-	status := l.raft.BasicStatus()
-	payload, err := codec.Marshal(report{
-		Term: status.GetTerm(), Last: l.log.last,
-		IsRecovered: l.recovery.isReachedBy(l.log.last), IsLeader: status.RaftState == raft.StateLeader,
-	})
-	if err == nil {
-		l.remotes[id].link.sendFrame(frame{frameReport, payload})
-	}
-	return err
-}
-
 // sendMessage sends message or drops it. Raft repeats what is lost.
 func (l *loop) sendMessage(message *raftpb.Message) {
 	remote := l.remotes[message.GetTo()]
-	if remote == nil || !l.recovery.allowsMessage(message) {
+	if remote == nil || l.isFencedOut(message.GetTo()) || !l.recovery.allowsMessage(message) {
 		return
 	}
 	if message.GetType() == raftpb.MsgSnap {

@@ -154,7 +154,9 @@ func TestMemberReplacement(t *testing.T) {
 	others[0].Config.Members[name] = "configured.invalid:1"
 	others[0].Start()
 	replicatest.WaitUntil(t, "a changed configuration overrides the new address", func() bool {
-		return slices.Contains(others[0].GetNode().GetStatus().Members, replica.Member{Name: name, Address: "configured.invalid:1"})
+		return slices.ContainsFunc(others[0].GetNode().GetStatus().Members, func(member replica.Member) bool {
+			return member.Name == name && member.Address == "configured.invalid:1" && !member.Connected
+		})
 	})
 }
 

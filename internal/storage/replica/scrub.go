@@ -32,7 +32,7 @@ func (i *incarnation) runScrubber() {
 }
 
 // scrubRange reads scrubStepBytes from key start, and returns the next key, or nil at the end.
-func scrubRange(db *pebble.DB, start []byte) (next []byte, err error) {
+func scrubRange(db pebble.Reader, start []byte) (next []byte, err error) {
 	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: start})
 	if err != nil {
 		return nil, err

@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,12 +63,6 @@ func (s *stagedTables) finishTable() error {
 	writer := s.writer
 	s.writer = nil
 	return writer.Close()
-}
-
-// installInto atomically replaces db's replicated keys, applied position and log.
-func (s *stagedTables) installInto(ctx context.Context, db *pebble.DB) error {
-	_, err := db.IngestAndExcise(ctx, s.paths, nil, nil, pebble.KeyRange{Start: []byte(keyApplied), End: []byte(transferEnd)})
-	return err
 }
 
 func (s *stagedTables) removeFiles() error {

@@ -4,7 +4,11 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 )
+
+// statusLifetime is the age at which a status shows that the loop is blocked, as by a hung disk.
+const statusLifetime = 5 * time.Second
 
 // Status is one member's view of the cluster.
 type Status struct {
@@ -15,7 +19,7 @@ type Status struct {
 	// CaughtUp is true once the member has applied everything that was committed
 	// before it started.
 	CaughtUp bool `json:"caught_up"`
-	// WaitingFor lists the members whose reports the restart rule still lacks.
+	// WaitingFor lists the members whose reports the restart rule, or the end of a fence, still needs.
 	WaitingFor   []string `json:"waiting_for,omitempty"`
 	DiskFull     bool     `json:"disk_full"`
 	AppliedIndex uint64   `json:"applied_index"`
@@ -29,6 +33,10 @@ type Member struct {
 	Name      string `json:"name"`
 	Address   string `json:"address"`
 	Connected bool   `json:"connected"`
+	// DisconnectedSince is when the reporting member lost the connection, or first failed to connect.
+	DisconnectedSince time.Time `json:"disconnected_since,omitzero"`
+	// Fenced is true if the reporting member can restart without this one.
+	Fenced bool `json:"fenced,omitempty"`
 }
 
 // Leadership is one term in which this member leads. No term is granted twice.
@@ -42,6 +50,7 @@ type Leadership struct {
 type sharedState struct {
 	mutex            sync.Mutex
 	status           Status
+	publishedAt      time.Time
 	leadership       *Leadership // the latest, which may have ended
 	cancelLeadership context.CancelCauseFunc
 	// granted is closed and replaced when leadership is replaced.
@@ -51,7 +60,7 @@ type sharedState struct {
 func (s *sharedState) setStatus(status Status) (previous Status) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	previous, s.status = s.status, status
+	previous, s.status, s.publishedAt = s.status, status, time.Now()
 	return previous
 }
 
@@ -85,7 +94,8 @@ func (n *Node) GetStatus() Status {
 	status := n.shared.status
 	status.Members, status.WaitingFor = slices.Clone(status.Members), slices.Clone(status.WaitingFor)
 	status.DiskFull = n.fs.isFull()
-	if status.DiskFull || n.ctx.Err() != nil { // the loop no longer updates the status
+	isStale := time.Since(n.shared.publishedAt) > statusLifetime
+	if status.DiskFull || isStale || n.current.Load().ctx.Err() != nil { // the loop no longer updates the status
 		status.Leader, status.CaughtUp = "", false
 	}
 	return status
@@ -121,19 +131,28 @@ func (n *Node) RequestLeadership(ctx context.Context) error {
 	})
 }
 
+func (l *loop) listAwaitedMembers() (names []string) {
+	for id, remote := range l.remotes {
+		blocksThird := remote.fence.isActive && !remote.link.isOpen() && l.getThirdMember(id).link.isOpen()
+		if blocksThird || !l.recovery.hasTarget && !l.recovery.hasReport(id) {
+			names = append(names, l.names.getName(id))
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 func (l *loop) publishStatus(leaderID, term uint64) {
 	status := Status{
 		Name: l.config.Name, Leader: l.names.getName(leaderID), Term: term, CaughtUp: l.isCaughtUp,
-		AppliedIndex: l.log.applied.Index, CompactedIndex: l.log.compactedIndex,
+		AppliedIndex: l.log.applied.Index, CompactedIndex: l.log.compactedIndex, WaitingFor: l.listAwaitedMembers(),
 	}
 	for _, name := range l.names {
 		id := l.names.getID(name)
 		member := Member{Name: name, Address: l.config.Members[name], Connected: true}
 		if remote := l.remotes[id]; remote != nil {
 			member.Address, member.Connected = remote.address, remote.link.isOpen()
-			if l.recovery.isWaitingFor(id) {
-				status.WaitingFor = append(status.WaitingFor, name)
-			}
+			member.DisconnectedSince, member.Fenced = remote.disconnectedAt, l.isFencedOut(id) && l.getThirdMember(id).fence.isConfirmed
 		}
 		status.Members = append(status.Members, member)
 	}

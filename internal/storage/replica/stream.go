@@ -27,7 +27,7 @@ type streamHeader struct {
 
 // openStateView returns an iterator over the applied position and the replicated
 // keys. Unlike a Pebble snapshot, it is unaffected by the installation of a transfer.
-func openStateView(db *pebble.DB) (*pebble.Iterator, error) {
+func openStateView(db pebble.Reader) (*pebble.Iterator, error) {
 	return db.NewIter(&pebble.IterOptions{LowerBound: []byte(keyApplied), UpperBound: []byte(replicatedEnd)})
 }
 
@@ -97,7 +97,7 @@ func readState(source io.Reader, tables *stagedTables) (position, error) {
 			if !bytes.Equal(next.payload, expectedSum) {
 				return applied, fmt.Errorf("the stream is damaged: its checksum is %.32x, expected %x", next.payload, expectedSum)
 			}
-			err := tables.addRecord(makeLogKey(prefixLogSummary, applied.Index), entrySummary{Term: applied.Term})
+			err := errors.Join(tables.addChain(), tables.addRecord(makeNumberKey(prefixLogSummary, applied.Index), entrySummary{Term: applied.Term}))
 			return applied, errors.Join(err, tables.finishTable())
 		}
 		if err := copyPair(reader, next, tables); err != nil {
@@ -115,8 +115,8 @@ func readStreamHeader(reader io.Reader) (position, error) {
 	if err := readControlFrame(reader, frameStreamHeader, &header); err != nil {
 		return position{}, fmt.Errorf("the stream header is truncated or damaged: %w", err)
 	}
-	if header.Version != formatVersion {
-		return position{}, fmt.Errorf("%w: the stream has version %d, this program reads version %d",
+	if header.Version > formatVersion {
+		return position{}, fmt.Errorf("%w: the stream has version %d, this program reads up to version %d",
 			ErrUnsupportedFormat, header.Version, formatVersion)
 	}
 	return header.Applied, nil

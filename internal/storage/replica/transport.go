@@ -75,6 +75,12 @@ func (i *incarnation) runDialer(ctx context.Context, id uint64, address string) 
 	nextWarning := time.Now().Add(handshakeTimeout) // members start in any order
 	for {
 		err := i.runLink(ctx, id, address)
+		_ = i.postEvent(ctx, func(l *loop) error { // fails only if ctx has ended
+			if ctx.Err() == nil { // otherwise the address has changed
+				l.recordDialError(id, err)
+			}
+			return nil
+		})
 		if !waitForDuration(ctx, i.config.TickInterval) {
 			return
 		}

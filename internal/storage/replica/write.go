@@ -30,7 +30,7 @@ func (n *Node) Write(ctx context.Context, term uint64, transaction *Transaction)
 		return err
 	}
 	if len(payload) > MaxTransactionBytes {
-		return fmt.Errorf("%w: %d bytes, the limit is %d", ErrTooLarge, len(payload), MaxTransactionBytes)
+		return fmt.Errorf("%w: a transaction has %d bytes, the limit is %d", ErrTooLarge, len(payload), MaxTransactionBytes)
 	}
 	writeContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -65,8 +65,11 @@ func (l *loop) applyEntries(entries []*raftpb.Entry) (err error) {
 	defer func() { err = errors.Join(err, batch.Close()) }()
 	leadership, _ := l.shared.getLeadership()
 	outcomes := make(map[uint64]error)
-	var applied position
+	applied := l.log.applied
 	for _, entry := range entries {
+		if err := recordRestore(batch, applied, entry.GetTerm()); err != nil {
+			return err
+		}
 		applied = position{entry.GetTerm(), entry.GetIndex()}
 		id, err := l.applyEntry(batch, entry)
 		if err != nil && !errors.Is(err, ErrConflict) {
@@ -76,10 +79,10 @@ func (l *loop) applyEntries(entries []*raftpb.Entry) (err error) {
 			outcomes[id] = err
 		}
 	}
-	if err := setRecord(batch, []byte(keyApplied), applied, nil); err != nil {
+	if err := setRecord(batch, []byte(keyApplied), applied); err != nil {
 		return err
 	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
+	if err := l.db.commitBatch(batch, pebble.NoSync); err != nil {
 		return err
 	}
 	l.log.applied = applied
@@ -103,7 +106,7 @@ func (l *loop) applyEntry(batch *pebble.Batch, entry *raftpb.Entry) (uint64, err
 	}
 	if l.log.clusterID == 0 {
 		l.log.clusterID = decoded.ID
-		if err := setRecord(batch, []byte(keyClusterID), decoded.ID, nil); err != nil {
+		if err := setRecord(batch, []byte(keyClusterID), decoded.ID); err != nil {
 			return 0, err
 		}
 	}

@@ -4,6 +4,7 @@ package replicatest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -216,17 +217,22 @@ func hasStopped(node *replica.Node) bool {
 func (m *Member) Stop() {
 	m.t.Helper()
 	if m.isRunning() {
-		m.getCrashedDisk = nil
-		m.network.registerListener(m.getAddress(), "")
-		require.NoError(m.t, m.GetNode().Close())
-		require.NoError(m.t, m.GetNode().Err())
+		require.NoError(m.t, m.Close())
 	}
+}
+
+// Close closes a running member, and returns any fatal storage error.
+func (m *Member) Close() error {
+	m.getCrashedDisk = nil
+	m.network.registerListener(m.getAddress(), "")
+	return errors.Join(m.GetNode().Close(), m.GetNode().Err())
 }
 
 // Crash stops a running member and discards its unsynced writes, as a power loss does.
 func (m *Member) Crash() {
 	m.t.Helper()
 	getCrashedDisk := m.getCrashedDisk
+	defer m.SetIsolated(m.network.setIsolated(m.getAddress(), true)) // Close must not reach the other members
 	m.Stop()
 	m.Disk = getCrashedDisk()
 }

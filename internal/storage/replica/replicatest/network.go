@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"syscall"
 )
 
 // network resolves the members' symbolic addresses to loopback listeners, and partitions them.
@@ -21,22 +22,27 @@ func (n *network) registerListener(address, listenAddress string) {
 	n.listeners[address] = listenAddress
 }
 
-func (n *network) setIsolated(address string, isIsolated bool) {
+func (n *network) setIsolated(address string, isIsolated bool) (wasIsolated bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	wasIsolated = n.isolated[address]
 	if n.isolated[address] = isIsolated; isIsolated {
 		for _, connection := range n.connections[address] {
 			_ = connection.Close() // its owner may have closed it
 		}
 		delete(n.connections, address)
 	}
+	return wasIsolated
 }
 
 func (n *network) dialListener(ctx context.Context, from, to string) (net.Conn, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.isolated[from] || n.isolated[to] || n.listeners[to] == "" {
+	if n.isolated[from] || n.isolated[to] {
 		return nil, fmt.Errorf("no route from %q to %q", from, to)
+	}
+	if n.listeners[to] == "" {
+		return nil, syscall.ECONNREFUSED
 	}
 	connection, err := new(net.Dialer).DialContext(ctx, "tcp", n.listeners[to])
 	if err == nil {
