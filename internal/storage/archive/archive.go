@@ -8,7 +8,6 @@ package archive
 import (
 	"context"
 	"errors"
-	"io"
 	"sync"
 
 	"gossipmap/internal/storage/replica"
@@ -19,6 +18,8 @@ var (
 	// ErrUnavailable means that there is no quorum, or that a writer's term has ended.
 	ErrUnavailable = replica.ErrUnavailable
 	ErrNotFound    = errors.New("not found")
+	// ErrTooLarge means that a write exceeds a size limit. It changed nothing, and would fail again.
+	ErrTooLarge = replica.ErrTooLarge
 	// ErrSweepEnded means that a write needs a running sweep.
 	ErrSweepEnded = errors.New("the sweep has ended")
 )
@@ -67,15 +68,4 @@ func retryOnConflict(attempt func() error) error {
 			return err
 		}
 	}
-}
-
-// Backup writes a consistent, checksummed copy of the whole archive.
-func (a *Archive) Backup(ctx context.Context, destination io.Writer) error {
-	return a.node.Backup(ctx, destination)
-}
-
-// Restore creates a member's store from a backup. It refuses a truncated or
-// damaged backup, and a dataDirectory that already contains a store.
-func Restore(dataDirectory string, backup io.Reader) error {
-	return replica.Restore(dataDirectory, backup)
 }

@@ -109,7 +109,7 @@ func TestIncompleteSnapshotIsNotReturned(t *testing.T) {
 }
 
 func TestLaterRecordVersionIsRefused(t *testing.T) {
-	require.ErrorIs(t, getError(decodeRecord[leaderRecord]([]byte{recordVersion + 1})), replica.ErrUnsupportedFormat)
+	require.ErrorIs(t, getError(decodeRecord[leaderRecord]([]byte{splitRecordVersion + 1})), replica.ErrUnsupportedFormat)
 }
 
 func TestStateOutlastsTermButWriterAndLeaderURLDoNot(t *testing.T) {

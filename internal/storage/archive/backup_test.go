@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/internal/measurement"
 	"gossipmap/internal/storage/replica/replicatest"
 	"gossipmap/snapshot"
 )
@@ -38,7 +39,7 @@ func TestRestoredClusterContinuesNumbersAndTerms(t *testing.T) {
 	_, writer := awaitWriter(cluster)
 	require.Greater(t, writer.term, uint64(100_000))
 	second := publishSweep(t, writer)
-	require.Equal(t, first.Number+1, second.Number)
+	require.Greater(t, second.Number, first.Number)
 
 	member := cluster.Members[0]
 	member.Stop()
@@ -49,6 +50,66 @@ func TestRestoredClusterContinuesNumbersAndTerms(t *testing.T) {
 	for _, member := range cluster.Members { // the old backup has not replaced later data
 		requirePublished(t, New(member.GetNode()), first)
 		requirePublished(t, New(member.GetNode()), second)
+	}
+	store, writer := awaitWriter(cluster)
+	requireSchedulePaused(t, store, false)
+	require.Equal(t, second.Number+1, publishSweep(t, writer).Number)
+}
+
+func requireSchedulePaused(t *testing.T, store *Archive, expected bool) {
+	t.Helper()
+	isPaused, err := store.IsSchedulePaused(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, expected, isPaused)
+}
+
+func TestRepeatedRestoresReuseNoNumberOrTerm(t *testing.T) {
+	t.Parallel()
+	store, writer := startArchive(t)
+	publishSweep(t, writer)
+	backup := readBackup(t, store)
+	lostNumber, lostTerm := publishSweep(t, writer).Number, writer.term
+	for range 2 {
+		_, writer = awaitWriter(restoreCluster(t, 1, backup))
+		number := publishSweep(t, writer).Number
+		require.Greater(t, number, lostNumber)
+		require.Greater(t, writer.term, lostTerm)
+		lostNumber, lostTerm = number, writer.term
+	}
+}
+
+func TestEachRestorePausesTheScheduleUntilASweepIsRequested(t *testing.T) {
+	t.Parallel()
+	store, writer := startArchive(t)
+	createSweep(t, writer)
+	for range 2 {
+		requireSchedulePaused(t, store, false)
+		cluster := restoreCluster(t, 1, readBackup(t, store))
+		cluster.Members[0].Stop()
+		store, writer = awaitWriter(cluster.Start())
+		require.NoError(t, getError(writer.CreateSweep(t.Context(), measurement.Sweep{ScheduledFor: makeTime(6)})))
+		requireSchedulePaused(t, store, true)
+		createSweep(t, writer)
+	}
+}
+
+func TestDiskFromBeforeARestoreIsRefused(t *testing.T) {
+	t.Parallel()
+	earlier := replicatest.NewDiskCluster(t, 3).Start()
+	store, writer := awaitWriter(earlier)
+	publishSweep(t, writer)
+	backup := readBackup(t, store)
+	for range 2 { // the second disk is from the first restore of the same backup
+		_, writer = awaitWriter(earlier)
+		publishSweep(t, writer)
+		earlier.AwaitCaughtUp()
+		earlier.Members[1].Stop()
+		restored := restoreCluster(t, 3, backup)
+		member := restored.Members[2]
+		member.Stop()
+		member.Config.DataDirectory = earlier.Members[1].Config.DataDirectory
+		require.ErrorContains(t, member.Open(), "is from before the restore")
+		earlier = restored
 	}
 }
 

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"flag"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -19,6 +20,8 @@ const (
 	fullProberCount = 60
 	fullRecordCount = 500
 )
+
+var peerCount = flag.Int("peer-count", snapshottest.FullPeerCount, "size of the map in BenchmarkSnapshot")
 
 func startBenchmarkArchive(b *testing.B) (*Archive, *Writer) {
 	return awaitWriter(replicatest.NewDiskCluster(b, 3).Start())
@@ -81,7 +84,7 @@ func BenchmarkReadEvents(b *testing.B) {
 
 func BenchmarkSnapshot(b *testing.B) {
 	store, writer := startBenchmarkArchive(b)
-	content := snapshottest.NewRandom(snapshottest.FullPeerCount, snapshottest.FullLinkCount, 1)
+	content := snapshottest.NewRandom(*peerCount, *peerCount*snapshottest.FullLinkCount/snapshottest.FullPeerCount, 1)
 	manifest, err := writer.Publish(b.Context(), createSweep(b, writer), content)
 	require.NoError(b, err)
 	b.Run("publish", func(b *testing.B) {

@@ -6,6 +6,7 @@ import (
 	"iter"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/codec"
 	"gossipmap/internal/platform/parallel"
 	"gossipmap/internal/serve/export/evidence"
 	"gossipmap/internal/storage/replica"
@@ -31,8 +32,8 @@ func (w *Writer) AppendEvent(ctx context.Context, id measurement.SweepID, event 
 	if record == (eventRecord{}) {
 		return fmt.Errorf("sweep %d: the event is empty", id)
 	}
-	var err error
-	if record.Checksum, err = w.archive.computeEventChecksum(ctx, record); err != nil {
+	value, err := w.prepareEvent(ctx, id, record)
+	if err != nil {
 		return fmt.Errorf("sweep %d: %w", id, err)
 	}
 	prefix := makeSweepPrefix(prefixEvent, id)
@@ -42,8 +43,20 @@ func (w *Writer) AppendEvent(ctx context.Context, id measurement.SweepID, event 
 			return err
 		}
 		key := makeKey(prefix, eventCount+1)
-		return w.commitRecord(ctx, transaction.Require(key, nil), key, record)
+		return w.commitTransaction(ctx, transaction.Require(key, nil).Put(key, value))
 	})
+}
+
+// prepareEvent returns the value that stores record with its checksum.
+func (w *Writer) prepareEvent(ctx context.Context, id measurement.SweepID, record eventRecord) (_ []byte, err error) {
+	if record.Checksum, err = w.archive.computeEventChecksum(ctx, record); err != nil {
+		return nil, err
+	}
+	content, err := codec.Marshal(record)
+	if err != nil {
+		return nil, err
+	}
+	return w.prepareValue(ctx, id, content)
 }
 
 // ReadEvents yields, in order, the events that sweep id had when the iteration

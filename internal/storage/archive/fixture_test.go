@@ -74,7 +74,7 @@ func TestStoredFixturesOpen(t *testing.T) {
 			digest, err := store.computeEvidenceDigest(t.Context(), 1, evidence.Checksum{})
 			require.NoError(t, err)
 			require.Equal(t, strings.TrimSpace(string(readFile(t, directory, "events.digest"))), digest, "stored events must keep their encoding")
-			require.Equal(t, uint64(2), publishSweep(t, writer).Number)
+			require.Equal(t, cluster == copied, publishSweep(t, writer).Number == 2, "only a restore skips numbers")
 		}
 	}
 }

@@ -12,9 +12,12 @@ import (
 const (
 	keyLeader         = "leader"       // leaderRecord
 	keyShortage       = "shortage"     // Shortage
+	keyResumedRestore = "resumed"      // time of the last restore that a requested sweep has followed
 	prefixState       = "state/"       // NAME -> bytes
 	prefixSweep       = "sweep/"       // NUMBER -> measurement.Sweep
 	prefixManifest    = "manifest/"    // NUMBER -> snapshot.Manifest
+	prefixWithdrawal  = "withdrawal/"  // NUMBER -> snapshot.Withdrawal
+	prefixPart        = "part/"        // sweep NUMBER, "/", SHA-256 of a value, "/", index NUMBER -> part of that value
 	prefixEvent       = "event/"       // sweep NUMBER, "/", sequence NUMBER -> eventRecord
 	prefixChunk       = "chunk/"       // sweep NUMBER, "/", byte offset NUMBER -> part of the JSON document
 	prefixObservation = "observation/" // sweep NUMBER, "/", observation ID -> measurement.Observation

@@ -37,7 +37,14 @@ func (w *Writer) saveObservationAs(ctx context.Context, id measurement.Observati
 	if err != nil {
 		return err
 	}
-	err = w.commitRecord(ctx, new(replica.Transaction).Require(key, nil), key, observation)
+	content, err := codec.Marshal(observation)
+	if err != nil {
+		return err
+	}
+	value, err := w.prepareValue(ctx, observation.Sweep, content)
+	if err == nil {
+		err = w.commitTransaction(ctx, new(replica.Transaction).Require(key, nil).Put(key, value))
+	}
 	if errors.Is(err, replica.ErrConflict) {
 		err = w.archive.compareObservation(key, observation)
 	}

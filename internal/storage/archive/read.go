@@ -20,7 +20,7 @@ func annotateError(err error, format string, values ...any) error {
 }
 
 func getLocalRecord[T any](a *Archive, key string) (record T, err error) {
-	value, err := a.node.GetValue(key)
+	value, err := a.getLocalValue(key)
 	if err != nil {
 		return record, err
 	}
@@ -29,7 +29,7 @@ func getLocalRecord[T any](a *Archive, key string) (record T, err error) {
 
 // getLocalContent returns the CBOR encoding of the record at key.
 func (a *Archive) getLocalContent(key string) ([]byte, error) {
-	value, err := a.node.GetValue(key)
+	value, err := a.getLocalValue(key)
 	if err != nil {
 		return nil, err
 	}

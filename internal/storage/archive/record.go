@@ -41,8 +41,8 @@ func decompressValue(value, destination []byte) ([]byte, error) {
 		return nil, errors.New("the stored record is empty")
 	}
 	if value[0] != recordVersion {
-		return nil, fmt.Errorf("%w: the record has version %d, this program reads version %d",
-			replica.ErrUnsupportedFormat, value[0], recordVersion)
+		return nil, fmt.Errorf("%w: the record has version %d, this program reads up to version %d",
+			replica.ErrUnsupportedFormat, value[0], splitRecordVersion)
 	}
 	return decompressor.DecodeAll(getFrame(value), destination)
 }

@@ -46,11 +46,10 @@ func (w *Writer) Publish(ctx context.Context, sweep measurement.Sweep, content *
 	if err != nil {
 		return snapshot.Manifest{}, err
 	}
-	lastNumber, err := w.archive.getLastNumber(prefixManifest)
-	if err != nil {
+	if content.Number, err = w.archive.getNextSnapshotNumber(); err != nil {
 		return snapshot.Manifest{}, err
 	}
-	content.Number, content.Sweep = lastNumber+1, sweep.ID
+	content.Sweep = sweep.ID
 	manifest, err := w.writeDocument(ctx, content)
 	if err != nil {
 		return snapshot.Manifest{}, err
@@ -110,6 +109,9 @@ func (w *Writer) commitManifest(ctx context.Context, sweep measurement.Sweep, ma
 // ListManifests returns all manifests in ascending order of number.
 func (a *Archive) ListManifests(ctx context.Context) ([]snapshot.Manifest, error) {
 	manifests, err := listRecords[snapshot.Manifest](ctx, a, prefixManifest)
+	for index := 0; index < len(manifests) && err == nil; index++ {
+		err = a.addWithdrawal(&manifests[index])
+	}
 	return manifests, a.addHighestLocalNumber(err)
 }
 
@@ -117,6 +119,9 @@ func (a *Archive) ListManifests(ctx context.Context) ([]snapshot.Manifest, error
 // quorum, its error names the highest number that this member can still serve.
 func (a *Archive) GetLatestManifest(ctx context.Context) (snapshot.Manifest, error) {
 	manifest, err := getLastRecord[snapshot.Manifest](ctx, a, prefixManifest)
+	if err == nil {
+		err = a.addWithdrawal(&manifest)
+	}
 	return manifest, annotateError(a.addHighestLocalNumber(err), "latest snapshot")
 }
 
@@ -129,8 +134,17 @@ func (a *Archive) addHighestLocalNumber(cause error) error {
 	return cause
 }
 
-// GetManifest returns the manifest of snapshot number.
+// GetManifest returns the manifest of snapshot number. Without a quorum it can lack a recent withdrawal.
 func (a *Archive) GetManifest(ctx context.Context, number uint64) (snapshot.Manifest, error) {
+	manifest, err := a.getPublishedManifest(ctx, number)
+	if err == nil {
+		a.awaitWithdrawals(ctx)
+		err = a.addWithdrawal(&manifest)
+	}
+	return manifest, err
+}
+
+func (a *Archive) getPublishedManifest(ctx context.Context, number uint64) (snapshot.Manifest, error) {
 	manifest, err := getImmutableRecord[snapshot.Manifest](ctx, a, makeKey(prefixManifest, number))
 	return manifest, annotateError(err, "snapshot %d", number)
 }
@@ -171,7 +185,7 @@ type storedDocument struct {
 }
 
 func (a *Archive) readChunks(ctx context.Context, number uint64) (*storedDocument, error) {
-	manifest, err := a.GetManifest(ctx, number)
+	manifest, err := a.getPublishedManifest(ctx, number)
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,8 @@ import (
 	"gossipmap/internal/storage/replica"
 )
 
-// CreateSweep stores sweep under the next ID and returns it with that ID.
+// CreateSweep stores sweep under the next ID and returns it with that ID. A sweep
+// without ScheduledFor ends the pause that IsSchedulePaused reports.
 func (w *Writer) CreateSweep(ctx context.Context, sweep measurement.Sweep) (measurement.Sweep, error) {
 	err := retryOnConflict(func() error {
 		lastID, err := w.archive.getLastNumber(prefixSweep)
@@ -18,7 +19,13 @@ func (w *Writer) CreateSweep(ctx context.Context, sweep measurement.Sweep) (meas
 		}
 		sweep.ID = measurement.SweepID(lastID + 1)
 		key := makeKey(prefixSweep, sweep.ID)
-		return w.commitRecord(ctx, new(replica.Transaction).Require(key, nil), key, sweep)
+		transaction := new(replica.Transaction).Require(key, nil)
+		if sweep.ScheduledFor.IsZero() {
+			if err := w.archive.resumeSchedule(transaction); err != nil {
+				return err
+			}
+		}
+		return w.commitRecord(ctx, transaction, key, sweep)
 	})
 	return sweep, annotateError(err, "create sweep")
 }
@@ -96,7 +103,7 @@ func (w *Writer) Prune(ctx context.Context, before time.Time) error {
 func (w *Writer) pruneSweep(ctx context.Context, id measurement.SweepID) error {
 	var transaction replica.Transaction
 	hasData := false
-	for _, kind := range []string{prefixEvent, prefixObservation, prefixChunk} {
+	for _, kind := range []string{prefixEvent, prefixObservation, prefixChunk, prefixPart} {
 		prefix := makeSweepPrefix(kind, id)
 		key, _, err := w.archive.node.GetLast(prefix)
 		if err != nil {
