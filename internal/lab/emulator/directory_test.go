@@ -99,7 +99,7 @@ func TestDirectoryLagsPeerChurn(t *testing.T) {
 	}
 	l.waitUntil(func() bool { // a replacement peer accepts probers
 		return slices.ContainsFunc(l.listPeers(), func(peer gossip.DirectoryEntry) bool {
-			if slices.Contains(initial, peer) {
+			if slices.ContainsFunc(initial, peer.Equal) {
 				return false
 			}
 			_, err := l.dialPeer("p0", peer)
