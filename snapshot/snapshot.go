@@ -6,17 +6,31 @@ import "gossipmap/internal/measurement"
 // FormatVersion is the version of the snapshot document.
 const FormatVersion = 1
 
+// The types that a snapshot shares with the records of its sweep.
+type (
+	// SweepID identifies a sweep.
+	SweepID = measurement.SweepID
+	// BatchID identifies a batch.
+	BatchID = measurement.BatchID
+	// ObservationID identifies what one prober saw of one batch.
+	ObservationID = measurement.ObservationID
+	// Settings are the operator's parameters of a sweep.
+	Settings = measurement.Settings
+	// PeerRules are the rules that tests of one peer have shown.
+	PeerRules = measurement.PeerRules
+)
+
 // Snapshot is one immutable map.
 type Snapshot struct {
-	FormatVersion int                  `json:"format_version"`
-	Number        uint64               `json:"number"`
-	Sweep         measurement.SweepID  `json:"sweep"`
-	Window        Window               `json:"window"`
-	Settings      measurement.Settings `json:"settings"`
-	Coverage      Coverage             `json:"coverage"`
+	FormatVersion int      `json:"format_version"`
+	Number        uint64   `json:"number"`
+	Sweep         SweepID  `json:"sweep"`
+	Window        Window   `json:"window"`
+	Settings      Settings `json:"settings"`
+	Coverage      Coverage `json:"coverage"`
 	// Quality is zero in maps of earlier releases.
 	Quality Quality `json:"quality,omitzero"`
-	// Peers is in roster order, so a measurement.PeerIndex indexes it.
+	// Peers is in roster order, so the peer indexes of an observation refer to it.
 	Peers []Peer `json:"peers"`
 	Links []Link `json:"links"`
 	// UndecidedPairs lists the undecided pairs in which neither peer has
@@ -79,6 +93,12 @@ type Peer struct {
 	// UndecidedByDefault makes every unlinked pair of the peer undecided. It is set
 	// for unknown peers, and for partial peers with too many undecided pairs to list.
 	UndecidedByDefault bool `json:"undecided_by_default,omitempty"`
+	// Rules is zero for an alias, and for a peer that was not calibrated.
+	Rules PeerRules `json:"rules,omitzero"`
+	// Aliases holds the other IDs under which the directory lists the peer. Each has an
+	// entry of its own with StatusUnknown, whose AliasOf is the ID of the mapped entry.
+	Aliases []string `json:"aliases,omitempty"`
+	AliasOf string   `json:"alias_of,omitempty"`
 }
 
 // Link is a proved link between the peers with IDs A and B.
@@ -101,19 +121,20 @@ type ProofKind string
 
 // The kinds of proof. docs/method.md defines them.
 const (
-	ProofStrict ProofKind = "strict"
-	ProofStar   ProofKind = "star"
+	ProofStrict        ProofKind = "strict"
+	ProofStar          ProofKind = "star"
+	ProofRecheckedStar ProofKind = "rechecked-star"
 )
 
 // Evidence is one proof of a link.
 type Evidence struct {
 	// ObservationID names the observation with the sink's echo.
-	ObservationID measurement.ObservationID `json:"observation_id"`
-	BatchID       measurement.BatchID       `json:"batch_id,string"`
-	Prober        string                    `json:"prober"`
-	ReleasedAt    Time                      `json:"released_at"`
-	ObservedAt    Time                      `json:"observed_at"`
-	Layer         int                       `json:"layer"`
+	ObservationID ObservationID `json:"observation_id"`
+	BatchID       BatchID       `json:"batch_id,string"`
+	Prober        string        `json:"prober"`
+	ReleasedAt    Time          `json:"released_at"`
+	ObservedAt    Time          `json:"observed_at"`
+	Layer         int           `json:"layer"`
 	// Source is the ID of the end that held the marker.
 	Source string    `json:"source"`
 	Kind   ProofKind `json:"kind"`
@@ -121,12 +142,12 @@ type Evidence struct {
 
 // Manifest describes a stored snapshot without its content.
 type Manifest struct {
-	Number    uint64              `json:"number"`
-	Sweep     measurement.SweepID `json:"sweep"`
-	Window    Window              `json:"window"`
-	Coverage  Coverage            `json:"coverage"`
-	PeerCount int                 `json:"peer_count"`
-	LinkCount int                 `json:"link_count"`
+	Number    uint64   `json:"number"`
+	Sweep     SweepID  `json:"sweep"`
+	Window    Window   `json:"window"`
+	Coverage  Coverage `json:"coverage"`
+	PeerCount int      `json:"peer_count"`
+	LinkCount int      `json:"link_count"`
 	// Size and SHA256 (hexadecimal) describe the JSON document.
 	Size   int64  `json:"size"`
 	SHA256 string `json:"sha256"`

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/parallel"
 	"gossipmap/internal/sweep/infer"
 	"gossipmap/internal/sweep/pairs"
 	"gossipmap/snapshot"
@@ -13,20 +14,22 @@ import (
 // peer. A peer with more is undecided by default.
 const maxListedPairCount = 128
 
+// peersPerTask is the number of peers whose open pairs one core lists at a time.
+const peersPerTask = 256
+
 // openPairs holds the pairs that a snapshot calls neither linked nor absent.
 type openPairs struct {
-	table *pairs.Table
-	// unproved holds, for each peer, the open pairs that the table does not call undecided.
-	unproved [][]measurement.PeerIndex
+	// partners holds, in ascending order, the other ends of each peer's open pairs with peers that have echoed.
+	partners [][]measurement.PeerIndex
 	// listed holds the peers that are not undecided by default.
 	listed pairs.Set
 }
 
-// describeCoverage fills the peers, the undecided pairs and the pair counts of result.
-func describeCoverage(result *snapshot.Snapshot, state *infer.State, published []*infer.History) {
-	open := findOpenPairs(state, published)
+// describeCoverage fills the statuses, the undecided pairs and the pair counts of result.
+func (e *Engine) describeCoverage(result *snapshot.Snapshot, published []provedLink) {
+	open := findOpenPairs(&e.state, published)
 	open.limitListedPeers()
-	isLinked := pairs.NewSet(state.GetPeerCount())
+	isLinked := pairs.NewSet(len(result.Peers))
 	absentCount := countPairs(open.listed.Count())
 	for _, link := range published {
 		isLinked.Add(link.A)
@@ -35,7 +38,7 @@ func describeCoverage(result *snapshot.Snapshot, state *infer.State, published [
 			absentCount--
 		}
 	}
-	entries := state.GetRoster().Peers
+	entries := result.Peers
 	result.UndecidedPairs = [][2]string{}
 	for peer := range measurement.PeerIndex(len(entries)) {
 		status, partners := snapshot.StatusPartial, open.listPartners(peer)
@@ -45,9 +48,7 @@ func describeCoverage(result *snapshot.Snapshot, state *infer.State, published [
 		case open.listed.Contains(peer) && len(partners) == 0:
 			status = snapshot.StatusMeasured
 		}
-		result.Peers = append(result.Peers, snapshot.Peer{
-			ID: entries[peer].ID, Region: entries[peer].Region, Status: status, UndecidedByDefault: !open.listed.Contains(peer),
-		})
+		entries[peer].Status, entries[peer].UndecidedByDefault = status, !open.listed.Contains(peer)
 		for _, partner := range partners {
 			if partner > peer {
 				result.UndecidedPairs = append(result.UndecidedPairs, [2]string{entries[peer].ID, entries[partner].ID})
@@ -58,35 +59,39 @@ func describeCoverage(result *snapshot.Snapshot, state *infer.State, published [
 	result.Coverage.UndecidedPairCount = countPairs(len(entries)) - result.Coverage.AbsentPairCount - int64(len(published))
 }
 
-func findOpenPairs(state *infer.State, published []*infer.History) *openPairs {
-	open := &openPairs{
-		table:    state.GetTable(),
-		unproved: make([][]measurement.PeerIndex, state.GetPeerCount()),
-		listed:   state.SelectPeers(state.HasEchoed),
-	}
+func findOpenPairs(state *infer.State, published []provedLink) *openPairs {
+	open := &openPairs{partners: make([][]measurement.PeerIndex, state.GetPeerCount()), listed: state.SelectPeers(state.HasEchoed)}
 	for hint := range state.Hints() {
 		open.addUnproved(hint.Source, hint.Sink)
 	}
 	for history := range state.Histories() { // published is in the same order
-		if len(published) > 0 && history == published[0] {
+		if len(published) > 0 && history == published[0].History {
 			published = published[1:]
 		} else if history.IsOpen() || state.WasOpenAtInstant(history) && !state.IsIntermittent(history, false) {
 			open.addUnproved(history.A, history.B)
 		}
 	}
+	parallel.ProcessRanges(len(open.partners), peersPerTask, func(start, end int) {
+		for peer := measurement.PeerIndex(start); int(peer) < end; peer++ {
+			if open.listed.Contains(peer) {
+				partners := slices.AppendSeq(open.partners[peer], state.UnconfirmedAmong(peer, open.listed))
+				slices.Sort(partners)
+				open.partners[peer] = slices.Compact(partners)
+			}
+		}
+	})
 	return open
 }
 
 func (o *openPairs) addUnproved(a, b measurement.PeerIndex) {
-	o.unproved[a], o.unproved[b] = append(o.unproved[a], b), append(o.unproved[b], a)
+	o.partners[a], o.partners[b] = append(o.partners[a], b), append(o.partners[b], a)
 }
 
 // limitListedPeers removes from listed each peer with too many open pairs, or with no
 // decided one. The peers with the most go first, which lowers the others' counts.
 func (o *openPairs) limitListedPeers() {
 	peers := slices.Collect(o.listed.All())
-	countOpen := func(peer measurement.PeerIndex) int { return o.table.GetUndecidedCount(peer) + len(o.unproved[peer]) }
-	slices.SortStableFunc(peers, func(a, b measurement.PeerIndex) int { return countOpen(b) - countOpen(a) })
+	slices.SortStableFunc(peers, func(a, b measurement.PeerIndex) int { return len(o.partners[b]) - len(o.partners[a]) })
 	listedCount := len(peers)
 	for _, peer := range peers {
 		if count := len(o.listPartners(peer)); count > maxListedPairCount || count > 0 && count == listedCount-1 {
@@ -102,14 +107,8 @@ func (o *openPairs) listPartners(peer measurement.PeerIndex) []measurement.PeerI
 	if !o.listed.Contains(peer) {
 		return nil
 	}
-	partners := slices.Collect(o.table.GetUndecided(peer).Common(o.listed))
-	for _, partner := range o.unproved[peer] {
-		if o.listed.Contains(partner) {
-			partners = append(partners, partner)
-		}
-	}
-	slices.Sort(partners)
-	return partners
+	o.partners[peer] = slices.DeleteFunc(o.partners[peer], func(partner measurement.PeerIndex) bool { return !o.listed.Contains(partner) })
+	return o.partners[peer]
 }
 
 func countPairs(peerCount int) int64 { return int64(peerCount) * int64(peerCount-1) / 2 }

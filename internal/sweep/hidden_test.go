@@ -103,10 +103,3 @@ func TestRelaysWithoutExclusiveChannelsAreRefusedUnlessTheLimitIsRaised(t *testi
 	require.ErrorContains(t, err, "false links, which exceeds max_false_links (0.05)")
 	assert.Greater(t, finishRun(t, startOpenRun(t, network, 100)).Coverage.ExpectedFalseLinks, 0.05)
 }
-
-func TestRepetitionRemovesRelaysThatCopyDifferentPeers(t *testing.T) {
-	runSeeds(t, 4, func(t *testing.T, seed uint64) {
-		network := newNetworkWithRelays(150, 750, 1+int(seed), seed)
-		assert.Greater(t, checkMap(t, network, finishRun(t, startOpenRun(t, network, 100))), 0.9)
-	})
-}

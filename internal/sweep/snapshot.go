@@ -1,38 +1,47 @@
 package sweep
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
-	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/failpoint"
+	"gossipmap/internal/platform/parallel"
 	"gossipmap/internal/sweep/delay"
 	"gossipmap/internal/sweep/infer"
 	"gossipmap/snapshot"
 )
 
+// linksPerTask is the number of links whose proofs one core collects at a time.
+const linksPerTask = 4096
+
+// provedLink is a link with two independent proofs that rest on confirmed absences only.
+type provedLink struct {
+	*infer.History
+	evidence []snapshot.Evidence
+	// transits holds all proofs of the link.
+	transits []delay.Transit
+	delay    snapshot.Delay
+}
+
 // BuildSnapshot returns the map, with Number 0, for a window that closes at end. An error
-// is a refusal, and its text is the reason. The result depends only on the sweep's record,
-// the applied events and end.
+// is a refusal, and its text is the reason. The links and absences depend only on the
+// sweep's record and the applied events.
 func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
-	current := e.getWork()
-	if err := e.checkMeasurements(); err != nil {
+	if err := cmp.Or(e.checkAssumptions(), e.checkMeasurements()); err != nil {
 		return nil, err
 	}
-	risk := current.assessment.EstimateRisk(e.state.SelectPeers(func(peer measurement.PeerIndex) bool {
-		return int(peer) < e.corePeerCount && e.canTakeRole(peer)
-	}))
-	if limit := e.record.Settings.MaxFalseLinks; risk.FalseLinkCount > limit {
-		return nil, fmt.Errorf("about %.0f hidden relays are expected to leave %.3g false links, which exceeds max_false_links (%g)",
-			risk.RelayCount, risk.FalseLinkCount, limit)
+	links, candidateCount := e.collectProvedLinks()
+	links = e.estimateDelays(links)
+	if 2*len(links) < candidateCount {
+		return nil, fmt.Errorf("only %d of %d candidate links have two independent proofs", len(links), candidateCount)
 	}
-	if candidateCount := e.state.GetTable().GetCandidateCount(); 2*len(current.verified) < candidateCount {
-		return nil, fmt.Errorf("only %d of %d candidate links have two independent proofs", len(current.verified), candidateCount)
+	relayCount, falseLinkCount := e.estimateRelayRisk()
+	if limit := e.record.Settings.MaxFalseLinks; falseLinkCount > limit {
+		return nil, fmt.Errorf("about %.0f hidden relays are expected to leave %.3g false links, which exceeds max_false_links (%g)", relayCount, falseLinkCount, limit)
 	}
-	published := current.verified
 	result := &snapshot.Snapshot{
 		FormatVersion: snapshot.FormatVersion,
 		Sweep:         e.record.ID,
@@ -42,77 +51,93 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 			Instant: snapshot.NewTime(e.state.GetInstant()),
 			End:     max(snapshot.NewTime(end), snapshot.NewTime(e.state.GetTime())),
 		},
-		Coverage: snapshot.Coverage{EstimatedHiddenRelays: risk.RelayCount, ExpectedFalseLinks: risk.FalseLinkCount},
+		Coverage: snapshot.Coverage{
+			EstimatedHiddenRelays: relayCount, ExpectedFalseLinks: falseLinkCount,
+			AbsenceHorizonMs: convertToMilliseconds(e.record.Settings.AbsenceHorizon),
+		},
+		Peers: e.buildPeers(),
+		Links: e.buildLinks(links),
 	}
-	proofs, transits := e.collectProofs(published)
-	// The estimator does not read the state, whose queries are not safe for concurrent use.
-	delays := make(chan []snapshot.Delay, 1)
-	go func() { delays <- e.estimator.Estimate(transits) }()
-	result.Links = e.buildLinks(published, proofs)
-	describeCoverage(result, &e.state, published)
-	for index, estimate := range <-delays {
-		result.Links[index].Delay = estimate
-	}
+	e.describeCoverage(result, links)
+	result.Quality = e.gradeSnapshot(result, candidateCount)
 	return result, nil
 }
 
-// checkMeasurements returns an error if the sweep measured too little to be a map.
-func (e *Engine) checkMeasurements() error {
-	if e.eventError != nil {
-		return fmt.Errorf("the sweep has a malformed event: %w", e.eventError)
-	}
-	if err := e.state.CheckExclusion(); err != nil {
-		return fmt.Errorf("%w; if peers do not expire channels after %.0f s, set exclusive_channels to false", err, gossip.ChannelExpiry.Seconds())
-	}
-	if !e.state.HasInstant() {
-		return errors.New("the sweep has no instant")
-	}
-	listedCount := e.state.GetRoster().CountListed()
-	if e.state.SelectPeers(e.state.HasEchoed).Count() == 0 {
-		return fmt.Errorf("none of the %d listed peers echoed a marked message", listedCount)
-	}
-	unreachable := e.state.SelectPeers(func(peer measurement.PeerIndex) bool { return e.state.GetCondition(peer) == infer.Unreachable })
-	if 2*unreachable.Count() > listedCount {
-		return fmt.Errorf("%d of the %d listed peers answer no prober", unreachable.Count(), listedCount)
-	}
-	stopped := e.state.SelectPeers(func(peer measurement.PeerIndex) bool {
-		return e.state.GetCondition(peer) == infer.Silent && e.state.HasEchoed(peer)
-	})
-	if 2*stopped.Count() > listedCount {
-		return fmt.Errorf("%d of the %d listed peers have stopped relaying", stopped.Count(), listedCount)
-	}
-	return nil
-}
-
-// collectProofs returns the proofs of each link, and the same proofs in the estimator's form.
-func (e *Engine) collectProofs(published []*infer.History) ([][]infer.Proof, [][]delay.Transit) {
-	proofs, transits := make([][]infer.Proof, len(published)), make([][]delay.Transit, len(published))
-	var buffer []infer.Proof
-	for index, link := range published {
-		buffer = e.state.AppendProofs(buffer[:0], link)
-		proofs[index], transits[index] = slices.Clone(buffer), make([]delay.Transit, len(buffer))
-		for proofIndex, proof := range buffer {
-			batch, layer := proof.GetLayer()
-			transits[index][proofIndex] = delay.Transit{Batch: batch, Layer: layer, Source: proof.Source, Sink: proof.Sink}
+// collectProvedLinks returns the proved links in the order of State.Histories, and the number
+// of candidate links between listed peers that were never shown absent.
+func (e *Engine) collectProvedLinks() (links []provedLink, candidateCount int) {
+	links = make([]provedLink, 0, e.state.GetTable().GetCandidateCount())
+	isListed := e.state.GetRoster().Listed
+	for history := range e.state.Histories() {
+		if !history.IsOpen() || !e.state.IsPeer(history.A) || !e.state.IsPeer(history.B) {
+			continue
+		}
+		if links = append(links, provedLink{History: history}); !history.IsReopened() && isListed[history.A] && isListed[history.B] {
+			candidateCount++
 		}
 	}
-	return proofs, transits
+	parallel.ProcessRanges(len(links), linksPerTask, func(start, end int) {
+		var proofs []infer.Proof
+		for index := start; index < end; index++ {
+			proofs = e.state.AppendConfirmedProofs(proofs[:0], links[index].History)
+			e.citeProofs(&links[index], proofs)
+		}
+	})
+	return slices.DeleteFunc(links, func(link provedLink) bool { return link.evidence == nil }), candidateCount
 }
 
-// buildLinks returns the links without their delays. proofs is parallel to published.
-func (e *Engine) buildLinks(published []*infer.History, proofs [][]infer.Proof) []snapshot.Link {
-	links, peers := make([]snapshot.Link, len(published)), e.state.GetRoster().Peers
-	for index, link := range published {
-		links[index] = snapshot.Link{A: peers[link.A].ID, B: peers[link.B].ID, Evidence: e.buildEvidence(proofs[index])}
+// citeProofs sets the evidence and the transits of link, if two of proofs are independent.
+func (e *Engine) citeProofs(link *provedLink, proofs []infer.Proof) {
+	citations, found := e.state.SelectCitations(proofs)
+	if !found {
+		return
+	}
+	link.evidence = []snapshot.Evidence{e.state.BuildEvidence(citations[0]), e.state.BuildEvidence(citations[1])}
+	link.transits = make([]delay.Transit, len(proofs))
+	for index, proof := range proofs {
+		batch, layer := proof.GetLayer()
+		link.transits[index] = delay.Transit{Batch: batch, Layer: layer, Source: proof.Source, Sink: proof.Sink}
+	}
+}
+
+// estimateDelays sets the delay of each link.
+func (e *Engine) estimateDelays(links []provedLink) []provedLink {
+	transits := make([][]delay.Transit, len(links))
+	for index := range links {
+		transits[index] = links[index].transits
+	}
+	for index, estimate := range e.estimator.Estimate(transits) {
+		links[index].delay = estimate
 	}
 	return links
 }
 
-func (e *Engine) buildEvidence(proofs []infer.Proof) []snapshot.Evidence {
-	citations, _ := e.state.SelectIndependent(proofs)
-	evidence := []snapshot.Evidence{e.state.BuildEvidence(citations[0]), e.state.BuildEvidence(citations[1])}
-	if failpoint.IsActive("one-probe") {
-		return evidence[:1]
+func (e *Engine) buildLinks(proved []provedLink) []snapshot.Link {
+	links, peers := make([]snapshot.Link, len(proved)), e.state.GetRoster().Peers
+	for index, link := range proved {
+		if failpoint.IsActive("one-probe") {
+			link.evidence = link.evidence[:1]
+		}
+		links[index] = snapshot.Link{A: peers[link.A].ID, B: peers[link.B].ID, Delay: link.delay, Evidence: link.evidence}
 	}
-	return evidence
+	return links
+}
+
+// buildPeers returns the roster with the results of calibration, and without statuses.
+func (e *Engine) buildPeers() []snapshot.Peer {
+	entries := e.state.GetRoster().Peers
+	peers := make([]snapshot.Peer, len(entries))
+	for index, entry := range entries {
+		peer := &peers[index]
+		peer.ID, peer.Region = entry.ID, entry.Region
+		switch tested := e.state.GetCalibration(measurement.PeerIndex(index)); {
+		case tested == nil:
+		case tested.AliasOf == nil:
+			peer.Rules = tested.Rules
+		default:
+			peer.AliasOf = entries[*tested.AliasOf].ID
+			peers[*tested.AliasOf].Aliases = append(peers[*tested.AliasOf].Aliases, entry.ID)
+		}
+	}
+	return peers
 }

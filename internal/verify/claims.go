@@ -46,7 +46,7 @@ func indexClaims(published *snapshot.Snapshot) (claims, error) {
 	}
 	for index := range published.Links {
 		link := &published.Links[index]
-		if err := checkIndependence(link.Evidence, published.Window); err != nil {
+		if err := checkIndependence(link.Evidence, published.Window, published.Settings); err != nil {
 			return c, fmt.Errorf("link %q-%q: %w", link.A, link.B, err)
 		}
 		c.addLink(link, indexes[link.A], indexes[link.B])
@@ -73,7 +73,7 @@ func (c *claims) addLink(link *snapshot.Link, a, b measurement.PeerIndex) {
 
 // checkIndependence checks the first and the last entry of evidence as they are published.
 // checkCitations compares them with the observations.
-func checkIndependence(evidence []snapshot.Evidence, window snapshot.Window) error {
+func checkIndependence(evidence []snapshot.Evidence, window snapshot.Window, settings snapshot.Settings) error {
 	if len(evidence) < 2 {
 		return fmt.Errorf("it has %d evidence entries, expected at least 2", len(evidence))
 	}
@@ -82,8 +82,10 @@ func checkIndependence(evidence []snapshot.Evidence, window snapshot.Window) err
 		return fmt.Errorf("batch %d of its first proof does not precede batch %d of its last", first.BatchID, last.BatchID)
 	case first.Prober == last.Prober:
 		return fmt.Errorf("prober %q observed both proofs", first.Prober)
-	case first.Kind != snapshot.ProofStrict && last.Kind != snapshot.ProofStrict:
-		return errors.New("neither proof is strict")
+	case last.Kind == snapshot.ProofStar && (first.Kind != snapshot.ProofStrict || settings.Calibrated):
+		return errors.New("its last proof is neither strict nor a rechecked star")
+	case last.Kind != snapshot.ProofStrict && settings.StrictProofs:
+		return errors.New("its last proof is not strict, but strict_proofs is true")
 	case first.ObservedAt > window.Instant || last.ReleasedAt < window.Instant:
 		return fmt.Errorf("its proofs are not on both sides of the instant %s", window.Instant)
 	default:

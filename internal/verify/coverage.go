@@ -12,7 +12,8 @@ import (
 func (c *checker) checkLinksAreNotAbsent(batchID measurement.BatchID, l *layer) error {
 	for sink := range l.unreplacedSinks.All() {
 		for _, link := range c.links[sink] {
-			isAbsent := l.echoedSources.Contains(link.partner) && l.levels[link.partner] >= l.levels[sink]
+			// A source that has lost its marker may not have sent it to every neighbor.
+			isAbsent := l.showsAbsence(link.partner, sink) && l.holdingSources.Contains(link.partner)
 			if isAbsent && link.firstBatch < batchID && batchID < link.lastBatch {
 				return fmt.Errorf("batch %d shows link %q-%q absent between its proofs", batchID, c.getPeerID(sink), c.getPeerID(link.partner))
 			}

@@ -41,6 +41,12 @@ type layer struct {
 	unaccounted pairs.Set
 	// Each of unreplacedSinks is absent with each of echoedSources at its level or above.
 	unreplacedSinks, echoedSources pairs.Set
+	// holdingSources still held their markers at the check.
+	holdingSources pairs.Set
+}
+
+func (l *layer) showsAbsence(source, sink measurement.PeerIndex) bool {
+	return l.unreplacedSinks.Contains(sink) && l.echoedSources.Contains(source) && l.levels[source] >= l.levels[sink]
 }
 
 // readLayers requires a valid result. required holds the peers that must be accounted for.
@@ -78,6 +84,7 @@ func newLayer(index int, roles *measurement.Layer, peerCount int) *layer {
 		holders:         map[measurement.PeerIndex][]measurement.PeerIndex{},
 		unaccounted:     pairs.NewSet(peerCount),
 		unreplacedSinks: pairs.NewSet(peerCount),
+		holdingSources:  pairs.NewSet(peerCount),
 		echoedSources:   pairs.NewSet(peerCount),
 	}
 }
@@ -94,6 +101,9 @@ func (l *layer) classifyPeer(peer measurement.PeerIndex, merged response, requir
 	isEchoed, isHeld := merged.echoed.Contains(l.index), merged.held.Contains(l.index)
 	if isEchoed && l.sources.Contains(peer) {
 		l.echoedSources.Add(peer)
+	}
+	if isHeld && l.sources.Contains(peer) {
+		l.holdingSources.Add(peer)
 	}
 	switch isSink := l.sinks.Contains(peer); {
 	case l.unaccounted.Contains(peer):

@@ -64,6 +64,9 @@ func (c *checker) checkCitations(result *measurement.Result, layers []*layer) er
 		if err := c.checkHolders(cited, layers[cited.Layer]); err != nil {
 			return cited.annotateError(err)
 		}
+		if cited.Kind == snapshot.ProofRecheckedStar {
+			c.addRecheck(cited, result.Batch.CheckedAt, layers[cited.Layer].holders[cited.source])
+		}
 	}
 	delete(c.citations, result.Batch.ID)
 	return nil
@@ -90,8 +93,8 @@ func (c *checker) checkEcho(cited citation, batch *batchEvidence) error {
 func (c *checker) checkHolders(cited citation, l *layer) error {
 	holders := l.holders[cited.source]
 	switch {
-	case cited.Kind != snapshot.ProofStrict && cited.Kind != snapshot.ProofStar:
-		return fmt.Errorf("kind %q is not strict or star", cited.Kind)
+	case cited.Kind != snapshot.ProofStrict && cited.Kind != snapshot.ProofStar && cited.Kind != snapshot.ProofRecheckedStar:
+		return fmt.Errorf("kind %q is not strict, star or rechecked-star", cited.Kind)
 	case l.unaccounted.Contains(cited.source) || l.unaccounted.Contains(cited.sink):
 		return errors.New("the source or the sink is unaccounted for")
 	case slices.ContainsFunc(holders, func(holder measurement.PeerIndex) bool { return !l.sinks.Contains(holder) }):

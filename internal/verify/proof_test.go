@@ -111,7 +111,7 @@ func TestProofDefinitions(t *testing.T) {
 		"strict with two holders":      {[]modification{addSink, addHolder, showAbsent(sink, peerX)}, "not strict"},
 		"star of absent sinks":         {[]modification{addSink, addHolder, claimStar, showAbsent(sink, peerX)}, ""},
 		"star of undecided sinks":      {[]modification{addSink, addHolder, claimStar}, `through peer "x"`},
-		"two stars":                    {[]modification{claimStar, claimSecondStar}, "neither proof is strict"},
+		"two stars":                    {[]modification{claimStar, claimSecondStar}, "neither strict nor"},
 		"holder that is not a sink":    {[]modification{addHolder, claimStar}, "not a sink"},
 		"unaccounted source":           {[]modification{removeResponse(source)}, "unaccounted"},
 		"unaccounted peer":             {[]modification{removeResponse(peerX)}, `through peer "x"`},

@@ -18,6 +18,11 @@ type peerState struct {
 	// missingSince is the release of the first of the consecutive batches in which the
 	// peer showed nothing. It is zero if the peer responded to the latest batch.
 	missingSince time.Time
+	// hasAnswered is true once a calibration has named the peer, or it has responded to a batch.
+	hasAnswered bool
+	// rules is zero for an alias, and aliasOf, a peer ID, is empty for any other entry.
+	rules   measurement.PeerRules
+	aliasOf string
 }
 
 func (c *checker) applyRosterChange(change *measurement.RosterChange) error {
@@ -46,8 +51,8 @@ func (c *checker) applyRosterChange(change *measurement.RosterChange) error {
 func (c *checker) updateReachability(batch *measurement.Batch, responses []response) {
 	for peer := range batch.PeerCount {
 		if state := &c.peers[peer]; responses[peer].hasResponded {
-			state.missingSince = time.Time{}
-		} else if state.missingSince.IsZero() {
+			state.missingSince, state.hasAnswered = time.Time{}, true
+		} else if state.missingSince.IsZero() && (state.hasAnswered || !c.published.Settings.Calibrated) {
 			state.missingSince = batch.ReleasedAt
 		}
 	}
@@ -61,6 +66,10 @@ func (c *checker) selectRequiredPeers(batch *measurement.Batch) pairs.Set {
 		isIncluded := state.missingSince.IsZero() || batch.ReleasedAt.Sub(state.missingSince) < unreachableTimeout
 		if batch.Members != nil {
 			isIncluded = batch.Members.Contains(measurement.PeerIndex(peer))
+		}
+		if c.published.Settings.Calibrated {
+			isIncluded = isIncluded && state.hasAnswered && state.aliasOf == ""
+			isListed = isListed || batch.Members != nil // a member that has vanished may still relay
 		}
 		if isListed && isIncluded {
 			required.Add(measurement.PeerIndex(peer))

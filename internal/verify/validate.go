@@ -29,7 +29,19 @@ func (c *checker) validateResult(result *measurement.Result) error {
 		if observation == nil || observation.ID() != batch.Observations[index] {
 			return fmt.Errorf("it lacks its observation %q", batch.Observations[index])
 		}
-		if err := observation.Validate(batch); err != nil {
+		if err := errors.Join(observation.Validate(batch), c.validateHorizons(observation)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *checker) validateHorizons(observation *measurement.Observation) error {
+	for _, record := range observation.Horizons {
+		if len(record.Held) != len(record.Peers) {
+			return fmt.Errorf("its horizon record of batch %d has %d peers and %d masks", record.Batch, len(record.Peers), len(record.Held))
+		}
+		if err := c.validatePeerIndexes(record.Peers); err != nil {
 			return err
 		}
 	}

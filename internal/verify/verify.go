@@ -33,6 +33,8 @@ type checker struct {
 	possibleNeighbors absenceTable
 	// conditionalProofs are valid if the whole sweep shows certain pairs absent.
 	conditionalProofs []conditionalProof
+	openRechecks      []*openRecheck
+	pending           []pendingBatch
 	lastBatch         *measurement.Batch
 	// instant is the last one in the events.
 	instant time.Time
@@ -55,7 +57,9 @@ func CheckSnapshot(published *snapshot.Snapshot, events iter.Seq2[measurement.Ev
 		}
 		eventIndex++
 	}
-	for _, check := range []func() error{c.checkEventsAreComplete, c.checkConditionalProofs, c.checkAbsentPairs, c.checkStatuses} {
+	for _, check := range []func() error{
+		c.checkEventsAreComplete, c.checkHorizon, c.checkPeerRules, c.checkConditionalProofs, c.checkRechecks, c.checkAbsentPairs, c.checkStatuses,
+	} {
 		if err := check(); err != nil {
 			return wrapMismatch(err)
 		}
@@ -82,16 +86,18 @@ func newChecker(published *snapshot.Snapshot) (*checker, error) {
 func (c *checker) applyEvent(event measurement.Event) error {
 	switch event {
 	case measurement.Event{}:
-		return errors.New("it has no roster change, result or instant")
+		return errors.New("it has no roster change, result, calibration or instant")
 	case measurement.Event{Roster: event.Roster}:
 		return c.applyRosterChange(event.Roster)
 	case measurement.Event{Result: event.Result}:
 		return c.applyResult(event.Result)
+	case measurement.Event{Calibration: event.Calibration}:
+		return c.applyCalibration(event.Calibration)
 	case measurement.Event{Instant: event.Instant}:
 		c.instant = *event.Instant
 		return nil
 	default:
-		return errors.New("it has more than one of roster change, result and instant")
+		return errors.New("it has more than one of roster change, result, calibration and instant")
 	}
 }
 
@@ -107,13 +113,19 @@ func (c *checker) applyResult(result *measurement.Result) error {
 	responses := mergeResponses(result, len(c.peers))
 	c.updateReachability(batch, responses)
 	layers := readLayers(result, responses, c.selectRequiredPeers(batch))
-	c.possibleNeighbors.addLayers(layers)
-	for _, layer := range layers {
-		if err := c.checkLinksAreNotAbsent(batch.ID, layer); err != nil {
-			return err
-		}
+	untested := c.selectUntestedSinks()
+	for _, l := range layers {
+		l.unreplacedSinks.Subtract(untested)
 	}
-	return c.checkCitations(result, layers)
+	if err := errors.Join(c.applyHorizons(result), c.checkCitations(result, layers)); err != nil {
+		return err
+	}
+	added := pendingBatch{batch.ID, batch.ReleasedAt, layers}
+	if c.published.Settings.AbsenceHorizon <= 0 {
+		return c.acceptAbsences(added)
+	}
+	c.pending = append(c.pending, added)
+	return nil
 }
 
 func (c *checker) checkEventsAreComplete() error {

@@ -12,37 +12,31 @@ import (
 // from which more of them can be reached has no proof.
 const maxCarrierCount = 32
 
-// isCleared reports whether no unaccounted peer could have carried the trial's marker
-// to its sink. Absences only accumulate, so the answer is cached until the layer
-// gains an unaccounted peer.
+// isCleared reports whether no unaccounted peer could have carried the marker of a
+// refreshed trial to its sink. The answer is cached until the layer gains an unaccounted peer.
 func (s *State) isCleared(tested *trial) bool {
 	count := tested.layer.unaccountedCount
-	if tested.clearedCount != count && !s.hasCarrierPath(tested, nil) {
+	if tested.clearedCount != count && !s.hasCarrierPath(tested, func(a, b measurement.PeerIndex) bool { return s.wasAbsent(a, b, tested.layer.batch) }) {
 		tested.clearedCount = count
 	}
 	return tested.clearedCount == count
 }
 
 // hasCarrierPath reports whether a path from another holder of the marker to the sink
-// could consist of unaccounted peers. Any pair that is not known to be absent can be an
-// edge of the path, except an undecided pair of two peers of presumedAbsent.
-func (s *State) hasCarrierPath(tested *trial, presumedAbsent pairs.Set) bool {
+// could consist of unaccounted peers. Any pair for which isAbsent is false can be an edge.
+func (s *State) hasCarrierPath(tested *trial, isAbsent func(a, b measurement.PeerIndex) bool) bool {
 	held, applied := tested.marker, tested.layer
 	if applied.unaccounted.Contains(held.source) || applied.unaccounted.Contains(tested.sink) {
 		return true
 	}
-	couldBeLinked := func(a, b measurement.PeerIndex) bool {
-		isPresumed := presumedAbsent.Contains(a) && presumedAbsent.Contains(b) && s.table.GetUndecided(a).Contains(b)
-		return !isPresumed && !s.wasAbsent(a, b, applied.batch)
-	}
 	reached := append(make([]measurement.PeerIndex, 0, maxCarrierCount+1), tested.sink)
 	for index := 0; index < len(reached); index++ {
 		for carrier := range s.listPossibleNeighbors(reached[index], applied.unaccounted) {
-			if !couldBeLinked(reached[index], carrier) || slices.Contains(reached, carrier) {
+			if isAbsent(reached[index], carrier) || slices.Contains(reached, carrier) {
 				continue
 			}
 			couldSend := func(holder measurement.PeerIndex) bool {
-				return holder != tested.sink && couldBeLinked(carrier, holder)
+				return holder != tested.sink && !isAbsent(carrier, holder)
 			}
 			if len(reached) > maxCarrierCount || couldSend(held.source) || slices.ContainsFunc(held.holders, couldSend) {
 				return true
@@ -62,7 +56,7 @@ func (s *State) listPossibleNeighbors(peer measurement.PeerIndex, within pairs.S
 			}
 		}
 		if s.table.GetUndecidedCount(peer) > 0 {
-			within.Common(s.table.GetUndecided(peer))(yield)
+			s.table.UndecidedAmong(peer, within)(yield)
 		}
 	}
 }

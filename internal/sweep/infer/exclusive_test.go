@@ -16,8 +16,7 @@ func makeExclusive(excluded ...peerIndex) func(*measurement.Result) {
 }
 
 func TestSecondProofMustBeExclusive(t *testing.T) {
-	f := newFixture(t, 2)
-	f.RequiresExclusiveProof = true
+	f := newConfiguredFixture(t, 2, measurement.Settings{ExclusiveChannels: true})
 	f.passProbe(0, 1, makeExclusive())
 	f.commitInstant()
 	f.passProbe(1, 0)

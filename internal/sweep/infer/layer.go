@@ -14,6 +14,8 @@ type batch struct {
 	releasedAt, checkedAt time.Time
 	observers             []observer
 	layers                []*layer
+	// firstLayerNumber is the position of its first layer in State.layers.
+	firstLayerNumber int
 	// members is nil for an open batch.
 	members *measurement.Membership
 }
@@ -27,8 +29,9 @@ type observer struct {
 
 // layer is what proofs need of one layer of an applied result.
 type layer struct {
-	batch *batch
-	index int
+	batch    *batch
+	index    int
+	verdicts verdicts
 	// unaccounted holds the peers that may have held any marker unseen. It grows
 	// when the directory lists a peer that had already joined.
 	unaccounted      pairs.Set
@@ -48,11 +51,8 @@ func (l *layer) addUnaccounted(peer measurement.PeerIndex) {
 type marker struct {
 	layer  *layer
 	source measurement.PeerIndex
-	// holders are the peers other than source that echoed the marker.
+	// holders are the peers other than source that echoed the marker, earliest first.
 	holders []measurement.PeerIndex
-	// independentCount is the length of the prefix of holders that is known to be
-	// pairwise absent.
-	independentCount int
 	// hasNonSinkHolder is true if a peer that was not staged took the marker.
 	hasNonSinkHolder bool
 }
@@ -62,12 +62,9 @@ type holding struct {
 	marker *marker
 	// relayedAt is the earliest estimate of when the peer relayed the marker.
 	relayedAt measurement.Microseconds
-	// Two sightings suffice: one of them differs from any one other prober.
-	sightings     [2]sighting
-	sightingCount uint8
-	// isTarget is true if the plan named this probe, and isPossible if the peer is
-	// not absent with the marker's source.
-	isTarget, isPossible bool
+	sightings sightings
+	// isTarget is true if the plan named this probe.
+	isTarget bool
 }
 
 // layerOutcome is the working data with which one layer is applied.
@@ -130,9 +127,9 @@ func (o *layerOutcome) addHit(held *marker, echo hit) {
 		return
 	}
 	holding.relayedAt = min(holding.relayedAt, echo.relayedAt)
-	if echo.beforeCheck && int(holding.sightingCount) < len(holding.sightings) {
-		holding.sightings[holding.sightingCount] = echo.sighting
-		holding.sightingCount++
+	if seen := &holding.sightings; echo.beforeCheck && int(seen.count) < len(seen.first) {
+		seen.first[seen.count] = echo.sighting
+		seen.count++
 	}
 }
 
@@ -152,10 +149,10 @@ func (o *layerOutcome) findUnaccounted(present pairs.Set, responses []response) 
 
 // findAbsences returns the sinks that kept their decoy and the sources that echoed
 // their marker in time. A source must still hold it, or it may have left or evicted
-// the marker before every neighbor had received it.
-func (o *layerOutcome) findAbsences(responses []response, unconfirmed pairs.Set) (sinks, sources pairs.Set) {
+// the marker before every neighbor had received it. Only a sink in replaceable counts.
+func (o *layerOutcome) findAbsences(responses []response, replaceable, unconfirmed pairs.Set) (sinks, sources pairs.Set) {
 	sinks, sources = pairs.NewSet(len(responses)), pairs.NewSet(len(responses))
-	for sink := range o.sinks.All() {
+	for sink := range o.sinks.Common(replaceable) {
 		if responses[sink].held.Contains(o.layer.index) && o.holdingIndexes[sink] == 0 {
 			sinks.Add(sink)
 		}

@@ -41,10 +41,14 @@ const (
 	Silent
 	// Departed: the directory no longer lists it.
 	Departed
+	// Excluded: it is an alias, or no calibration has shown that it replaces a version.
+	Excluded
 )
 
 type peerState struct {
 	joinedAt, leftAt time.Time
+	calibration      *measurement.PeerCalibration
+	hasAnswered      bool
 	// missedCount is the number of consecutive batches without an answer, of which
 	// the first was released at missingSince.
 	missedCount  int
@@ -58,7 +62,10 @@ type peerState struct {
 	// although it was listed.
 	wasExempt bool
 	// histories holds the peer's pairs that have one, in ascending order of partner.
-	histories []historyEntry
+	histories     []historyEntry
+	openPairCount int
+	// hasFailedRun and hasRecheckRequest are true if a pair of the peer has ever had one.
+	hasFailedRun, hasRecheckRequest bool
 }
 
 // GetCondition returns the current condition of peer.
@@ -66,6 +73,8 @@ func (s *State) GetCondition(peer measurement.PeerIndex) Condition {
 	switch state := &s.peers[peer]; {
 	case !s.roster.Listed[peer]:
 		return Departed
+	case !s.CanShowAbsence(peer):
+		return Excluded
 	case state.unreachable:
 		return Unreachable
 	case state.echolessCount >= silentAfterEchoBatchCount, state.echolessCount >= silentBatchCount && !state.hasEchoed:
@@ -83,8 +92,10 @@ func (s *State) IsMeasurable(peer measurement.PeerIndex) bool {
 	return condition == Responsive || condition == Missing
 }
 
-// HasEchoed reports whether peer has ever been seen to relay.
-func (s *State) HasEchoed(peer measurement.PeerIndex) bool { return s.peers[peer].hasEchoed }
+// HasEchoed reports whether peer, which is no alias, has ever been seen to relay.
+func (s *State) HasEchoed(peer measurement.PeerIndex) bool {
+	return s.peers[peer].hasEchoed && s.IsPeer(peer)
+}
 
 // IsEchoOverdue reports whether peer answered in its latest batch and did not echo.
 // As a sink it would take markers without showing them.
@@ -117,7 +128,9 @@ func (s *State) applyRosterChange(change *measurement.RosterChange) error {
 	s.table.Grow(len(s.roster.Peers))
 	for range change.Joined {
 		s.peers = append(s.peers, peerState{joinedAt: change.At})
-		s.markUnaccountedSince(measurement.PeerIndex(len(s.peers)-1), change.At.Add(-joinLag))
+		if !s.settings.Calibrated {
+			s.recordAnswer(measurement.PeerIndex(len(s.peers)-1), change.At)
+		}
 	}
 	for _, peer := range change.Left {
 		s.peers[peer].leftAt = change.At
@@ -147,31 +160,44 @@ func (s *State) markUnaccountedSince(peer measurement.PeerIndex, since time.Time
 
 // updateConditions advances the counters of the peers that the batch included.
 func (s *State) updateConditions(record *measurement.Batch, responses []response) {
-	for peer := range min(record.PeerCount, len(s.peers)) {
-		state, response := &s.peers[peer], &responses[peer]
-		if response.hasEchoed && s.exclusionError == nil && !record.Members.Contains(measurement.PeerIndex(peer)) {
-			s.exclusionError = fmt.Errorf("peer %q relayed batch %d on a channel that should have expired there", s.roster.Peers[peer].ID, record.ID)
-		}
-		// A healthy peer ignores an exclusive batch if the channel has expired there.
-		hasIgnored := record.Members != nil && response.answerCount > 0 && response.held == 0
-		switch {
-		case response.hasEchoed:
-			state.hasEchoed, state.echolessCount = true, 0
-		case response.answerCount >= 2 && !hasIgnored:
-			state.echolessCount++
-		}
-		if response.hasEchoed || response.held != 0 || hasIgnored || !s.roster.Listed[peer] {
-			state.missedCount, state.unreachable = 0, false
+	for peer := range measurement.PeerIndex(record.PeerCount) {
+		response := &responses[peer]
+		if tested := s.peers[peer].calibration; tested != nil && tested.AliasOf != nil {
 			continue
 		}
-		if state.missedCount == 0 {
-			state.missingSince = record.ReleasedAt
+		// An entry that is not calibrated yet can be an alias of a member.
+		isDistinct := !s.settings.Calibrated || s.peers[peer].calibration != nil
+		if response.hasEchoed && isDistinct && s.exclusionError == nil && !record.Members.Contains(peer) {
+			s.exclusionError = fmt.Errorf("peer %q relayed batch %d on a channel that should have expired there", s.roster.Peers[peer].ID, record.ID)
 		}
-		state.missedCount++
-		state.unreachable = state.missedCount >= unreachableBatchCount &&
-			record.ReleasedAt.Sub(state.missingSince) >= unreachableTimeout
-		state.wasExempt = state.wasExempt || state.unreachable
+		if response.hasEchoed || response.held != 0 {
+			s.recordAnswer(peer, record.ReleasedAt)
+		}
+		if s.IsPeer(peer) {
+			s.peers[peer].addResponse(record, response, s.roster.Listed[peer])
+		}
 	}
+}
+
+func (p *peerState) addResponse(record *measurement.Batch, response *response, isListed bool) {
+	// A healthy peer ignores an exclusive batch if the channel has expired there.
+	hasIgnored := record.Members != nil && response.answerCount > 0 && response.held == 0
+	switch {
+	case response.hasEchoed:
+		p.hasEchoed, p.echolessCount = true, 0
+	case response.answerCount >= 2 && !hasIgnored:
+		p.echolessCount++
+	}
+	if response.hasEchoed || response.held != 0 || hasIgnored || !isListed {
+		p.missedCount, p.unreachable = 0, false
+		return
+	}
+	if p.missedCount == 0 {
+		p.missingSince = record.ReleasedAt
+	}
+	p.missedCount++
+	p.unreachable = p.missedCount >= unreachableBatchCount && record.ReleasedAt.Sub(p.missingSince) >= unreachableTimeout
+	p.wasExempt = p.wasExempt || p.unreachable
 }
 
 // selectPresentPeers returns the peers that the batch's proofs must account for.
@@ -179,11 +205,16 @@ func (s *State) selectPresentPeers(record *measurement.Batch) pairs.Set {
 	latestJoin := record.CheckedAt.Add(joinLag)
 	return s.SelectPeers(func(peer measurement.PeerIndex) bool {
 		state := &s.peers[peer]
-		hasJoined := int(peer) < record.PeerCount || !state.joinedAt.After(latestJoin)
-		isExempt := state.unreachable
-		if record.Members != nil {
-			isExempt = !record.Members.Contains(peer)
+		isListed := s.roster.Listed[peer] || state.leftAt.After(record.ReleasedAt)
+		switch {
+		case !s.IsPeer(peer):
+			return false
+		case record.Members != nil:
+			// A member that has vanished may still relay. The sweeps of earlier releases,
+			// which are not calibrated, never removed a departed peer from Members.
+			return record.Members.Contains(peer) && (isListed || s.settings.Calibrated)
+		default:
+			return isListed && !state.unreachable && (int(peer) < record.PeerCount || !state.joinedAt.After(latestJoin))
 		}
-		return hasJoined && !isExempt && (s.roster.Listed[peer] || state.leftAt.After(record.ReleasedAt))
 	})
 }

@@ -6,8 +6,13 @@ import (
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/pairs"
-	"gossipmap/snapshot"
 )
+
+// InstantGuard is the shortest time between the instant and the batch of a cited proof.
+const InstantGuard = 50 * time.Millisecond
+
+// usualProofCount is the capacity of a list of proofs that should need no heap allocation.
+const usualProofCount = 16
 
 // Proof is a probe whose marker can only have crossed the link from Source to Sink.
 // It is valid until the next event is applied.
@@ -27,11 +32,15 @@ func (p Proof) GetLayer() (measurement.BatchID, int) {
 	return p.getBatch().id, p.trial.layer.index
 }
 
-// IsBefore reports whether the proof's batch ended before instant.
-func (p Proof) IsBefore(instant time.Time) bool { return p.getBatch().checkedAt.Before(instant) }
+// IsBefore reports whether the proof's batch ended at least InstantGuard before instant.
+func (p Proof) IsBefore(instant time.Time) bool {
+	return instant.Sub(p.getBatch().checkedAt) >= InstantGuard
+}
 
-// IsAfter reports whether the proof's batch was released after instant.
-func (p Proof) IsAfter(instant time.Time) bool { return p.getBatch().releasedAt.After(instant) }
+// IsAfter reports whether the proof's batch was released at least InstantGuard after instant.
+func (p Proof) IsAfter(instant time.Time) bool {
+	return p.getBatch().releasedAt.Sub(instant) >= InstantGuard
+}
 
 func (p Proof) getBatch() *batch { return p.trial.layer.batch }
 
@@ -44,7 +53,7 @@ const (
 	ProvedOnce
 	// ProvedExclusively means that one of the proofs is exclusive.
 	ProvedExclusively
-	// ProvedTwice means that SelectIndependent succeeds.
+	// ProvedTwice means two independent proofs, whose absences may still await their horizon.
 	ProvedTwice
 )
 
@@ -58,21 +67,30 @@ func (s *State) GetProofStatus(history *History) ProofStatus {
 		finalStatus = ProvedExclusively
 	}
 	if history.status != finalStatus || history.statusGeneration != s.generation {
-		s.proofBuffer = s.AppendProofs(s.proofBuffer[:0], history)
-		history.status, history.statusGeneration = s.SummarizeProofs(s.proofBuffer), s.generation
+		history.status = s.SummarizeProofs(s.AppendProofs(make([]Proof, 0, usualProofCount), history))
+		history.statusGeneration, history.isConfirmed = s.generation, false
 	}
 	return history.status
 }
 
-// HasExclusiveFirstProof reports whether the pair has an exclusive proof before the instant.
-func (s *State) HasExclusiveFirstProof(history *History) bool {
-	s.proofBuffer = s.AppendProofs(s.proofBuffer[:0], history)
-	return slices.ContainsFunc(s.proofBuffer, func(proof Proof) bool { return proof.isExclusive() && proof.IsBefore(s.instant) })
+// IsConfirmed reports whether SelectCitations succeeds. It takes constant time once it does.
+func (s *State) IsConfirmed(link *History) bool {
+	if s.GetProofStatus(link) == ProvedTwice && !link.isConfirmed {
+		_, link.isConfirmed = s.SelectCitations(s.AppendConfirmedProofs(make([]Proof, 0, usualProofCount), link))
+	}
+	return link.isConfirmed
+}
+
+// HasFirstProof reports whether one of proofs can be the first proof of a published link.
+func (s *State) HasFirstProof(proofs []Proof) bool { return slices.ContainsFunc(proofs, s.canBeFirst) }
+
+func (s *State) canBeFirst(proof Proof) bool {
+	return proof.IsBefore(s.instant) && (proof.isExclusive() || s.GetRequiredFirstStatus() == ProvedOnce)
 }
 
 // SummarizeProofs returns the status that the proofs of one pair amount to.
 func (s *State) SummarizeProofs(proofs []Proof) ProofStatus {
-	switch _, found := s.SelectIndependent(proofs); {
+	switch _, found := s.selectIndependent(proofs, len(s.layers)); {
 	case found:
 		return ProvedTwice
 	case slices.ContainsFunc(proofs, Proof.isExclusive):
@@ -95,93 +113,16 @@ func (s *State) AppendProofs(proofs []Proof, history *History) []Proof {
 // as absent. The result predicts proofs for planning and is not evidence.
 func (s *State) AppendExpectedProofs(proofs []Proof, history *History, usable pairs.Set) []Proof {
 	for index := range history.current.trials {
-		tested := &history.current.trials[index]
-		if tested.sightingCount == 0 || tested.isIncidental {
-			continue
-		}
-		tested.isIndependent = tested.isIndependent || s.hasIndependentHolders(tested.marker)
-		if tested.isIndependent && (s.isCleared(tested) || usable != nil && !s.hasCarrierPath(tested, usable)) {
-			proofs = append(proofs, Proof{Probe: measurement.Probe{Source: tested.marker.source, Sink: tested.sink}, trial: tested})
+		if tested := &history.current.trials[index]; s.isProof(tested, usable) {
+			proofs = append(proofs, Proof{Probe: measurement.Probe{Source: history.A + history.B - tested.sink, Sink: tested.sink}, trial: tested})
 		}
 	}
 	return proofs
 }
 
-// hasIndependentHolders reports whether the holders are sinks that are pairwise absent.
-func (s *State) hasIndependentHolders(held *marker) bool {
-	if held.hasNonSinkHolder {
-		return false
-	}
-	for ; held.independentCount < len(held.holders); held.independentCount++ {
-		for _, earlier := range held.holders[:held.independentCount] {
-			if !s.wasAbsent(held.holders[held.independentCount], earlier, held.layer.batch) {
-				return false
-			}
-		}
-	}
-	return true
-}
-
-// Citation is a proof with the one observation of its sink's echo that a snapshot cites.
-type Citation struct {
-	Proof
-	sighting sighting
-}
-
-func (c Citation) getObserver() *observer { return &c.getBatch().observers[c.sighting.observerIndex] }
-
-// SelectIndependent returns a proof before the instant and a strict one after it, as seen by
-// two different probers. It prefers the latest first proof and the earliest second one.
-// With RequiresExclusiveProof, the second is exclusive.
-//
-// A star cannot be second: every link that closed before instant gets a second probe,
-// and a new link from its sink to any other holder would make that probe pass.
-func (s *State) SelectIndependent(proofs []Proof) (citations [2]Citation, found bool) {
-	for firstIndex := len(proofs) - 2; firstIndex >= 0; firstIndex-- {
-		first := proofs[firstIndex]
-		if !first.IsBefore(s.instant) {
-			continue
-		}
-		for _, second := range proofs[firstIndex+1:] {
-			if !second.IsAfter(s.instant) || !second.IsStrict() || s.RequiresExclusiveProof && !second.isExclusive() {
-				continue
-			}
-			if citations, found = selectProbers(first, second); found {
-				return citations, true
-			}
-		}
-	}
-	return citations, false
-}
-
-func selectProbers(first, second Proof) (citations [2]Citation, found bool) {
-	for _, firstSighting := range first.trial.sightings[:first.trial.sightingCount] {
-		for _, secondSighting := range second.trial.sightings[:second.trial.sightingCount] {
-			citations = [2]Citation{{Proof: first, sighting: firstSighting}, {Proof: second, sighting: secondSighting}}
-			if citations[0].getObserver().prober != citations[1].getObserver().prober {
-				return citations, true
-			}
-		}
-	}
-	return citations, false
-}
-
-// BuildEvidence returns the published form of citation. The echo causally follows the
-// release and precedes the check, so its estimated time is clamped to that interval.
-func (s *State) BuildEvidence(citation Citation) snapshot.Evidence {
-	applied, kind := citation.getBatch(), snapshot.ProofStar
-	if citation.IsStrict() {
-		kind = snapshot.ProofStrict
-	}
-	releasedAt := snapshot.NewTime(applied.releasedAt)
-	return snapshot.Evidence{
-		ObservationID: citation.getObserver().observationID,
-		BatchID:       applied.id,
-		Prober:        citation.getObserver().prober,
-		ReleasedAt:    releasedAt,
-		ObservedAt:    min(releasedAt+snapshot.Time(max(citation.sighting.observedAt, 0)), snapshot.NewTime(applied.checkedAt)),
-		Layer:         citation.trial.layer.index,
-		Source:        s.roster.Peers[citation.Source].ID,
-		Kind:          kind,
-	}
+// AppendConfirmedProofs is AppendProofs without the absences that await their horizon.
+func (s *State) AppendConfirmedProofs(proofs []Proof, history *History) []Proof {
+	all := s.AppendProofs(proofs, history)
+	confirmed := slices.DeleteFunc(all[len(proofs):], func(proof Proof) bool { return !s.isProofConfirmed(proof.trial) })
+	return all[:len(proofs)+len(confirmed)]
 }

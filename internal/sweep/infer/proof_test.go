@@ -46,24 +46,44 @@ func TestStrictProofRequiresEveryPossibleCarrierAccountedFor(t *testing.T) {
 	}
 }
 
-func TestStarIsRecognizedOnceItsSinksAreAbsent(t *testing.T) {
+func TestStarProvesEachSinkThatIsAbsentWithTheOtherHolders(t *testing.T) {
 	f := newFixture(t, 4)
 	f.runLayer(peers{0}, peers{1, 2, 3}, holders{1: 0, 2: 0, 3: 0})
-	assert.Equal(t, peers{1}, f.GetTable().GetNeighbors(0), "only the earliest holder is a candidate")
+	assert.Equal(t, peers{1}, f.GetTable().GetNeighbors(0), "nothing suggests that the source has many links")
+	assert.Len(t, f.AppendExpectedProofs(nil, f.GetHistory(0, 1), pairs.NewFullSet(4)), 1)
+	assert.Empty(t, f.AppendExpectedProofs(nil, f.GetHistory(0, 1), pairs.NewFullSet(3)))
 
-	f.showAbsent(1, 2, 3)
+	f.showAbsent(1, 2)
 	assert.Equal(t, infer.Unproved, f.getStatus(0, 1))
-	f.showAbsent(2, 3)
+	f.showAbsent(1, 3)
 	assert.Equal(t, infer.ProvedOnce, f.getStatus(0, 1))
 }
 
-func TestLaterHolderOfStarNeedsSecondTrial(t *testing.T) {
-	f := newFixture(t, 3)
-	f.showAbsent(1, 2)
-	for _, expected := range []infer.ProofStatus{infer.Unproved, infer.ProvedOnce} {
-		f.runLayer(peers{0}, peers{1, 2}, holders{1: 0, 2: 0})
-		assert.Equal(t, expected, f.getStatus(0, 2))
+func TestLaterHoldersOfHubAreCandidates(t *testing.T) {
+	const hub = 0
+	f := newFixture(t, 100)
+	for sink := peerIndex(10); sink < 20; sink++ {
+		f.passProbe(hub, sink)
 	}
+	f.passProbe(1, 3)
+	f.runLayer(peers{hub}, peers{1, 2, 3}, holders{1: hub, 2: hub, 3: hub})
+	assert.Equal(t, pairs.Undecided, f.GetTable().GetState(hub, 3), "it has a link to an earlier holder")
+	assert.Equal(t, pairs.Candidate, f.GetTable().GetState(hub, 2))
+	assert.Equal(t, infer.Unproved, f.getStatus(hub, 2))
+
+	f.showAbsent(2, 1, 3)
+	assert.Equal(t, infer.ProvedOnce, f.getStatus(hub, 2))
+	assert.Equal(t, infer.Unproved, f.getStatus(hub, 1))
+}
+
+func TestLinkBetweenHoldersVoidsStarEvenAfterItCloses(t *testing.T) {
+	f := newFixture(t, 3)
+	f.passProbe(1, 2)
+	f.runLayer(peers{0}, peers{1, 2}, holders{1: 0, 2: 0})
+	f.showAbsent(1, 2)
+	assert.Equal(t, infer.Unproved, f.getStatus(0, 1))
+	f.runLayer(peers{0}, peers{1, 2}, holders{1: 0, 2: 0})
+	assert.Equal(t, infer.ProvedOnce, f.getStatus(0, 1))
 }
 
 func TestUnstagedHolderVoidsStar(t *testing.T) {
@@ -168,7 +188,7 @@ func TestEvidenceTimeStaysBetweenReleaseAndCheck(t *testing.T) {
 	f.commitInstant()
 	f.passProbe(1, 0, shiftClocks(time.Minute))
 
-	citations, found := f.SelectIndependent(f.AppendProofs(nil, f.GetHistory(0, 1)))
+	citations, found := f.SelectCitations(f.AppendConfirmedProofs(nil, f.GetHistory(0, 1)))
 	require.True(t, found)
 	assert.Equal(t, snapshot.Evidence{
 		ObservationID: "0-1-p0", BatchID: 1, Prober: "p0", ReleasedAt: start, ObservedAt: start, Source: "0", Kind: snapshot.ProofStrict,

@@ -22,6 +22,12 @@ type sighting struct {
 	observedAt measurement.Microseconds
 }
 
+// sightings holds the first two of one hit: one of them differs from any one other prober.
+type sightings struct {
+	first [2]sighting
+	count uint8
+}
+
 // hit is a measurement.Hit in cluster time.
 type hit struct {
 	peer, source measurement.PeerIndex

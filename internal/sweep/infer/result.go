@@ -15,25 +15,33 @@ func (s *State) applyResult(result *measurement.Result) error {
 		return err
 	}
 	record := result.Batch
-	applied := s.addBatch(result)
+	s.applyHorizons(result)
 	responses, hits := mergeObservations(result, len(s.peers))
 	s.updateConditions(record, responses)
-	present := s.selectPresentPeers(record)
+	applied := s.addBatch(result)
+	present, replaceable := s.selectPresentPeers(record), s.SelectPeers(s.CanShowAbsence)
 	unconfirmed := pairs.NewSet(len(s.peers), record.Unconfirmed...)
 	outcomes, absences := make([]*layerOutcome, len(record.Layers)), make([]layerAbsences, len(record.Layers))
 	parallel.ProcessIndexes(len(outcomes), func(index int) {
 		outcomes[index] = newLayerOutcome(applied.layers[index], &record.Layers[index], len(responses), hits[index])
 		outcomes[index].findUnaccounted(present, responses)
-		sinks, sources := outcomes[index].findAbsences(responses, unconfirmed)
-		absences[index] = s.collectAbsences(sinks, sources, record.Layers[index].GetLevels(len(s.peers)))
+		sinks, sources := outcomes[index].findAbsences(responses, replaceable, unconfirmed)
+		levels := record.Layers[index].GetLevels(len(s.peers))
+		applied.layers[index].verdicts, absences[index] = newVerdicts(sinks, sources, levels), s.collectAbsences(sinks, sources, levels)
 	})
 	// All absences come first, because they narrow the choice of candidates.
-	s.applyAbsences(absences)
-	for _, outcome := range outcomes {
-		for _, held := range outcome.markers {
-			s.applyMarker(outcome, held)
+	if pending := s.applyAbsences(applied, absences); s.settings.AbsenceHorizon > 0 {
+		s.pending = append(s.pending, pending)
+		s.updateUnconfirmedPeers()
+	}
+	trials := make([][]trial, len(outcomes))
+	parallel.ProcessIndexes(len(outcomes), func(index int) { trials[index] = s.selectTrials(outcomes[index]) })
+	for _, layerTrials := range trials {
+		for _, added := range layerTrials {
+			s.addTrial(added)
 		}
 	}
+	s.detectRelays()
 	return nil
 }
 
@@ -69,12 +77,23 @@ func (s *State) checkResult(result *measurement.Result) error {
 		}
 		lists = append(lists, roles.Sources, roles.Sinks)
 	}
+	for _, observation := range result.Observations {
+		for _, horizon := range observation.Horizons {
+			if len(horizon.Held) != len(horizon.Peers) {
+				return fmt.Errorf("observation %s has a horizon record with %d peers and %d masks", observation.ID(), len(horizon.Peers), len(horizon.Held))
+			}
+			lists = append(lists, horizon.Peers)
+		}
+	}
 	return checkPeerIndexes(len(s.peers), lists...)
 }
 
 func (s *State) addBatch(result *measurement.Result) *batch {
 	record := result.Batch
-	applied := &batch{id: record.ID, number: len(s.batches), releasedAt: record.ReleasedAt, checkedAt: record.CheckedAt, members: record.Members}
+	applied := &batch{
+		id: record.ID, number: len(s.batches), firstLayerNumber: len(s.layers),
+		releasedAt: record.ReleasedAt, checkedAt: record.CheckedAt, members: record.Members,
+	}
 	if applied.isExclusive() {
 		s.members = record.Members
 		s.exclusiveBatchCount++
@@ -85,124 +104,7 @@ func (s *State) addBatch(result *measurement.Result) *batch {
 	for index := range record.Layers {
 		applied.layers = append(applied.layers, &layer{batch: applied, index: index})
 	}
-	s.batches = append(s.batches, applied)
+	s.batches, s.layers = append(s.batches, applied), append(s.layers, applied.layers...)
 	s.advanceTime(record.CheckedAt)
 	return applied
-}
-
-// layerAbsences holds the absence verdicts of one layer.
-type layerAbsences struct {
-	coverage *pairs.Coverage
-	// histories and candidates are those of the pairs in coverage.
-	histories  []*History
-	candidates []measurement.Probe
-}
-
-// collectAbsences finds the pairs of each sink with each source whose marker could
-// replace its decoy. It only reads the state, so calls may be concurrent.
-func (s *State) collectAbsences(sinks, sources pairs.Set, levels []uint8) layerAbsences {
-	found := layerAbsences{coverage: pairs.NewCoverage(sinks, sources, levels)}
-	for sink := range sinks.All() {
-		tested := found.coverage.GetPartners(sink)
-		for _, entry := range s.peers[sink].histories {
-			if tested.Contains(entry.partner) {
-				found.histories = append(found.histories, entry.history)
-			}
-		}
-		for _, neighbor := range s.table.GetNeighbors(sink) {
-			if tested.Contains(neighbor) {
-				found.candidates = append(found.candidates, measurement.Probe{Source: neighbor, Sink: sink})
-			}
-		}
-	}
-	return found
-}
-
-func (s *State) applyAbsences(layers []layerAbsences) {
-	coverages := make([]*pairs.Coverage, len(layers))
-	for index, absences := range layers {
-		coverages[index] = absences.coverage
-		for _, history := range absences.histories {
-			history.AbsenceCount++
-		}
-		for _, pair := range absences.candidates {
-			if s.table.GetState(pair.Source, pair.Sink) == pairs.Candidate { // unless an earlier layer refuted it
-				s.refuteCandidate(pair.Source, pair.Sink)
-			}
-		}
-	}
-	s.table.MarkAbsent(coverages...)
-}
-
-// applyMarker records a trial for each holder that probably has a link to the source.
-// Only the earliest holder reopens an absent pair: a later one may have a new link to
-// another holder instead.
-func (s *State) applyMarker(outcome *layerOutcome, held *marker) {
-	order := s.orderHolders(outcome, held)
-	for _, holder := range held.holders {
-		if !outcome.sinks.Contains(holder) {
-			continue
-		}
-		holding := outcome.getHolding(holder)
-		adjacentCount := s.countAdjacentHolders(outcome, held, holder)
-		switch {
-		case holding.isPossible:
-			if adjacentCount == 0 || holder == order.firstPossible || holding.isTarget || s.isOpen(held.source, holder) {
-				s.addTrial(holder, holding, adjacentCount == 0, holder == order.first)
-			}
-		case holder == order.first && (adjacentCount == 0 || order.possibleCount == 0):
-			s.addTrial(holder, holding, adjacentCount == 0, holder == order.first)
-		}
-	}
-}
-
-// holderOrder names the earliest holders of a marker. A holder is possible if it is
-// not absent with the source.
-type holderOrder struct {
-	first, firstPossible measurement.PeerIndex
-	possibleCount        int
-}
-
-// orderHolders finds the earliest holders and sets isPossible for each holder.
-func (s *State) orderHolders(outcome *layerOutcome, held *marker) holderOrder {
-	order := holderOrder{first: held.holders[0]}
-	for _, holder := range held.holders {
-		holding := outcome.getHolding(holder)
-		if holding.relayedAt < outcome.getHolding(order.first).relayedAt {
-			order.first = holder
-		}
-		if holding.isPossible = s.table.GetState(held.source, holder) != pairs.Absent; !holding.isPossible {
-			continue
-		}
-		if order.possibleCount == 0 || holding.relayedAt < outcome.getHolding(order.firstPossible).relayedAt {
-			order.firstPossible = holder
-		}
-		order.possibleCount++
-	}
-	return order
-}
-
-// countAdjacentHolders returns the number of other holders that are not absent with
-// holder. It stops counting at 2.
-func (s *State) countAdjacentHolders(outcome *layerOutcome, held *marker, holder measurement.PeerIndex) int {
-	if len(held.holders) == 1 {
-		return 0
-	}
-	count := 0
-	if s.table.GetUndecidedCount(holder) > 0 {
-		undecided := s.table.GetUndecided(holder)
-		for _, other := range held.holders {
-			if undecided.Contains(other) {
-				if count++; count == 2 {
-					return count
-				}
-			}
-		}
-	}
-	for _, neighbor := range s.table.GetNeighbors(holder) {
-		if outcome.getHolding(neighbor).marker == held {
-			count++
-		}
-	}
-	return min(count, 2)
 }

@@ -15,62 +15,72 @@ import (
 	"gossipmap/internal/sweep/pairs"
 )
 
-// State is what a sweep has learned. The zero value is the state before the first
-// event. Queries update caches, so no method is safe for concurrent use.
+// State is what a sweep has learned. A query updates the caches of the History that it is
+// given, so queries may be concurrent only if their histories differ.
 type State struct {
-	// RequiresExclusiveProof is Settings.ExclusiveChannels. It is set before the first event.
+	// RequiresExclusiveProof is Settings.ExclusiveChannels.
 	RequiresExclusiveProof bool
 
-	roster measurement.Roster
-	peers  []peerState
-	table  pairs.Table
-	// batches holds the applied results. A position in it is a batch number.
+	settings measurement.Settings
+	roster   measurement.Roster
+	peers    []peerState
+	table    pairs.Table
+	// failedPairs holds the histories with a failed run. openPairCount counts the open ones.
+	failedPairs   map[*History]struct{}
+	openPairCount int
+	changes       changeLog
+	// batches holds the applied results, and layers their layers. A position in batches is a batch number.
 	batches             []*batch
+	layers              []*layer
 	exclusiveBatchCount int
+	// pending holds the last batches, and unconfirmedPeers the union of their decidedPeers.
+	pending          []*pendingBatch
+	unconfirmedPeers pairs.Set
 	// members is that of the latest exclusive batch, or nil.
 	members *measurement.Membership
 	// exclusionError describes the first relay of an exclusive batch by a peer that is no member.
-	exclusionError               error
-	instant                      time.Time
-	now                          time.Time
-	isInstantAfterExclusiveBatch bool
-	// generation counts the events that could void earlier proofs.
-	generation  int32
-	proofBuffer []Proof
+	exclusionError  error
+	isRelayDetected bool
+	jitter          time.Duration
+	instant, now    time.Time
+	// generation counts the events that could void earlier proofs, and retractionCount
+	// those of them that retracted an absence.
+	generation, retractionCount int32
 }
 
-// Apply adds the next event. It rejects a malformed event and then changes nothing.
+// NewState returns the state of a sweep before its first event.
+func NewState(settings measurement.Settings) *State {
+	return &State{RequiresExclusiveProof: settings.ExclusiveChannels, settings: settings, failedPairs: make(map[*History]struct{})}
+}
+
+// Apply adds the next event. It rejects a malformed event and then changes nothing. A
+// result that reveals a hidden relay withdraws the instant.
 func (s *State) Apply(event measurement.Event) error {
 	switch {
 	case event.Roster != nil:
 		return s.applyRosterChange(event.Roster)
 	case event.Result != nil:
 		return s.applyResult(event.Result)
+	case event.Calibration != nil:
+		return s.applyCalibration(event.Calibration)
 	case event.Instant == nil:
-		return errors.New("event has no roster change, result or instant")
+		return errors.New("event has no roster change, result, calibration or instant")
 	case event.Instant.Before(s.instant):
 		return fmt.Errorf("instant %s follows instant %s", event.Instant.UTC(), s.instant.UTC())
 	}
-	s.instant, s.isInstantAfterExclusiveBatch = *event.Instant, s.exclusiveBatchCount > 0
-	s.generation++
-	s.advanceTime(s.instant)
+	s.setInstant(*event.Instant)
 	return nil
 }
 
-// WithdrawOpenInstant discards the instant if all exclusive batches follow it. The next
-// instant event replaces it, also in a replay that does not repeat this call.
-func (s *State) WithdrawOpenInstant() (isWithdrawn bool) {
-	if s.exclusiveBatchCount == 0 || s.HasExclusiveFirstPhase() {
-		return false
-	}
-	s.instant = time.Time{}
+func (s *State) setInstant(instant time.Time) {
+	s.instant = instant
 	s.generation++
-	return true
+	s.advanceTime(instant)
 }
 
 // AddHint makes an undecided pair a candidate link for the planner. It is not evidence.
 func (s *State) AddHint(a, b measurement.PeerIndex) {
-	if s.table.GetState(a, b) == pairs.Undecided {
+	if s.getState(a, b) == pairs.Undecided {
 		s.table.SetState(a, b, pairs.Candidate)
 	}
 }
@@ -106,11 +116,6 @@ func (s *State) GetExclusiveBatchCount() int { return s.exclusiveBatchCount }
 // CheckExclusion returns an error if a peer that is no member has relayed an exclusive
 // batch. Hidden relays may then have done so too.
 func (s *State) CheckExclusion() error { return s.exclusionError }
-
-// HasExclusiveFirstPhase reports whether an exclusive batch precedes the instant, or will.
-func (s *State) HasExclusiveFirstPhase() bool {
-	return s.exclusiveBatchCount > 0 && (!s.HasInstant() || s.isInstantAfterExclusiveBatch)
-}
 
 // HasInstant reports whether the instant is committed.
 func (s *State) HasInstant() bool { return !s.instant.IsZero() }

@@ -22,14 +22,18 @@ type (
 
 // fixture applies one-layer batches, ten seconds apart, to a state.
 type fixture struct {
-	infer.State
+	*infer.State
 	t         require.TestingT
 	now       time.Time
 	lastBatch measurement.BatchID
 }
 
 func newFixture(t require.TestingT, peerCount int) *fixture {
-	f := &fixture{t: t, now: time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)}
+	return newConfiguredFixture(t, peerCount, measurement.Settings{})
+}
+
+func newConfiguredFixture(t require.TestingT, peerCount int, settings measurement.Settings) *fixture {
+	f := &fixture{State: infer.NewState(settings), t: t, now: time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)}
 	f.joinPeers(peerCount)
 	return f
 }

@@ -50,6 +50,7 @@ func (r *Run) executeBatch(batch *measurement.Batch) *measurement.Result {
 			observePool(result.Observations[prober], &pools[position], position, indexes)
 		}
 	}
+	r.queryHorizons(result, pools)
 	unavailable := r.listUnavailable(r.Elapsed)
 	for _, peer := range batch.Unconfirmed {
 		if slices.Contains(unavailable, peer) {
@@ -105,7 +106,7 @@ func observePool(observation *measurement.Observation, observed *pool, position 
 	}
 	record := measurement.PeerRecord{Peer: indexes[position], RoundTrip: addLeg(proberLeg)}
 	for layer, held := range observed.versions {
-		if held.owner == position {
+		if held.isOwnAt(position, checkDelay) {
 			record.Held |= 1 << layer
 		} else if !observed.isSilent {
 			observation.Hits = append(observation.Hits, measurement.Hit{

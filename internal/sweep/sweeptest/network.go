@@ -25,8 +25,12 @@ type Peer struct {
 	// Hidden peers relay and are never listed. Silent peers relay nothing.
 	Hidden, Silent bool
 	// Offline is when the peer does not exist, and Disconnected when it relays without
-	// any prober connection.
-	Offline, Disconnected Interval
+	// any prober connection. During Delisted it is disconnected and not listed either.
+	Offline, Disconnected, Delisted Interval
+}
+
+func (p Peer) isUnavailable(elapsed time.Duration) bool {
+	return p.Offline.contains(elapsed) || p.Disconnected.contains(elapsed) || p.Delisted.contains(elapsed)
 }
 
 // Link joins the peers at positions A and B of Network.Peers, except during Closed.

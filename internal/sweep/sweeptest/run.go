@@ -50,6 +50,10 @@ type Run struct {
 	inFlight      []*measurement.Result
 	lastBatch     measurement.BatchID
 	hasRunControl bool
+	// untested holds the roster entries that no calibration has named.
+	untested []measurement.PeerIndex
+	// horizons holds the answers that the sinks of released batches will give at the horizon.
+	horizons []horizonAnswer
 }
 
 // NewRun prepares a sweep of network. previous may be nil.
@@ -84,6 +88,7 @@ func (r *Run) ReplaceEngine() error {
 func (r *Run) AdvanceUntil(elapsed time.Duration) bool {
 	for ; r.Elapsed < elapsed; r.Elapsed += batchPeriod {
 		r.readDirectory()
+		r.calibratePeers()
 		for len(r.inFlight) > 0 && r.inFlight[0].Batch.CheckedAt.Before(r.getTime()) {
 			r.applyEvent(measurement.Event{Result: r.inFlight[0]})
 			r.inFlight = r.inFlight[1:]
@@ -95,7 +100,7 @@ func (r *Run) AdvanceUntil(elapsed time.Duration) bool {
 		case step == sweep.StepProbe:
 			r.startBatch()
 		case len(r.inFlight) == 0:
-			r.applyEvent(measurement.Event{Instant: new(r.getTime())})
+			r.applyEvent(measurement.Event{Instant: new(r.engine.ChooseInstant(r.getTime()))})
 		}
 	}
 	return false
@@ -111,7 +116,7 @@ func (r *Run) applyEvent(event measurement.Event) {
 func (r *Run) readDirectory() {
 	var directory gossip.Directory
 	for position, peer := range r.network.Peers {
-		if !peer.Hidden && !peer.Offline.contains(max(0, r.Elapsed-directoryLag)) {
+		if crawledAt := max(0, r.Elapsed-directoryLag); !peer.Hidden && !peer.Offline.contains(crawledAt) && !peer.Delisted.contains(crawledAt) {
 			directory.Peers = append(directory.Peers, gossip.DirectoryEntry{ID: strconv.Itoa(position), Region: peer.Region})
 		}
 	}
@@ -122,16 +127,31 @@ func (r *Run) readDirectory() {
 	r.roster.Apply(change)
 	for _, joined := range change.Joined {
 		position, _ := strconv.Atoi(joined.ID) // formatted above
+		r.untested = append(r.untested, measurement.PeerIndex(len(r.positions)))
 		r.positions = append(r.positions, position)
 	}
 	r.applyEvent(measurement.Event{Roster: &change})
+}
+
+func (r *Run) calibratePeers() {
+	calibration := &measurement.Calibration{At: r.getTime()}
+	r.untested = slices.DeleteFunc(r.untested, func(peer measurement.PeerIndex) bool {
+		isAvailable := !r.network.Peers[r.positions[peer]].isUnavailable(r.Elapsed)
+		if isAvailable {
+			calibration.Peers = append(calibration.Peers, measurement.PeerCalibration{Peer: peer, Rules: measurement.PeerRules{FloodLimit: 10, ReplaceBumpPercent: 10}})
+		}
+		return isAvailable
+	})
+	if r.record.Settings.Calibrated && len(calibration.Peers) > 0 {
+		r.applyEvent(measurement.Event{Calibration: calibration})
+	}
 }
 
 // listUnavailable returns the peers that no prober could reach at one of the elapsed times.
 func (r *Run) listUnavailable(times ...time.Duration) []measurement.PeerIndex {
 	var unavailable []measurement.PeerIndex
 	for index, position := range r.positions {
-		if peer := r.network.Peers[position]; slices.ContainsFunc(times, peer.Offline.contains) || slices.ContainsFunc(times, peer.Disconnected.contains) {
+		if slices.ContainsFunc(times, r.network.Peers[position].isUnavailable) {
 			unavailable = append(unavailable, measurement.PeerIndex(index))
 		}
 	}

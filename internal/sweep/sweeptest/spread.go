@@ -23,6 +23,12 @@ func (v version) canReplace(held version) bool {
 	return v.role == measurement.RoleSource && held.role == measurement.RoleSink && v.level >= held.level
 }
 
+// isOwnAt reports whether the peer at position, whose final version is v, held its own
+// version at the given time after the release.
+func (v version) isOwnAt(position int, at time.Duration) bool {
+	return v.owner == position || v.storedAt > at
+}
+
 // frame carries the sender's versions of all layers, or none if a prober sent it.
 type frame struct {
 	arrival  time.Duration

@@ -17,15 +17,12 @@ func (a *Assessment) ChooseOrigins(usable []measurement.PeerIndex, random *rand.
 	if len(usable) == 0 {
 		return nil
 	}
-	entries := a.state.GetRoster().Peers
+	entries := a.GetRoster().Peers
 	region := entries[usable[random.IntN(len(usable))]].Region
 	if random.IntN(2) == 0 {
 		region = a.chooseRegionUniformly(usable, random)
 	}
 	regional := slices.DeleteFunc(usable, func(peer measurement.PeerIndex) bool { return entries[peer].Region != region })
-	if a.IsRepeating() && random.IntN(2) == 0 && slices.ContainsFunc(regional, a.isFlagged) {
-		regional = slices.DeleteFunc(regional, func(peer measurement.PeerIndex) bool { return !a.isFlagged(peer) })
-	}
 	random.Shuffle(len(regional), func(i, j int) { regional[i], regional[j] = regional[j], regional[i] })
 	return slices.Sorted(slices.Values(regional[:max(1, int(originShare*float64(len(regional))))]))
 }
@@ -33,7 +30,7 @@ func (a *Assessment) ChooseOrigins(usable []measurement.PeerIndex, random *rand.
 func (a *Assessment) chooseRegionUniformly(usable []measurement.PeerIndex, random *rand.Rand) string {
 	regions := make([]string, len(usable))
 	for index, peer := range usable {
-		regions[index] = a.state.GetRoster().Peers[peer].Region
+		regions[index] = a.GetRoster().Peers[peer].Region
 	}
 	slices.Sort(regions)
 	regions = slices.Compact(regions)

@@ -1,0 +1,117 @@
+package infer
+
+import (
+	"iter"
+	"slices"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/pairs"
+)
+
+type historyEntry struct {
+	partner measurement.PeerIndex
+	history *History
+}
+
+// GetHistory returns the history of the pair a-b, or nil if it has none.
+func (s *State) GetHistory(a, b measurement.PeerIndex) *History {
+	if position, found := s.findHistory(a, b); found {
+		return s.peers[a].histories[position].history
+	}
+	return nil
+}
+
+// Histories iterates over all histories in ascending order of A, then B.
+func (s *State) Histories() iter.Seq[*History] {
+	return func(yield func(*History) bool) {
+		for peer := range s.peers {
+			for _, entry := range s.peers[peer].histories {
+				if int(entry.partner) > peer && !yield(entry.history) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s *State) isOpen(a, b measurement.PeerIndex) bool {
+	history := s.GetHistory(a, b)
+	return history != nil && history.IsOpen()
+}
+
+func (s *State) findHistory(peer, partner measurement.PeerIndex) (position int, found bool) {
+	return slices.BinarySearchFunc(s.peers[peer].histories, partner, func(entry historyEntry, target measurement.PeerIndex) int {
+		return int(entry.partner - target)
+	})
+}
+
+// addTrial records a trial and makes its pair a candidate link.
+func (s *State) addTrial(added trial) {
+	source := added.marker.source
+	history := s.GetHistory(source, added.sink)
+	if history == nil {
+		history = &History{A: min(source, added.sink), B: max(source, added.sink)}
+	}
+	s.changes.addHistory(history)
+	if history.IsOpen() {
+		history.addTrial(added, false)
+		return
+	}
+	history.addTrial(added, s.getState(source, added.sink) == pairs.Absent)
+	s.indexHistory(history, false)
+}
+
+// addAbsence records a verdict on a pair that the table already calls absent.
+func (s *State) addAbsence(history *History, applied *batch) {
+	wasOpen := history.IsOpen()
+	s.changes.addHistory(history)
+	for index := range history.current.trials {
+		tested := s.refreshTrial(&history.current.trials[index])
+		tested.isDirect = tested.isDirect || s.isAbsentWithHolders(tested, nil)
+	}
+	if history.addAbsence(applied); wasOpen {
+		s.indexHistory(history, true)
+	}
+}
+
+// rebuildHistories undoes the effect of the retracted verdicts of sinks on their histories.
+func (s *State) rebuildHistories(sinks pairs.Set) {
+	for sink := range sinks.All() {
+		for _, entry := range slices.Clone(s.peers[sink].histories) {
+			isRebuilt := entry.partner < sink && sinks.Contains(entry.partner)
+			if history := entry.history; !isRebuilt && (len(history.failedRuns) > 0 || history.IsReopened()) {
+				wasOpen := history.IsOpen()
+				s.changes.addHistory(history)
+				history.replayVerdicts(s.layers)
+				s.indexHistory(history, wasOpen)
+			}
+		}
+	}
+}
+
+// indexHistory updates the table, the counts and the indexes after history has changed.
+// A history without a run is deleted.
+func (s *State) indexHistory(history *History, wasOpen bool) {
+	openChange, hasFailedRun := 0, len(history.failedRuns) > 0
+	if history.IsOpen() && !wasOpen {
+		openChange = 1
+		s.table.SetState(history.A, history.B, pairs.Candidate)
+	} else if wasOpen && !history.IsOpen() {
+		openChange = -1
+		s.table.SetState(history.A, history.B, pairs.Absent)
+	}
+	s.openPairCount += openChange
+	if delete(s.failedPairs, history); hasFailedRun {
+		s.failedPairs[history] = struct{}{}
+	}
+	for _, ends := range [2][2]measurement.PeerIndex{{history.A, history.B}, {history.B, history.A}} {
+		peer := &s.peers[ends[0]]
+		peer.openPairCount += openChange
+		peer.hasFailedRun = peer.hasFailedRun || hasFailedRun
+		if position, found := s.findHistory(ends[0], ends[1]); !found {
+			peer.histories = slices.Insert(peer.histories, position, historyEntry{partner: ends[1], history: history})
+		} else if !history.IsOpen() && !hasFailedRun {
+			peer.histories = slices.Delete(peer.histories, position, position+1)
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package infer
+
+import (
+	"slices"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/pairs"
+)
+
+// recheck tracks the absences that make a star a second proof: the sink with each other
+// holder, in a batch that was released after the star's check. A link between two
+// holders that opened since their earlier absence would fail that test.
+type recheck struct {
+	// missing holds the holders without such an absence in the first layerCount layers.
+	missing    []measurement.PeerIndex
+	layerCount int
+	// isRequested is true if the pairs of missing have been made undecided in the table.
+	isRequested bool
+}
+
+// updateRecheck returns the recheck of star, advanced over the layers that it has not read.
+func (s *State) updateRecheck(star *trial) *recheck {
+	if star.recheck == nil {
+		star.recheck = &recheck{missing: star.listOtherHolders(), layerCount: star.layer.batch.firstLayerNumber}
+	}
+	r := star.recheck
+	for ; len(r.missing) > 0 && r.layerCount < len(s.layers); r.layerCount++ {
+		if later := s.layers[r.layerCount]; later.batch.releasedAt.After(star.layer.batch.checkedAt) {
+			r.missing = later.verdicts.deletePartners(star.sink, r.missing)
+		}
+	}
+	if len(r.missing) == 0 {
+		r.missing = nil
+	}
+	return r
+}
+
+// isRechecked reports whether the first layerCount layers make star a second proof.
+func (s *State) isRechecked(star *trial, layerCount int) bool {
+	return !s.settings.StrictProofs && len(s.updateRecheck(star).missing) == 0 && star.recheck.layerCount <= layerCount
+}
+
+// CountMissingRechecks reports whether absences among usable peers can make a star of
+// link its second proof, and returns the lowest number of absences that suffices.
+func (s *State) CountMissingRechecks(link *History, usable pairs.Set) (count int, isPossible bool) {
+	if star := s.findRecheckableStar(link, usable); star != nil {
+		return len(star.recheck.missing), true
+	}
+	return 0, false
+}
+
+// RequestRechecks makes the pairs that CountMissingRechecks counts undecided in the table,
+// so that the planner tests them again, and reports whether that is possible. It changes no
+// conclusion. It must be repeated after each event, which can retract a recheck.
+func (s *State) RequestRechecks(link *History, usable pairs.Set) bool {
+	star := s.findRecheckableStar(link, usable)
+	if star == nil || star.recheck.isRequested {
+		return star != nil
+	}
+	star.recheck.isRequested = true
+	for _, holder := range star.recheck.missing {
+		if s.table.GetState(star.sink, holder) == pairs.Absent {
+			s.table.SetState(star.sink, holder, pairs.Undecided)
+			s.peers[star.sink].hasRecheckRequest, s.peers[holder].hasRecheckRequest = true, true
+		}
+	}
+	return true
+}
+
+func (s *State) findRecheckableStar(link *History, usable pairs.Set) (best *trial) {
+	if s.settings.StrictProofs {
+		return nil
+	}
+	isUnusable := func(peer measurement.PeerIndex) bool { return !usable.Contains(peer) }
+	proofs := s.AppendExpectedProofs(make([]Proof, 0, usualProofCount), link, usable)
+	for index, star := range proofs {
+		if _, found := s.selectFirstProof(proofs[:index], star); !found || star.IsStrict() {
+			continue
+		}
+		missing := s.updateRecheck(star.trial).missing
+		isImpossible := slices.ContainsFunc(missing, func(holder measurement.PeerIndex) bool {
+			return isUnusable(holder) || isUnusable(star.Sink) || s.table.GetState(star.Sink, holder) == pairs.Candidate
+		})
+		if !isImpossible && (best == nil || len(missing) < len(best.recheck.missing)) {
+			best = star.trial
+		}
+	}
+	return best
+}
+
+// getState returns the state of the pair a-b without the effect of RequestRechecks.
+func (s *State) getState(a, b measurement.PeerIndex) pairs.State {
+	state := s.table.GetState(a, b)
+	if state == pairs.Undecided && s.peers[a].hasRecheckRequest && s.peers[b].hasRecheckRequest && areAllAbsent(s.layers, a, b) {
+		return pairs.Absent
+	}
+	return state
+}

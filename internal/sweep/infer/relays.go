@@ -1,0 +1,117 @@
+package infer
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/pairs"
+)
+
+const (
+	// smallNetworkLinkCount is the size below which about ten links change in a sweep.
+	smallNetworkLinkCount = 10000
+	// Churn does not explain the failed pairs of a peer if they are at least
+	// minFailedPairCount, and more than one for every failedPairDegreeRatio of its links.
+	minFailedPairCount    = 3
+	failedPairDegreeRatio = 8
+)
+
+// relaySigns counts the pairs of one peer that suggest an adjacent hidden relay.
+type relaySigns struct {
+	intermittentCount int
+	// failedCount is the number of pairs that passed only in open batches and then failed.
+	failedCount int
+}
+
+// IsRelayDetected reports whether the sweep has had evidence of a hidden relay.
+// docs/hidden-relays.md states the criteria.
+func (s *State) IsRelayDetected() bool { return s.isRelayDetected }
+
+// IsChurnRare reports whether the network is so small that hardly any link opens or
+// closes during a sweep. A single irregular pair is then significant.
+func (s *State) IsChurnRare() bool { return s.openPairCount < smallNetworkLinkCount }
+
+// GetRequiredFirstStatus returns the status that each link needs before the instant. If
+// it is too low, a relay could supply the first proof of a link that opens later.
+func (s *State) GetRequiredFirstStatus() ProofStatus {
+	if s.isRelayDetected && s.settings.ExclusiveChannels {
+		return ProvedExclusively
+	}
+	return ProvedOnce
+}
+
+// CountFollowUps returns the number of further probes of a refuted pair that would tell
+// a closed link, which does not pass again, from a path through a hidden relay.
+func (s *State) CountFollowUps(refuted *History) int {
+	if s.isRelayDetected || len(refuted.failedRuns) == 0 || s.IsIntermittent(refuted, true) {
+		return 0
+	}
+	return max(0, ClosedAbsenceCount-int(refuted.absenceCount))
+}
+
+// detectRelays sets isRelayDetected, and withdraws an instant whose first proofs no longer suffice.
+// It disregards the batches whose failures a retraction or a joiner can still explain.
+func (s *State) detectRelays() {
+	if s.isRelayDetected {
+		return
+	}
+	settledCount := sort.Search(len(s.batches)-len(s.pending), func(number int) bool { return s.now.Sub(s.batches[number].releasedAt) < joinLag })
+	for peer, signs := range s.countRelaySigns(settledCount) {
+		// One intermittent pair alone can be a link that opened and closed within seconds.
+		isCluster := signs.intermittentCount >= 2 || signs.intermittentCount == 1 && s.IsChurnRare()
+		s.isRelayDetected = s.isRelayDetected || isCluster || s.hasManyFailedPairs(peer, signs)
+	}
+	s.isRelayDetected = s.isRelayDetected || s.SelectPeers(s.WasUnreachable).Count() > 0
+	if s.GetRequiredFirstStatus() == ProvedExclusively {
+		s.setInstant(time.Time{})
+	}
+}
+
+// countRelaySigns returns the signs in the first batchCount batches, for each peer that has any.
+func (s *State) countRelaySigns(batchCount int) map[measurement.PeerIndex]relaySigns {
+	counts := make(map[measurement.PeerIndex]relaySigns)
+	for history := range s.failedPairs {
+		isIntermittent := s.isIntermittent(history, passFilter{strictOnly: !s.isRelayDetected, batchCount: batchCount})
+		hasFailed := slices.ContainsFunc(history.failedRuns, func(failed failedRun) bool {
+			return failed.refutedBy.number < batchCount && !failed.hasExclusivePass() && s.hasUnexplainedPass(&failed.run, passFilter{batchCount: batchCount})
+		})
+		for _, peer := range [2]measurement.PeerIndex{history.A, history.B} {
+			signs := counts[peer]
+			if isIntermittent {
+				signs.intermittentCount++
+			}
+			if hasFailed {
+				signs.failedCount++
+			}
+			counts[peer] = signs
+		}
+	}
+	return counts
+}
+
+func (s *State) hasManyFailedPairs(peer measurement.PeerIndex, signs relaySigns) bool {
+	return signs.failedCount >= minFailedPairCount && signs.failedCount*failedPairDegreeRatio > s.peers[peer].openPairCount
+}
+
+// EstimateRelayCount returns the number of hidden relays, or 0 if none is detected. It
+// assumes that they have the mean degree of the mapped peers.
+func (s *State) EstimateRelayCount(mapped pairs.Set) float64 {
+	if !s.isRelayDetected || mapped.Count() == 0 {
+		return 0
+	}
+	counts := s.countRelaySigns(len(s.batches))
+	var degreeSum, unaffectedCount float64
+	for peer := range mapped.All() {
+		degreeSum += float64(s.peers[peer].openPairCount)
+		if counts[peer].intermittentCount == 0 && counts[peer].failedCount < 2 { // one is probably a link that closed
+			unaffectedCount++
+		}
+	}
+	// The number of relays at a peer is about Poisson, and an unaffected peer has none.
+	peerCount := float64(mapped.Count())
+	relaysPerPeer := math.Log(peerCount / max(unaffectedCount, 0.5))
+	return max(relaysPerPeer*peerCount*peerCount/max(degreeSum, peerCount), float64(s.SelectPeers(s.WasUnreachable).Count()), 1)
+}

@@ -1,0 +1,88 @@
+package infer
+
+import (
+	"slices"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/pairs"
+)
+
+// trial is a sink's echo of a marker. It is a pass if it is direct.
+type trial struct {
+	marker *marker
+	// layer and isSoleHolder repeat what marker holds. A survey of all pairs then needs
+	// no cache miss for each marker.
+	layer     *layer
+	sightings sightings
+	sink      measurement.PeerIndex
+
+	// The next four fields cache what follows from the absences, as of retractionCount.
+	recheck *recheck
+	// absentHolderCount is the length of the prefix of the holders that is absent with sink.
+	absentHolderCount int32
+	// clearedCount is the layer's unaccountedCount at which no unaccounted peer
+	// could have carried the marker.
+	clearedCount    int32
+	retractionCount int32
+	// areHoldersConfirmed is true once sink has a confirmed absence with every other holder.
+	areHoldersConfirmed bool
+
+	isSoleHolder bool
+	// isDirect is true if the sink was absent with every other holder, as known at the
+	// time or when the pair was refuted.
+	isDirect bool
+}
+
+func (t *trial) listOtherHolders() []measurement.PeerIndex {
+	return slices.DeleteFunc(slices.Clone(t.marker.holders), func(holder measurement.PeerIndex) bool { return holder == t.sink })
+}
+
+// refreshTrial discards what tested has cached before the latest retraction, and returns it.
+func (s *State) refreshTrial(tested *trial) *trial {
+	if tested.retractionCount != s.retractionCount {
+		tested.recheck, tested.absentHolderCount, tested.clearedCount, tested.retractionCount = nil, 0, 0, s.retractionCount
+	}
+	return tested
+}
+
+// isProof reports whether the marker can only have come from its source, if the undecided
+// pairs among presumedAbsent, which may be nil, are absent.
+func (s *State) isProof(tested *trial, presumedAbsent pairs.Set) bool {
+	if tested.sightings.count == 0 || !s.isAbsentWithHolders(s.refreshTrial(tested), presumedAbsent) {
+		return false
+	}
+	return s.isCleared(tested) || presumedAbsent != nil && !s.hasCarrierPath(tested, func(a, b measurement.PeerIndex) bool {
+		return s.isPresumedAbsent(a, b, presumedAbsent) || s.wasAbsent(a, b, tested.layer.batch)
+	})
+}
+
+func (s *State) isPresumedAbsent(a, b measurement.PeerIndex, presumedAbsent pairs.Set) bool {
+	return presumedAbsent.Contains(a) && presumedAbsent.Contains(b) && s.table.GetState(a, b) == pairs.Undecided
+}
+
+// isAbsentWithHolders reports whether all holders are sinks, and absent with the trial's sink.
+func (s *State) isAbsentWithHolders(tested *trial, presumedAbsent pairs.Set) bool {
+	if tested.isSoleHolder {
+		return true
+	}
+	holders := tested.marker.holders
+	for index := tested.absentHolderCount; int(index) < len(holders); index++ {
+		if s.wasAbsent(tested.sink, holders[index], tested.layer.batch) {
+			if index == tested.absentHolderCount {
+				tested.absentHolderCount++
+			}
+		} else if !s.isPresumedAbsent(tested.sink, holders[index], presumedAbsent) {
+			return false
+		}
+	}
+	return !tested.marker.hasNonSinkHolder
+}
+
+// isProofConfirmed reports whether a proof needs only absences that are past their horizon.
+func (s *State) isProofConfirmed(proof *trial) bool {
+	proof.areHoldersConfirmed = proof.areHoldersConfirmed || proof.isSoleHolder || !s.unconfirmedPeers.Contains(proof.sink) ||
+		areAllAbsent(s.getConfirmedLayers(), proof.sink, proof.listOtherHolders()...)
+	return proof.areHoldersConfirmed && (proof.layer.unaccountedCount == 0 || !s.hasCarrierPath(proof, func(a, b measurement.PeerIndex) bool {
+		return s.wasAbsent(a, b, proof.layer.batch) && s.isAbsenceConfirmed(a, b)
+	}))
+}

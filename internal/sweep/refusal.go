@@ -1,0 +1,57 @@
+package sweep
+
+import (
+	"errors"
+	"fmt"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/infer"
+)
+
+// isRefusalCertain reports whether BuildSnapshot will fail after any further events.
+func (e *Engine) isRefusalCertain() bool { return e.checkAssumptions() != nil }
+
+// checkAssumptions returns an error if the events contradict what the proofs rest on.
+func (e *Engine) checkAssumptions() error {
+	if e.eventError != nil {
+		return fmt.Errorf("the sweep has a malformed event: %w", e.eventError)
+	}
+	if err := e.state.CheckExclusion(); err != nil {
+		return fmt.Errorf("%w; if peers do not expire channels, set exclusive_channels to false, which waives the defense against hidden relays", err)
+	}
+	if limit := e.record.Settings.MaxFalseLinks; e.isDefenseWaived() && e.state.IsRelayDetected() && limit < falseLinksPerRelay {
+		return fmt.Errorf("a hidden relay was detected, and without exclusive channels it is expected to leave %g false links, which exceeds max_false_links (%g)",
+			falseLinksPerRelay, limit)
+	}
+	return nil
+}
+
+// checkMeasurements returns an error if the sweep measured too little to be a map.
+func (e *Engine) checkMeasurements() error {
+	if !e.state.HasInstant() {
+		return errors.New("the sweep has no instant")
+	}
+	if e.countPeers(e.state.HasEchoed) == 0 {
+		return fmt.Errorf("none of the %d listed peers echoed a marked message", e.state.GetRoster().CountListed())
+	}
+	listedCount := e.countPeers(e.isListedPeer)
+	for condition, description := range map[infer.Condition]string{ // at most one has a majority
+		infer.Unreachable: "answer no prober", infer.Silent: "have stopped relaying", infer.Excluded: "have shown no replacement",
+	} {
+		count := e.countPeers(func(peer measurement.PeerIndex) bool {
+			return e.isListedPeer(peer) && e.state.GetCondition(peer) == condition && (condition != infer.Silent || e.state.HasEchoed(peer))
+		})
+		if 2*count > listedCount {
+			return fmt.Errorf("%d of the %d listed peers %s", count, listedCount, description)
+		}
+	}
+	return nil
+}
+
+func (e *Engine) isListedPeer(peer measurement.PeerIndex) bool {
+	return e.state.GetRoster().Listed[peer] && e.state.IsPeer(peer)
+}
+
+func (e *Engine) countPeers(predicate func(measurement.PeerIndex) bool) int {
+	return e.state.SelectPeers(predicate).Count()
+}
