@@ -1,6 +1,11 @@
 package sweep
 
-import "gossipmap/internal/measurement"
+import (
+	"fmt"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/snapshot"
+)
 
 // falseLinksPerRelay is the number of false links that one hidden relay is expected to
 // leave if the defense is waived. journal/hidden-relays.md has the measured rates.
@@ -8,13 +13,20 @@ const falseLinksPerRelay = 4.0
 
 func (e *Engine) isDefenseWaived() bool { return !e.record.Settings.ExclusiveChannels }
 
-// estimateRelayRisk returns the number of hidden relays, and of the false links that they leave.
-func (e *Engine) estimateRelayRisk() (relayCount, falseLinkCount float64) {
-	relayCount = e.state.EstimateRelayCount(e.state.SelectPeers(func(peer measurement.PeerIndex) bool {
+// estimateRisk returns the estimates of a map of links, or an error if they exceed max_false_links.
+func (e *Engine) estimateRisk(links []provedLink) (snapshot.Coverage, error) {
+	relayCount := e.state.EstimateRelayCount(e.state.SelectPeers(func(peer measurement.PeerIndex) bool {
 		return e.state.IsMeasurable(peer) && e.state.HasEchoed(peer)
 	}))
+	relayedCount, reopenedCount := 0.0, e.estimateReopenedLinks(links)
 	if e.isDefenseWaived() {
-		return relayCount, relayCount * falseLinksPerRelay
+		relayedCount = relayCount * falseLinksPerRelay
 	}
-	return relayCount, 0
+	coverage := snapshot.Coverage{EstimatedHiddenRelays: relayCount, ExpectedFalseLinks: relayedCount + reopenedCount}
+	if limit := e.record.Settings.MaxFalseLinks; coverage.ExpectedFalseLinks > limit {
+		return coverage, fmt.Errorf("the map is expected to have %.3g false links, which exceeds max_false_links (%g): "+
+			"%.3g through about %.0f hidden relays, and %.3g that closed and reopened around the instant",
+			coverage.ExpectedFalseLinks, limit, relayedCount, relayCount, reopenedCount)
+	}
+	return coverage, nil
 }

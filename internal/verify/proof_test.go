@@ -2,6 +2,7 @@ package verify_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,8 +26,8 @@ const (
 // linkFixture is a map with the one link s-t, built without the engine.
 type linkFixture struct {
 	archive
-	// first is the result with the first proof, and middle a result between the proofs.
-	first, middle *measurement.Result
+	// first and last are the results with the proofs, and middle is a result between them.
+	first, middle, last *measurement.Result
 }
 
 func newLinkFixture() *linkFixture {
@@ -43,7 +44,7 @@ func newLinkFixture() *linkFixture {
 	f.middle.Batch.Unconfirmed = []measurement.PeerIndex{peerX}
 	f.Window.Instant = snapshot.NewTime(f.getTime())
 	f.events = append(f.events, measurement.Event{Instant: new(f.getTime())})
-	f.addProof()
+	f.last = f.addProof()
 	f.Window.End, f.Coverage.UndecidedPairCount = snapshot.NewTime(f.getTime().Add(time.Hour)), 5
 	return f
 }
@@ -102,10 +103,7 @@ func TestProofDefinitions(t *testing.T) {
 	failMiddleProbe := func(f *linkFixture) { f.middle.Batch.Layers[0] = f.first.Batch.Layers[0] }
 	raiseSinkLevel := func(f *linkFixture) { f.middle.Batch.Layers[0].SinkLevels = []uint8{1} }
 	removeSourceEcho := func(f *linkFixture) { f.middle.Observations[0].Peers[source].Echoed = 0 }
-	for name, test := range map[string]struct {
-		modifications []modification
-		expectedError string
-	}{
+	runRuleTests(t, ruleTests{
 		"two strict proofs":            {},
 		"echo after the check":         {[]modification{delayEcho}, "has no echo"},
 		"strict with two holders":      {[]modification{addSink, addHolder, showAbsent(sink, peerX)}, "not strict"},
@@ -122,9 +120,20 @@ func TestProofDefinitions(t *testing.T) {
 		"path of two unaccounted peers": {
 			[]modification{removeResponse(peerX), removeResponse(peerY), showAbsent(source, peerX), showAbsent(sink, peerY)}, `through peer "y"`,
 		},
-	} {
+	})
+}
+
+type ruleTests map[string]struct {
+	modifications []modification
+	expectedError string
+}
+
+// runRuleTests applies common, and then the modifications of each test, to a new linkFixture.
+func runRuleTests(t *testing.T, tests ruleTests, common ...modification) {
+	t.Helper()
+	for name, test := range tests {
 		f := newLinkFixture()
-		for _, modify := range test.modifications {
+		for _, modify := range slices.Concat(common, test.modifications) {
 			modify(f)
 		}
 		if err := verify.CheckSnapshot(f.Snapshot, f.listEvents()); test.expectedError == "" {

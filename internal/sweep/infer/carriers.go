@@ -12,31 +12,43 @@ import (
 // from which more of them can be reached has no proof.
 const maxCarrierCount = 32
 
+// absenceRule selects the pairs that count as absent. The zero value selects those with a verdict.
+type absenceRule struct {
+	// presumedAbsent adds the undecided pairs among its members.
+	presumedAbsent pairs.Set
+	// confirmedOnly removes the pairs whose verdicts all await their horizon.
+	confirmedOnly bool
+}
+
+func (s *State) countsAsAbsent(a, b measurement.PeerIndex, during *batch, rule absenceRule) bool {
+	return s.isPresumedAbsent(a, b, rule.presumedAbsent) || s.wasAbsent(a, b, during) && (!rule.confirmedOnly || s.isAbsenceConfirmed(a, b))
+}
+
 // isCleared reports whether no unaccounted peer could have carried the marker of a
 // refreshed trial to its sink. The answer is cached until the layer gains an unaccounted peer.
 func (s *State) isCleared(tested *trial) bool {
 	count := tested.layer.unaccountedCount
-	if tested.clearedCount != count && !s.hasCarrierPath(tested, func(a, b measurement.PeerIndex) bool { return s.wasAbsent(a, b, tested.layer.batch) }) {
+	if tested.clearedCount != count && !s.hasCarrierPath(tested, absenceRule{}) {
 		tested.clearedCount = count
 	}
 	return tested.clearedCount == count
 }
 
 // hasCarrierPath reports whether a path from another holder of the marker to the sink
-// could consist of unaccounted peers. Any pair for which isAbsent is false can be an edge.
-func (s *State) hasCarrierPath(tested *trial, isAbsent func(a, b measurement.PeerIndex) bool) bool {
+// could consist of unaccounted peers. Any pair that is not absent by rule can be an edge.
+func (s *State) hasCarrierPath(tested *trial, rule absenceRule) bool {
 	held, applied := tested.marker, tested.layer
 	if applied.unaccounted.Contains(held.source) || applied.unaccounted.Contains(tested.sink) {
 		return true
 	}
 	reached := append(make([]measurement.PeerIndex, 0, maxCarrierCount+1), tested.sink)
 	for index := 0; index < len(reached); index++ {
-		for carrier := range s.listPossibleNeighbors(reached[index], applied.unaccounted) {
-			if isAbsent(reached[index], carrier) || slices.Contains(reached, carrier) {
+		for carrier := range s.listPossibleNeighbors(reached[index], applied.unaccounted, rule) {
+			if s.countsAsAbsent(reached[index], carrier, applied.batch, rule) || slices.Contains(reached, carrier) {
 				continue
 			}
 			couldSend := func(holder measurement.PeerIndex) bool {
-				return holder != tested.sink && !isAbsent(carrier, holder)
+				return holder != tested.sink && !s.countsAsAbsent(carrier, holder, applied.batch, rule)
 			}
 			if len(reached) > maxCarrierCount || couldSend(held.source) || slices.ContainsFunc(held.holders, couldSend) {
 				return true
@@ -47,15 +59,22 @@ func (s *State) hasCarrierPath(tested *trial, isAbsent func(a, b measurement.Pee
 	return false
 }
 
-// listPossibleNeighbors iterates over the members of within that are not absent with peer.
-func (s *State) listPossibleNeighbors(peer measurement.PeerIndex, within pairs.Set) iter.Seq[measurement.PeerIndex] {
+// listPossibleNeighbors iterates over members of within, among them all that are not absent with peer by rule.
+func (s *State) listPossibleNeighbors(peer measurement.PeerIndex, within pairs.Set, rule absenceRule) iter.Seq[measurement.PeerIndex] {
 	return func(yield func(measurement.PeerIndex) bool) {
 		for _, neighbor := range s.table.GetNeighbors(peer) {
 			if within.Contains(neighbor) && !yield(neighbor) {
 				return
 			}
 		}
-		if s.table.GetUndecidedCount(peer) > 0 {
+		for _, entry := range s.peers[peer].histories { // a link may have closed since
+			if within.Contains(entry.partner) && !entry.history.IsOpen() && !yield(entry.partner) {
+				return
+			}
+		}
+		if rule.confirmedOnly {
+			s.UnconfirmedAmong(peer, within)(yield)
+		} else if s.table.GetUndecidedCount(peer) > 0 {
 			s.table.UndecidedAmong(peer, within)(yield)
 		}
 	}

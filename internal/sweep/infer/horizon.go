@@ -36,9 +36,11 @@ func (s *State) UnconfirmedAmong(peer measurement.PeerIndex, within pairs.Set) i
 		return undecided
 	}
 	partners := pairs.NewSet(len(s.peers), slices.Collect(undecided)...)
-	addMembers(partners, s.unconfirmedPeers)
+	for index := range min(len(within), len(s.unconfirmedPeers)) {
+		partners[index] |= within[index] & s.unconfirmedPeers[index]
+	}
 	s.subtractConfirmed(peer, partners)
-	return partners.Common(within)
+	return partners.All()
 }
 
 // subtractConfirmed removes from others peer, its candidate links and its confirmed absences.

@@ -86,6 +86,14 @@ func TestLinkBetweenHoldersVoidsStarEvenAfterItCloses(t *testing.T) {
 	assert.Equal(t, infer.ProvedOnce, f.getStatus(0, 1))
 }
 
+func TestUnaccountedPeerVoidsProofEvenAfterItsLinkCloses(t *testing.T) {
+	f := newFixture(t, 3)
+	f.passProbe(1, 2)
+	f.passProbe(0, 1, dropAnswers(2))
+	f.showAbsent(1, 2)
+	assert.Equal(t, infer.Unproved, f.getStatus(0, 1))
+}
+
 func TestUnstagedHolderVoidsStar(t *testing.T) {
 	f := newFixture(t, 3)
 	f.showAbsent(1, 2)

@@ -14,8 +14,6 @@ type recheck struct {
 	// missing holds the holders without such an absence in the first layerCount layers.
 	missing    []measurement.PeerIndex
 	layerCount int
-	// isRequested is true if the pairs of missing have been made undecided in the table.
-	isRequested bool
 }
 
 // updateRecheck returns the recheck of star, advanced over the layers that it has not read.
@@ -54,10 +52,9 @@ func (s *State) CountMissingRechecks(link *History, usable pairs.Set) (count int
 // conclusion. It must be repeated after each event, which can retract a recheck.
 func (s *State) RequestRechecks(link *History, usable pairs.Set) bool {
 	star := s.findRecheckableStar(link, usable)
-	if star == nil || star.recheck.isRequested {
-		return star != nil
+	if star == nil {
+		return false
 	}
-	star.recheck.isRequested = true
 	for _, holder := range star.recheck.missing {
 		if s.table.GetState(star.sink, holder) == pairs.Absent {
 			s.table.SetState(star.sink, holder, pairs.Undecided)

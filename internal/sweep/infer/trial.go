@@ -51,9 +51,7 @@ func (s *State) isProof(tested *trial, presumedAbsent pairs.Set) bool {
 	if tested.sightings.count == 0 || !s.isAbsentWithHolders(s.refreshTrial(tested), presumedAbsent) {
 		return false
 	}
-	return s.isCleared(tested) || presumedAbsent != nil && !s.hasCarrierPath(tested, func(a, b measurement.PeerIndex) bool {
-		return s.isPresumedAbsent(a, b, presumedAbsent) || s.wasAbsent(a, b, tested.layer.batch)
-	})
+	return s.isCleared(tested) || presumedAbsent != nil && !s.hasCarrierPath(tested, absenceRule{presumedAbsent: presumedAbsent})
 }
 
 func (s *State) isPresumedAbsent(a, b measurement.PeerIndex, presumedAbsent pairs.Set) bool {
@@ -82,7 +80,5 @@ func (s *State) isAbsentWithHolders(tested *trial, presumedAbsent pairs.Set) boo
 func (s *State) isProofConfirmed(proof *trial) bool {
 	proof.areHoldersConfirmed = proof.areHoldersConfirmed || proof.isSoleHolder || !s.unconfirmedPeers.Contains(proof.sink) ||
 		areAllAbsent(s.getConfirmedLayers(), proof.sink, proof.listOtherHolders()...)
-	return proof.areHoldersConfirmed && (proof.layer.unaccountedCount == 0 || !s.hasCarrierPath(proof, func(a, b measurement.PeerIndex) bool {
-		return s.wasAbsent(a, b, proof.layer.batch) && s.isAbsenceConfirmed(a, b)
-	}))
+	return proof.areHoldersConfirmed && (proof.layer.unaccountedCount == 0 || !s.hasCarrierPath(proof, absenceRule{confirmedOnly: true}))
 }

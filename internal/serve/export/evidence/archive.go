@@ -36,6 +36,10 @@ const (
 	snapshotEntry = "snapshot.json"
 	checksumEntry = "SHA256SUMS"
 	manifestEntry = "manifest.json"
+
+	// maxEntryBytes is the limit of the writer and the reader. A document of this size has
+	// over 15 million links.
+	maxEntryBytes int64 = 8 << 30
 )
 
 // Events is the saved log of a sweep: the CBOR encoding of each measurement.Event.
@@ -102,7 +106,17 @@ func WriteArchive(w io.Writer, manifest snapshot.Manifest, document []byte, even
 	)
 }
 
+func checkEntrySize(name string, size int64) error {
+	if size < 0 || size > maxEntryBytes {
+		return fmt.Errorf("archive entry %q has %d bytes, but the limit is %d", name, size, maxEntryBytes)
+	}
+	return nil
+}
+
 func writeEntry(archive *tar.Writer, name string, data []byte) error {
+	if err := checkEntrySize(name, int64(len(data))); err != nil {
+		return err
+	}
 	if err := archive.WriteHeader(&tar.Header{Name: name, Mode: 0o644, Size: int64(len(data))}); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"archive/tar"
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -11,8 +12,8 @@ import (
 	"gossipmap/snapshot"
 )
 
-// maxEntryBytes bounds the memory that one entry of an untrusted archive can use.
-const maxEntryBytes = 1 << 30
+// maxPreallocatedBytes bounds the memory that the header of an untrusted entry can reserve.
+const maxPreallocatedBytes = 1 << 30
 
 // archiveReader reads the entries of a decompressed archive in order.
 type archiveReader struct {
@@ -28,14 +29,14 @@ func (r *archiveReader) readEntry() (string, []byte, error) {
 	if err != nil {
 		return "", nil, fmt.Errorf("file is truncated, corrupt or not an archive from `gossipmap evidence`: %w", err)
 	}
-	if header.Size < 0 || header.Size > maxEntryBytes {
-		return "", nil, fmt.Errorf("archive entry %q has %d bytes, but the limit is %d", header.Name, header.Size, maxEntryBytes)
+	if err := checkEntrySize(header.Name, header.Size); err != nil {
+		return "", nil, err
 	}
-	data := make([]byte, header.Size)
-	if _, err := io.ReadFull(r.archive, data); err != nil {
+	data := bytes.NewBuffer(make([]byte, 0, min(header.Size, maxPreallocatedBytes)+bytes.MinRead))
+	if _, err := data.ReadFrom(r.archive); err != nil {
 		return "", nil, fmt.Errorf("archive entry %q is truncated or corrupt: %w", header.Name, err)
 	}
-	return header.Name, data, nil
+	return header.Name, data.Bytes(), nil
 }
 
 func (r *archiveReader) readNamedEntry(expectedName string) ([]byte, error) {

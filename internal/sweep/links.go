@@ -1,0 +1,95 @@
+package sweep
+
+import (
+	"fmt"
+	"slices"
+
+	"gossipmap/internal/platform/parallel"
+	"gossipmap/internal/sweep/delay"
+	"gossipmap/internal/sweep/infer"
+	"gossipmap/snapshot"
+)
+
+// linksPerTask is the number of links whose proofs one core collects at a time.
+const linksPerTask = 4096
+
+// provedLink is a link with two independent proofs that rest on confirmed absences only.
+type provedLink struct {
+	*infer.History
+	evidence []snapshot.Evidence
+	// transits holds all proofs of the link.
+	transits []delay.Transit
+	delay    snapshot.Delay
+}
+
+// provedMap holds the links that the applied events permit to publish.
+type provedMap struct {
+	links []provedLink
+	// candidateCount is the number of links that the sweep has tried to prove.
+	candidateCount int
+	// imprecise holds the proved links with no delay or with wide bounds.
+	imprecise []*infer.History
+	// delayReasons is empty unless the delays degrade the map.
+	delayReasons []string
+}
+
+// collectProvedMap withholds a proved link that has no delay, or whose delay changed between its proofs.
+func (e *Engine) collectProvedMap() (*provedMap, error) {
+	links, candidateCount := e.collectProvedLinks()
+	transits := make([][]delay.Transit, len(links))
+	for index := range links {
+		transits[index] = links[index].transits
+	}
+	estimates, err := e.estimator.EstimateLinks(transits, e.state.GetInstant())
+	if err != nil {
+		return nil, fmt.Errorf("estimate the delays of %d links: %w", len(links), err)
+	}
+	proved := &provedMap{links: links[:0], candidateCount: candidateCount, delayReasons: estimates.DegradedReasons}
+	for index, estimate := range estimates.Links {
+		link := links[index]
+		if estimate.IsWide || estimate.Status == delay.StatusUnmeasured {
+			proved.imprecise = append(proved.imprecise, link.History)
+		}
+		if link.delay = estimate.Delay; estimate.Status == delay.StatusMeasured {
+			proved.links = append(proved.links, link)
+		}
+	}
+	return proved, nil
+}
+
+// collectProvedLinks returns the proved links in the order of State.Histories, and the number
+// of candidate links between listed peers that were never shown absent.
+func (e *Engine) collectProvedLinks() (links []provedLink, candidateCount int) {
+	links = make([]provedLink, 0, e.state.GetTable().GetCandidateCount())
+	isListed := e.state.GetRoster().Listed
+	for history := range e.state.Histories() {
+		if !history.IsOpen() || !e.state.IsPeer(history.A) || !e.state.IsPeer(history.B) {
+			continue
+		}
+		if links = append(links, provedLink{History: history}); !history.IsReopened() && isListed[history.A] && isListed[history.B] {
+			candidateCount++
+		}
+	}
+	parallel.ProcessRanges(len(links), linksPerTask, func(start, end int) {
+		var proofs []infer.Proof
+		for index := start; index < end; index++ {
+			proofs = e.state.AppendConfirmedProofs(proofs[:0], links[index].History)
+			e.citeProofs(&links[index], proofs)
+		}
+	})
+	return slices.DeleteFunc(links, func(link provedLink) bool { return link.evidence == nil }), candidateCount
+}
+
+// citeProofs sets the evidence and the transits of link, if two of proofs are independent.
+func (e *Engine) citeProofs(link *provedLink, proofs []infer.Proof) {
+	citations, found := e.state.SelectCitations(proofs)
+	if !found {
+		return
+	}
+	link.evidence = []snapshot.Evidence{e.state.BuildEvidence(citations[0]), e.state.BuildEvidence(citations[1])}
+	link.transits = make([]delay.Transit, len(proofs))
+	for index, proof := range proofs {
+		batch, layer := proof.GetLayer()
+		link.transits[index] = delay.Transit{Batch: batch, Layer: layer, Source: proof.Source, Sink: proof.Sink}
+	}
+}

@@ -1,0 +1,91 @@
+package sweep_test
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/sweeptest"
+	"gossipmap/snapshot"
+)
+
+var wholeSweep = sweeptest.Interval{End: sweeptest.Forever}
+
+func TestDeadEntriesAndAliasesAreUnknownAndDoNotDegradeTheMap(t *testing.T) {
+	t.Parallel()
+	const peerCount, alias = 40, 40
+	network := sweeptest.NewRandomNetwork(peerCount, 120, 1)
+	for range 60 {
+		network.AddPeer(sweeptest.Peer{Disconnected: wholeSweep}, 0)
+	}
+	run := startRun(t, network, 1)
+	run.AdvanceUntil(time.Second)
+	run.Events = append(run.Events, measurement.Event{Calibration: &measurement.Calibration{
+		Peers: []measurement.PeerCalibration{{Peer: alias, AliasOf: new(measurement.PeerIndex(7))}},
+	}})
+	require.NoError(t, run.ReplaceEngine())
+	result := finishRun(t, run)
+
+	assert.InDelta(t, 1, checkMap(t, network, result), 0)
+	assert.Equal(t, snapshot.Quality{Grade: snapshot.GradeGood, Reasons: []string{}}, result.Quality)
+	assert.Zero(t, result.Coverage.EstimatedHiddenRelays)
+	assert.Equal(t, []string{"40"}, result.Peers[7].Aliases)
+	assert.Equal(t, "7", result.Peers[alias].AliasOf)
+	for index, peer := range result.Peers {
+		assert.Equal(t, index >= peerCount, peer.Status == snapshot.StatusUnknown, peer.ID)
+		assert.Equal(t, index >= peerCount, peer.Rules == snapshot.PeerRules{}, peer.ID)
+	}
+}
+
+func TestLinkSlowerThanTheCheckIsUndecided(t *testing.T) {
+	t.Parallel()
+	network := sweeptest.NewRandomNetwork(20, 50, 1)
+	network.Links[0].Delay = 8 * time.Second
+	result := finishRun(t, startRun(t, network, 1))
+	assert.Equal(t, [][2]string{{"0", "1"}}, result.UndecidedPairs)
+	assert.InDelta(t, 10000, result.Coverage.AbsenceHorizonMs, 0)
+}
+
+// The peer has two links, so its path passes every probe in which it is not accounted for.
+func TestDelistedPeerThatKeepsRelayingLeavesNoFalseLink(t *testing.T) {
+	t.Parallel()
+	for start := 20 * time.Second; start < 80*time.Second; start += 10 * time.Second {
+		network := sweeptest.NewRandomNetwork(30, 60, 1)
+		relay := network.AddPeer(sweeptest.Peer{Delisted: sweeptest.Interval{Start: start, End: sweeptest.Forever}}, 400*time.Millisecond, 20)
+		network.Links = append(network.Links, sweeptest.Link{A: 5, B: relay, Delay: time.Millisecond})
+		assert.InDelta(t, 1, checkMap(t, network, finishRun(t, startRun(t, network, 1))), 2.0/60, "delisted at %s", start)
+	}
+}
+
+func TestWeaknessesDegradeTheMap(t *testing.T) {
+	t.Parallel()
+	previous := finishRun(t, startRun(t, sweeptest.NewRandomNetwork(40, 80, 1), 1))
+	network, record := sweeptest.NewRandomNetwork(20, 50, 1), sweeptest.NewRecord()
+	network.Peers[1].Silent, network.Peers[2].Silent, network.Peers[3].Silent = true, true, true
+	record.Settings.ExclusiveChannels = false
+	run, err := sweeptest.NewRun(network, record, previous, 1)
+	require.NoError(t, err)
+	quality := finishRun(t, run).Quality
+
+	assert.Equal(t, snapshot.GradeDegraded, quality.Grade)
+	for _, expected := range []string{"3 of the 20 listed peers", "17 mapped peers, against 40", "was waived"} {
+		assert.Contains(t, strings.Join(quality.Reasons, "\n"), expected)
+	}
+}
+
+// Each closed link returns with its old delay, which neither the topology nor a transit reveals.
+func TestRedialedLinksAreEstimatedAndRefused(t *testing.T) {
+	t.Parallel()
+	network, random := sweeptest.NewRandomNetwork(100, 400, 1), rand.New(rand.NewPCG(1, 1))
+	for index := range 150 {
+		start := time.Duration(random.Int64N(int64(80 * time.Second)))
+		network.Links[index].Closed = sweeptest.Interval{Start: start, End: start + 10*time.Second}
+	}
+	_, err := startRun(t, network, 1).FinishSweep()
+	require.ErrorContains(t, err, "closed and reopened around the instant")
+}
