@@ -18,6 +18,8 @@ type (
 	Settings = measurement.Settings
 	// PeerRules are the rules that tests of one peer have shown.
 	PeerRules = measurement.PeerRules
+	// Provenance states what measured which network.
+	Provenance = measurement.Provenance
 )
 
 // Snapshot is one immutable map.
@@ -28,8 +30,9 @@ type Snapshot struct {
 	Window        Window   `json:"window"`
 	Settings      Settings `json:"settings"`
 	Coverage      Coverage `json:"coverage"`
-	// Quality is zero in maps of earlier releases.
-	Quality Quality `json:"quality,omitzero"`
+	// Provenance and Quality are zero in maps of earlier releases.
+	Provenance Provenance `json:"provenance,omitzero"`
+	Quality    Quality    `json:"quality,omitzero"`
 	// Peers is in roster order, so the peer indexes of an observation refer to it.
 	Peers []Peer `json:"peers"`
 	Links []Link `json:"links"`

@@ -1,7 +1,6 @@
 package sweep
 
 import (
-	"fmt"
 	"slices"
 
 	"gossipmap/internal/platform/parallel"
@@ -42,7 +41,7 @@ func (e *Engine) collectProvedMap() (*provedMap, error) {
 	}
 	estimates, err := e.estimator.EstimateLinks(transits, e.state.GetInstant())
 	if err != nil {
-		return nil, fmt.Errorf("estimate the delays of %d links: %w", len(links), err)
+		return nil, measurement.NewRefusal(RefusalDelays, "estimate the delays of %d links: %v", len(links), err)
 	}
 	proved := &provedMap{links: links[:0], candidateCount: candidateCount, delayReasons: estimates.DegradedReasons}
 	for index, estimate := range estimates.Links {

@@ -1,11 +1,16 @@
 package sweep
 
 import (
-	"errors"
-	"fmt"
-
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/infer"
+)
+
+// The codes of the engine's refusals, besides measurement.RefusalEvidence.
+const (
+	RefusalMalformedEvent measurement.RefusalCode = "malformed_event"
+	RefusalExclusion      measurement.RefusalCode = "exclusion_failed"
+	RefusalFalseLinks     measurement.RefusalCode = "too_many_false_links"
+	RefusalDelays         measurement.RefusalCode = "delay_estimation_failed"
 )
 
 // isRefusalCertain reports whether BuildSnapshot will fail after any further events.
@@ -14,13 +19,15 @@ func (e *Engine) isRefusalCertain() bool { return e.checkAssumptions() != nil }
 // checkAssumptions returns an error if the events contradict what the proofs rest on.
 func (e *Engine) checkAssumptions() error {
 	if e.eventError != nil {
-		return fmt.Errorf("the sweep has a malformed event: %w", e.eventError)
+		return measurement.NewRefusal(RefusalMalformedEvent, "the sweep has a malformed event: %v", e.eventError)
 	}
 	if err := e.state.CheckExclusion(); err != nil {
-		return fmt.Errorf("%w; if peers do not expire channels, set exclusive_channels to false, which waives the defense against hidden relays", err)
+		return measurement.NewRefusal(RefusalExclusion,
+			"%v; if peers do not expire channels, set exclusive_channels to false, which waives the defense against hidden relays", err)
 	}
 	if limit := e.record.Settings.MaxFalseLinks; e.isDefenseWaived() && e.state.IsRelayDetected() && limit < falseLinksPerRelay {
-		return fmt.Errorf("a hidden relay was detected, and without exclusive channels it is expected to leave %g false links, which exceeds max_false_links (%g)",
+		return measurement.NewRefusal(RefusalFalseLinks,
+			"a hidden relay was detected, and without exclusive channels it is expected to leave %g false links, which exceeds max_false_links (%g)",
 			falseLinksPerRelay, limit)
 	}
 	return nil
@@ -29,10 +36,10 @@ func (e *Engine) checkAssumptions() error {
 // checkMeasurements returns an error if the sweep measured too little to be a map.
 func (e *Engine) checkMeasurements() error {
 	if !e.state.HasInstant() {
-		return errors.New("the sweep has no instant")
+		return measurement.NewRefusal(measurement.RefusalEvidence, "the sweep has no instant")
 	}
 	if e.countPeers(e.state.HasEchoed) == 0 {
-		return fmt.Errorf("none of the %d listed peers echoed a marked message", e.state.GetRoster().CountListed())
+		return measurement.NewRefusal(measurement.RefusalEvidence, "none of the %d listed peers echoed a marked message", e.state.GetRoster().CountListed())
 	}
 	listedCount := e.countPeers(e.isListedPeer)
 	for condition, description := range map[infer.Condition]string{ // at most one has a majority
@@ -42,7 +49,7 @@ func (e *Engine) checkMeasurements() error {
 			return e.isListedPeer(peer) && e.state.GetCondition(peer) == condition && (condition != infer.Silent || e.state.HasEchoed(peer))
 		})
 		if 2*count > listedCount {
-			return fmt.Errorf("%d of the %d listed peers %s", count, listedCount, description)
+			return measurement.NewRefusal(measurement.RefusalEvidence, "%d of the %d listed peers %s", count, listedCount, description)
 		}
 	}
 	return nil

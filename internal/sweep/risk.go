@@ -1,8 +1,6 @@
 package sweep
 
 import (
-	"fmt"
-
 	"gossipmap/internal/measurement"
 	"gossipmap/snapshot"
 )
@@ -24,7 +22,7 @@ func (e *Engine) estimateRisk(links []provedLink) (snapshot.Coverage, error) {
 	}
 	coverage := snapshot.Coverage{EstimatedHiddenRelays: relayCount, ExpectedFalseLinks: relayedCount + reopenedCount}
 	if limit := e.record.Settings.MaxFalseLinks; coverage.ExpectedFalseLinks > limit {
-		return coverage, fmt.Errorf("the map is expected to have %.3g false links, which exceeds max_false_links (%g): "+
+		return coverage, measurement.NewRefusal(RefusalFalseLinks, "the map is expected to have %.3g false links, which exceeds max_false_links (%g): "+
 			"%.3g through about %.0f hidden relays, and %.3g that closed and reopened around the instant",
 			coverage.ExpectedFalseLinks, limit, relayedCount, relayCount, reopenedCount)
 	}

@@ -2,7 +2,6 @@ package sweep
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
 	"gossipmap/internal/measurement"
@@ -11,7 +10,7 @@ import (
 )
 
 // BuildSnapshot returns the map, with Number 0, for a window that closes at end. An error
-// is a refusal, and its text is the reason. The links and absences depend only on the
+// is a measurement.RefusalError. The links and absences depend only on the
 // sweep's record and the applied events.
 func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 	if err := cmp.Or(e.checkAssumptions(), e.checkMeasurements()); err != nil {
@@ -22,7 +21,8 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 		return nil, err
 	}
 	if 2*len(proved.links) < proved.candidateCount {
-		return nil, fmt.Errorf("only %d of %d candidate links have two independent proofs and a delay", len(proved.links), proved.candidateCount)
+		return nil, measurement.NewRefusal(measurement.RefusalEvidence,
+			"only %d of %d candidate links have two independent proofs and a delay", len(proved.links), proved.candidateCount)
 	}
 	coverage, err := e.estimateRisk(proved.links)
 	if err != nil {
@@ -33,6 +33,7 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 		FormatVersion: snapshot.FormatVersion,
 		Sweep:         e.record.ID,
 		Settings:      e.record.Settings,
+		Provenance:    e.record.Provenance,
 		Window: snapshot.Window{
 			Start:   snapshot.NewTime(e.record.StartedAt),
 			Instant: snapshot.NewTime(e.state.GetInstant()),

@@ -1,6 +1,7 @@
 package infer_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -78,6 +79,30 @@ func TestRetractionMatchesCountingOfVerdicts(t *testing.T) {
 				require.Len(t, expected, f.GetTable().GetUndecidedCount(peer), "seed %d", seed)
 				require.Equal(t, confirmed.listUndecided(peer, f.GetPeerCount()), f.listUnconfirmed(peer), "seed %d", seed)
 			}
+		}
+	}
+}
+
+// The retracted layer follows 40 confirmed ones, which have decided 92% of the pairs, and precedes 7.
+func BenchmarkRetraction(b *testing.B) {
+	for _, peerCount := range []int{15000, 100000} {
+		for _, lostCount := range []int{0, 1, peerCount / 10} {
+			b.Run(fmt.Sprintf("%d peers, %d sinks", peerCount, lostCount), func(b *testing.B) {
+				for b.Loop() {
+					b.StopTimer()
+					f, random := newHorizonFixture(b, peerCount), rand.New(rand.NewPCG(1, 1))
+					var layers []measurement.Layer
+					for range 48 {
+						layers = append(layers, drawLayer(peerCount, 4, random))
+						f.runLayer(nil, nil, nil, setLayer(layers[len(layers)-1]))
+					}
+					for index := range measurement.BatchID(40) {
+						f.passHorizon(index+1, layers[index].Sinks...)
+					}
+					b.StartTimer()
+					f.passHorizon(41, layers[40].Sinks[lostCount:]...)
+				}
+			})
 		}
 	}
 }

@@ -96,7 +96,7 @@ func areAllAbsent(layers []*layer, peer measurement.PeerIndex, others ...measure
 
 // subtractAbsent removes from others the peers that layers show absent with peer.
 func subtractAbsent(layers []*layer, peer measurement.PeerIndex, others pairs.Set) {
-	var nonzeroIndexes []int32
+	nonzeroIndexes := make([]int32, 0, len(others))
 	for index, word := range others {
 		if word != 0 {
 			nonzeroIndexes = append(nonzeroIndexes, int32(index))

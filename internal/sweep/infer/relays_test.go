@@ -1,0 +1,51 @@
+package infer_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/infer"
+)
+
+func TestDetectionWithdrawsTheInstantAndRequiresExclusiveFirstProofs(t *testing.T) {
+	f := newConfiguredFixture(t, 4, measurement.Settings{ExclusiveChannels: true})
+	f.passProbe(0, 1)
+	f.passProbe(2, 3)
+	f.commitInstant()
+	f.showAbsent(2, 3)
+	f.passProbe(2, 3)
+	require.True(t, f.HasInstant(), "a joiner could still explain the pass")
+	f.runLayer(nil, nil, nil)
+	require.False(t, f.HasInstant())
+
+	f.commitInstant()
+	f.passProbe(1, 0, makeExclusive())
+	assert.True(t, f.HasInstant())
+	assert.Equal(t, infer.ProvedExclusively, f.getStatus(0, 1))
+}
+
+func TestRelayByPeerThatIsNoMemberIsReported(t *testing.T) {
+	f := newCalibratedFixture(t, 0, 1, 2)
+	f.passProbe(0, 1, makeExclusive())
+	require.NoError(t, f.CheckExclusion())
+	f.passProbe(0, 1, makeExclusive(2))
+	require.ErrorContains(t, f.CheckExclusion(), `peer "2" relayed batch 2`)
+}
+
+func TestProofsKeepTheirDistanceFromTheInstant(t *testing.T) {
+	const checkedAt, nextReleasedAt = -6 * time.Second, 0
+	for offset, expected := range map[time.Duration]infer.ProofStatus{
+		checkedAt + infer.InstantGuard - 1: infer.ProvedOnce, checkedAt + infer.InstantGuard: infer.ProvedTwice,
+		nextReleasedAt - infer.InstantGuard: infer.ProvedTwice, nextReleasedAt - infer.InstantGuard + 1: infer.ProvedOnce,
+	} {
+		f := newFixture(t, 2)
+		f.passProbe(0, 1)
+		require.NoError(t, f.Apply(measurement.Event{Instant: new(f.now.Add(offset))}))
+		f.passProbe(1, 0)
+		assert.Equal(t, expected, f.getStatus(0, 1), offset)
+	}
+}
