@@ -9,17 +9,27 @@ import (
 	"gossipmap/internal/sweep/plan"
 )
 
-// randomlyBlockedShare is the share of the peers that get no role after a batch without progress.
-const randomlyBlockedShare = 0.25
+const (
+	// randomlyBlockedShare is the share of the peers that get no role after a batch without progress.
+	randomlyBlockedShare = 0.25
+	// originShare is the share of a region's peers at which a release is injected.
+	originShare = 0.3
+)
 
 // NeedsExclusiveBatches reports whether the current phase needs exclusive proofs.
 func (e *Engine) NeedsExclusiveBatches() bool {
-	return e.state.RequiresExclusiveProof && (e.state.HasInstant() || e.getWork().assessment.IsDetected())
+	return e.state.RequiresExclusiveProof && (e.state.HasInstant() || e.state.IsRelayDetected())
 }
 
 // PlanBatch plans the next batch, or returns false if no batch is useful now.
 func (e *Engine) PlanBatch(constraints measurement.Constraints) (measurement.Plan, bool) {
-	if e.GetStep() != StepProbe {
+	e.updatePhase()
+	if e.exclusiveIn = constraints.ExclusiveIn; !e.state.HasInstant() {
+		e.phase = e.chooseNextPhase()
+	}
+	// An open batch would delay the first exclusive one.
+	isExclusiveImminent := e.NeedsExclusiveBatches() && e.exclusiveIn > 0 && e.exclusiveIn <= instantLeadTime
+	if e.GetStep() != StepProbe || isExclusiveImminent {
 		return measurement.Plan{}, false
 	}
 	usable := e.state.SelectPeers(e.canTakeRole)
@@ -28,24 +38,24 @@ func (e *Engine) PlanBatch(constraints measurement.Constraints) (measurement.Pla
 			usable.Remove(peer)
 		}
 	}
-	blocked := pairs.NewFullSet(e.state.GetPeerCount())
-	blocked.Subtract(usable)
+	blocked := usable.GetComplement(e.state.GetPeerCount())
 	var layers []measurement.Layer
-	if !e.isPhaseComplete() && e.countBatchesWithoutProgress() > 0 {
+	if e.phase != phaseRefresh && e.phase != phaseRemeasure && e.countBatchesWithoutProgress() > 0 {
 		layers = e.planLayers(constraints, e.blockRandomPeers(blocked))
 	}
 	if len(layers) == 0 {
 		layers = e.planLayers(constraints, blocked)
 	}
 	if len(layers) == 0 {
-		if slices.ContainsFunc(e.inFlight, func(planned plannedBatch) bool { return planned.isExclusive == constraints.IsExclusive }) {
+		awaitsHorizon := e.phase == phaseSecondProofs && e.work.countUnconfirmed() > 0
+		if !awaitsHorizon && slices.ContainsFunc(e.inFlight, func(planned plannedBatch) bool { return planned.isExclusive == constraints.IsExclusive }) {
 			return measurement.Plan{}, false
 		}
-		// A layer of blockers shows which peers respond, and advances the time. In an open
-		// batch it also provides a channel that can become exclusive.
+		// A layer of blockers shows which peers respond, advances the time, and carries the
+		// queries of horizons. In an open batch it also provides a channel that can become exclusive.
 		layers = make([]measurement.Layer, 1)
 	}
-	planned := measurement.Plan{Layers: layers, Origins: e.getWork().assessment.ChooseOrigins(slices.Collect(usable.All()), e.random)}
+	planned := measurement.Plan{Layers: layers, Origins: e.chooseOrigins(slices.Collect(usable.All()))}
 	e.inFlight = append(e.inFlight, plannedBatch{id: constraints.Batch, plan: planned, isExclusive: constraints.IsExclusive})
 	return planned, true
 }
@@ -64,21 +74,29 @@ func (e *Engine) canTakeRole(peer measurement.PeerIndex) bool {
 }
 
 func (e *Engine) planLayers(constraints measurement.Constraints, blocked pairs.Set) []measurement.Layer {
-	request := plan.Request{Table: e.state.GetTable(), Shape: constraints.Shape, Blocked: blocked, Discover: true}
+	request := plan.Request{
+		Table: e.state.GetTable(), Blocked: blocked, Discover: true,
+		Shape: constraints.Shape, SinkRoleLimits: constraints.SinkRoleLimits, NonSinks: constraints.NonSinks,
+	}
 	for _, planned := range e.inFlight {
 		request.InFlight = append(request.InFlight, planned.plan)
 		request.EarlyHits = append(request.EarlyHits, planned.earlyHits)
 	}
 	targetCounts := e.countTargetsInFlight(constraints.IsExclusive)
-	requests := e.getWork().requests
-	if e.isInstantEarly() && e.isPhaseComplete() {
-		requests = e.listRefreshes()
+	requests := e.work.requests
+	if e.phase == phaseRefresh {
+		requests = slices.Concat(requests, e.listRefreshes())
+	} else if e.phase == phaseRemeasure {
+		requests = e.remeasurement.listRequests(e.state.RequiresExclusiveProof)
 	}
 	for _, outstanding := range requests {
-		if (constraints.IsExclusive || !outstanding.needsExclusiveBatch) && targetCounts[normalizeProbe(outstanding.Probe)] < outstanding.probeCount &&
+		if (constraints.IsExclusive || !outstanding.needsExclusiveBatch) && targetCounts[normalizeProbe(outstanding.Probe)] < int(outstanding.probeCount) &&
 			!blocked.Contains(outstanding.Source) && !blocked.Contains(outstanding.Sink) {
 			request.Proofs = append(request.Proofs, outstanding.Proof)
 		}
+	}
+	if e.stars.allowStars(request.Proofs, e.state.GetPeerCount()) > 0 {
+		e.stars.lastBatch = constraints.Batch
 	}
 	return e.planner.PlanLayers(&request)
 }
@@ -98,6 +116,23 @@ func (e *Engine) countTargetsInFlight(exclusiveOnly bool) map[[2]measurement.Pee
 	return counts
 }
 
-func normalizeProbe(probe measurement.Probe) [2]measurement.PeerIndex {
-	return [2]measurement.PeerIndex{min(probe.Source, probe.Sink), max(probe.Source, probe.Sink)}
+// chooseOrigins returns the peers of usable, which it reorders, at which to inject a
+// release. A hidden relay copies the neighbor that the release reaches it through, and
+// releases from a single region vary that neighbor the most.
+func (e *Engine) chooseOrigins(usable []measurement.PeerIndex) []measurement.PeerIndex {
+	if len(usable) == 0 {
+		return nil
+	}
+	entries, regions := e.state.GetRoster().Peers, make([]string, len(usable))
+	for index, peer := range usable {
+		regions[index] = entries[peer].Region
+	}
+	if e.random.IntN(2) == 0 { // a small region then has the same chance as a large one
+		slices.Sort(regions)
+		regions = slices.Compact(regions)
+	}
+	region := regions[e.random.IntN(len(regions))]
+	regional := slices.DeleteFunc(usable, func(peer measurement.PeerIndex) bool { return entries[peer].Region != region })
+	e.random.Shuffle(len(regional), func(i, j int) { regional[i], regional[j] = regional[j], regional[i] })
+	return slices.Sorted(slices.Values(regional[:max(1, int(originShare*float64(len(regional))))]))
 }

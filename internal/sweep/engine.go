@@ -1,11 +1,12 @@
 // Package sweep is the state machine of one sweep: it plans batches, decides when to
 // commit the instant and when to publish, and builds the snapshot. It performs no I/O
-// and reads time only from events. docs/method.md describes the phases.
+// and reads time only from events. docs/planning.md describes the phases.
 package sweep
 
 import (
 	"cmp"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -19,17 +20,14 @@ import (
 	"gossipmap/snapshot"
 )
 
-// GuardGap separates the instant from the evidence on both sides of it.
-const GuardGap = 50 * time.Millisecond
-
 // Step is what the driver of an Engine must do next.
 type Step uint8
 
 const (
 	// StepProbe asks the driver to plan and run batches.
 	StepProbe Step = iota
-	// StepCommitInstant asks the driver to wait for all planned batches and, if
-	// GetStep still returns it then, to apply an instant with a guard gap on each side.
+	// StepCommitInstant asks the driver to apply the instant that ChooseInstant returns.
+	// It need not wait for planned batches.
 	StepCommitInstant
 	// StepPublish asks the driver to call BuildSnapshot. It need not wait for planned
 	// batches. If it applies another event, it must call GetStep again.
@@ -44,18 +42,30 @@ type Engine struct {
 	planner   plan.Planner
 	random    *rand.Rand
 	// previous guides planning. It is dropped once the first roster is known.
-	previous *snapshot.Snapshot
+	previous          *snapshot.Snapshot
+	previousPeerCount int
+	// hints holds the links of the previous map that have had no probe.
+	hints []measurement.Probe
 	// inFlight holds the planned batches without a result, oldest first.
 	inFlight []plannedBatch
 	// corePeerCount is the number of peers, from index 0, that the sweep waits for.
 	corePeerCount int
-	// work is the survey of the current state, or nil if none has been made.
-	work  *work
-	stall stallDetector
-	trend discoveryTrend
-	// isInstantDue stays true while the driver waits for the planned batches.
-	isInstantDue bool
-	fraction     float64
+	// exclusiveIn is the latest Constraints.ExclusiveIn.
+	exclusiveIn time.Duration
+	// work and proved describe the applied events, and are nil until they are needed.
+	work   *work
+	proved *provedMap
+	// The following fields are up to date while work is not nil.
+	phase           phase
+	surveyedInstant time.Time
+	pending         pendingLinks
+	stall           stallDetector
+	trend           discoveryTrend
+	stars           starPolicy
+	refresh         refresh
+	remeasurement   remeasurement
+	// fraction is the highest Progress.Fraction so far.
+	fraction float64
 	// eventError is the first malformed event. It ends the sweep with a refusal.
 	eventError error
 }
@@ -84,19 +94,21 @@ func New(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (*E
 		return nil, err
 	}
 	return &Engine{
-		record:    record,
-		state:     infer.State{RequiresExclusiveProof: record.Settings.ExclusiveChannels},
-		estimator: delay.NewEstimator(record.Settings),
-		planner:   planner,
-		random:    rand.New(rand.NewPCG(seed, uint64(record.ID))),
-		previous:  previous,
+		record:            record,
+		state:             *infer.NewState(record.Settings),
+		estimator:         delay.NewEstimator(record.Settings),
+		planner:           planner,
+		random:            rand.New(rand.NewPCG(seed, uint64(record.ID))),
+		previous:          previous,
+		previousPeerCount: countListedPeers(previous),
+		exclusiveIn:       math.MaxInt64,
 	}, nil
 }
 
 // Apply adds the next event. A result may belong to a batch that another engine
 // planned, so applying a sweep's saved events resumes it.
 func (e *Engine) Apply(event measurement.Event) {
-	e.work = nil
+	e.work, e.proved = nil, nil
 	if event.Result != nil && e.state.ValidateResult(event.Result) == nil {
 		var estimation sync.WaitGroup // the estimator shares no mutable data with the state
 		estimation.Go(func() { e.estimator.AddResult(event.Result) })
@@ -112,8 +124,7 @@ func (e *Engine) Apply(event measurement.Event) {
 		e.applyWarmStart()
 	case event.Result != nil:
 		e.inFlight = slices.DeleteFunc(e.inFlight, func(planned plannedBatch) bool { return planned.id <= event.Result.Batch.ID })
-	case event.Instant != nil:
-		e.stall, e.isInstantDue = stallDetector{}, false
+		e.stars.recordResult(event.Result.Batch)
 	}
 }
 
@@ -134,25 +145,35 @@ func (e *Engine) AbandonBatch(id measurement.BatchID) {
 
 // GetStep returns what the driver must do next. The first roster must have been applied.
 func (e *Engine) GetStep() Step {
-	e.getWork() // it can withdraw the instant
-	if e.state.HasInstant() {
-		if e.isPhaseComplete() {
-			return StepPublish
-		}
-		return StepProbe
-	}
-	if e.isInstantEarly() {
-		return StepProbe
-	}
-	if e.isInstantDue = e.isInstantDue && !e.hasForecastFailed() || e.isPhaseComplete() || e.isFirstPhaseCovered(); e.isInstantDue {
+	e.updatePhase()
+	switch e.phase {
+	case phaseInstantDue:
 		return StepCommitInstant
+	case phasePublish:
+		return StepPublish
+	default:
+		return StepProbe
 	}
-	return StepProbe
 }
 
 // ChooseInstant returns the instant to commit at the cluster time now.
 func (e *Engine) ChooseInstant(now time.Time) time.Time {
-	return clock.GetLater(now.Add(-GuardGap), e.state.GetTime().Add(GuardGap))
+	return clock.GetLater(now.Add(-infer.InstantGuard), e.state.GetTime().Add(infer.InstantGuard))
+}
+
+// lateJoinerShare is the growth of the roster that the sweep does not wait for.
+const lateJoinerShare = 0.05
+
+// extendCore makes the sweep wait for all peers so far, unless they are a few late
+// joiners. Those are staged and measured too, but a steady stream of them would never
+// let the sweep end.
+func (e *Engine) extendCore() {
+	roster := e.state.GetRoster()
+	hasGrown := float64(roster.CountListed()) > (1+lateJoinerShare)*float64(e.corePeerCount)
+	if !e.state.HasInstant() && (e.state.GetBatchCount() == 0 || hasGrown) {
+		e.corePeerCount = len(roster.Peers)
+		e.resetStallDetector()
+	}
 }
 
 func (e *Engine) applyWarmStart() {
@@ -167,6 +188,7 @@ func (e *Engine) applyWarmStart() {
 		a, hasA := indexes[link.A]
 		if b, hasB := indexes[link.B]; hasA && hasB {
 			e.state.AddHint(a, b)
+			e.hints = append(e.hints, measurement.Probe{Source: a, Sink: b})
 		}
 	}
 	e.previous = nil

@@ -23,6 +23,8 @@ func TestStaticNetworkIsMappedExactly(t *testing.T) {
 		result := finishRun(t, startRun(t, network, seed))
 
 		assert.Equal(t, 1.0, checkMap(t, network, result))
+		assert.Less(t, result.Coverage.ExpectedFalseLinks, 0.01)
+		result.Coverage.ExpectedFalseLinks, result.Coverage.AbsenceHorizonMs = 0, 0
 		assert.Equal(t, snapshot.Coverage{AbsentPairCount: int64(peerCount*(peerCount-1)/2 - 3*peerCount)}, result.Coverage)
 		for _, peer := range result.Peers {
 			assert.Equal(t, snapshot.StatusMeasured, peer.Status)

@@ -1,247 +1,148 @@
 package sweep
 
 import (
+	"slices"
+
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/parallel"
 	"gossipmap/internal/sweep/infer"
-	"gossipmap/internal/sweep/infer/hidden"
 	"gossipmap/internal/sweep/pairs"
 	"gossipmap/internal/sweep/plan"
+)
+
+const (
+	// leftoverShare is the unfinished work, as a share of the candidate links, at which a
+	// phase ends. Link churn always leaves some, and it is published as undecided. It
+	// rounds to zero on small networks.
+	leftoverShare = 0.0003
+	// peersPerSurvey is the number of peers whose links one core surveys at a time.
+	peersPerSurvey = 512
 )
 
 // request asks for probeCount probes of one pair, each in a different batch.
 type request struct {
 	plan.Proof
-	probeCount int
+	probeCount uint8
 	// needsExclusiveBatch is true if a probe in an open batch would add nothing.
 	needsExclusiveBatch bool
 }
 
-// work is a survey of what remains to be done in the current phase.
+// work is what remains to be done in the current phase. The awaited peers are those of
+// the core that can be measured, or that are missing and may come back.
 type work struct {
-	assessment *hidden.Assessment
-	requests   []request
-	// verified holds the links that are proved twice and have all required passes.
-	verified []*infer.History
-	// undecidedPairCount, linkCount and unfinishedCount cover the awaited peers: those
-	// of the core that can be measured, or that are missing and may come back.
-	undecidedPairCount         int64
-	linkCount, unfinishedCount int
-	// remainingProbeCount is the number of probes that the unfinished links need.
-	remainingProbeCount               int
-	provedOnceCount, provedTwiceCount int
-	// credit grows with every useful probe.
-	credit int
-	// awaitsMissingPeer and awaitsFollowUp mark work that is never left over.
-	awaitsMissingPeer, awaitsFollowUp bool
+	linkWork
+	// undecidedPairCount covers the awaited peers.
+	undecidedPairCount int64
+	// unconfirmedPairCount bounds the absences that await their horizon.
+	unconfirmedPairCount int64
+	linkCount            int
 }
 
-// surveyor fills a work.
-type surveyor struct {
-	work
-	state *infer.State
-	// usable holds the peers whose undecided pairs will probably be decided.
-	awaited, missing, usable pairs.Set
-	// refutedCounts holds each peer's former links that still need a follow-up.
-	refutedCounts []int
-	proofs        []infer.Proof
+// linkWork is the part of a work that concerns candidate links.
+type linkWork struct {
+	requests []request
+	// The first three count links between awaited peers. An unfinished link lacks the
+	// proof of the phase. An expected link is unfinished, and lacks only absences. An
+	// unconfirmed link lacks only a horizon.
+	unfinishedCount, expectedCount, unconfirmedCount int
+	// unprovedCount and notProvedTwiceCount count among all surveyed links.
+	unprovedCount, notProvedTwiceCount int
+	// isRequired is true if some of the work must not be left over.
+	isRequired bool
+	// recheckLinks holds the links whose second proof awaits rechecks.
+	recheckLinks []*infer.History
+	// followUps holds the refuted pairs that the phase may have to wait for.
+	followUps []measurement.Probe
 }
 
-func (e *Engine) getWork() *work {
-	if e.work == nil {
-		e.work = e.surveyWork()
-		e.trend.recordWork(e.work, e.state.GetBatchCount())
-		e.stall.recordWork(e.work, &e.state)
+func (w *linkWork) addWork(other *linkWork) {
+	w.requests = append(w.requests, other.requests...)
+	w.recheckLinks = append(w.recheckLinks, other.recheckLinks...)
+	w.followUps = append(w.followUps, other.followUps...)
+	w.unfinishedCount += other.unfinishedCount
+	w.expectedCount += other.expectedCount
+	w.unconfirmedCount += other.unconfirmedCount
+	w.unprovedCount += other.unprovedCount
+	w.notProvedTwiceCount += other.notProvedTwiceCount
+	w.isRequired = w.isRequired || other.isRequired
+}
+
+// canLeaveOver reports whether the phase may end with pairCount pairs unfinished.
+func (w *work) canLeaveOver(pairCount float64) bool {
+	return !w.isRequired && pairCount <= leftoverShare*float64(w.linkCount)
+}
+
+// countUnfinished returns the number of pairs that need a probe.
+func (w *work) countUnfinished() float64 {
+	return float64(w.undecidedPairCount) + float64(w.unfinishedCount)
+}
+
+// countUnconfirmed returns the number of pairs that need only a horizon.
+func (w *work) countUnconfirmed() float64 {
+	return float64(w.unconfirmedPairCount) + float64(w.unconfirmedCount)
+}
+
+// pendingLinks holds, under its lower end, each history that is not known to be finished.
+// A survey reads only these, so its cost follows the remaining work.
+type pendingLinks [][]*infer.History
+
+// addChanged adds the histories that have changed, or all if isAll.
+func (p *pendingLinks) addChanged(state *infer.State, isAll bool) {
+	changed, isAllChanged := state.TakeChangedHistories()
+	if isAll || isAllChanged {
+		*p = make(pendingLinks, state.GetPeerCount())
+		for history := range state.Histories() {
+			(*p)[history.A] = append((*p)[history.A], history)
+		}
+		return
 	}
-	return e.work
+	*p = append(*p, make(pendingLinks, state.GetPeerCount()-len(*p))...)
+	for _, history := range changed {
+		if !slices.Contains((*p)[history.A], history) {
+			(*p)[history.A] = append((*p)[history.A], history)
+		}
+	}
 }
 
-func (e *Engine) surveyWork() *work {
+// surveyWork returns the remaining work. With isNewPhase it reads finished links too.
+func (e *Engine) surveyWork(isNewPhase bool) *work {
 	state, table := &e.state, e.state.GetTable()
-	s := surveyor{state: state, refutedCounts: make([]int, state.GetPeerCount())}
-	s.assessment = hidden.Assess(state)
-	if s.assessment.GetRequiredFirstStatus() == infer.ProvedExclusively && state.WithdrawOpenInstant() {
-		e.stall = stallDetector{}
+	survey := linkSurvey{
+		Engine:  e,
+		missing: state.SelectPeers(func(peer measurement.PeerIndex) bool { return state.GetCondition(peer) == infer.Missing }),
+		awaited: state.SelectPeers(func(peer measurement.PeerIndex) bool { return int(peer) < e.corePeerCount && state.IsMeasurable(peer) }),
+		usable:  e.selectUsableMembers(),
 	}
-	s.missing = state.SelectPeers(func(peer measurement.PeerIndex) bool { return state.GetCondition(peer) == infer.Missing })
-	s.awaited = state.SelectPeers(func(peer measurement.PeerIndex) bool {
-		return int(peer) < e.corePeerCount && state.IsMeasurable(peer)
+	e.pending.addChanged(state, isNewPhase)
+	parts := slices.Repeat([]linkSurvey{survey}, (len(e.pending)+peersPerSurvey-1)/peersPerSurvey)
+	parallel.ProcessRanges(len(e.pending), peersPerSurvey, func(start, end int) {
+		part := &parts[start/peersPerSurvey]
+		for peer := start; peer < end; peer++ {
+			e.pending[peer] = slices.DeleteFunc(e.pending[peer], part.surveyHistory)
+		}
 	})
-	s.usable = state.SelectPeers(func(peer measurement.PeerIndex) bool { return e.canTakeRole(peer) && state.IsMember(peer) })
-	s.undecidedPairCount = table.CountUndecidedPairs(state.SelectPeers(func(peer measurement.PeerIndex) bool { return !s.awaited.Contains(peer) }))
-	for peer := range s.missing.Common(s.awaited) {
-		s.awaitsMissingPeer = s.awaitsMissingPeer || table.GetUndecided(peer).CountCommon(s.awaited) > 0
+	for index := range parts {
+		survey.addWork(&parts[index].linkWork)
 	}
-	s.surveyPairs()
-	return &s.work
-}
-
-func (s *surveyor) surveyPairs() {
-	openCount := 0
-	for history := range s.state.Histories() {
-		if !history.IsOpen() {
-			s.surveyRefutedPair(history)
-			continue
-		}
-		openCount++
-		status := s.state.GetProofStatus(history)
-		if status != infer.Unproved {
-			s.provedOnceCount++
-		}
-		if status == infer.ProvedTwice {
-			s.provedTwiceCount++
-		}
-		switch {
-		case history.IsReopened() && !s.canPublishReopened(history):
-			s.requestRetests(history, status)
-		case !s.state.HasInstant():
-			s.surveyFirstProof(history, status)
-		case !s.assessment.IsSuspect(history):
-			s.surveySecondProof(history, status)
+	e.hints = slices.DeleteFunc(e.hints, survey.surveyHint)
+	survey.requireFollowUps()
+	for peer := range survey.missing.Common(survey.awaited) {
+		survey.isRequired = survey.isRequired || table.CountUndecidedAmong(peer, survey.awaited) > 0
+	}
+	if e.phase >= phaseSecondProofs {
+		for _, link := range survey.recheckLinks {
+			state.RequestRechecks(link, survey.usable)
 		}
 	}
-	if openCount < s.state.GetTable().GetCandidateCount() {
-		s.surveyHints()
+	return &work{
+		linkWork:             survey.linkWork,
+		undecidedPairCount:   table.CountUndecidedPairs(survey.awaited.GetComplement(state.GetPeerCount())),
+		unconfirmedPairCount: state.CountUnconfirmedPairs(),
+		linkCount:            table.GetCandidateCount(),
 	}
 }
 
-// canPublishReopened reports whether a link that opened during the sweep has a first proof.
-func (s *surveyor) canPublishReopened(link *infer.History) bool {
-	s.proofs = s.state.AppendProofs(s.proofs[:0], link)
-	return s.hasFirstProof() && !s.assessment.IsSuspect(link)
-}
-
-func (s *surveyor) hasFirstProof() bool {
-	return len(s.proofs) > 0 && s.proofs[0].IsBefore(s.state.GetInstant())
-}
-
-// predictStatus returns the status that link will probably reach without a further probe,
-// and leaves the proofs behind it in s.proofs.
-func (s *surveyor) predictStatus(link *infer.History) infer.ProofStatus {
-	s.proofs = s.state.AppendExpectedProofs(s.proofs[:0], link, s.usable)
-	return s.state.SummarizeProofs(s.proofs)
-}
-
-// requestRetests tests a reopened pair for what it reveals about hidden relays.
-func (s *surveyor) requestRetests(link *infer.History, status infer.ProofStatus) {
-	proof := plan.Proof{Probe: getProbe(link), Strict: true}
-	if missingCount := s.countMissingPasses(link); missingCount > 0 {
-		s.addRequest(request{Proof: proof, probeCount: min(missingCount, max(1, link.GetPassCount()))}) // most fail at once
-	} else if s.state.RequiresExclusiveProof && status < infer.ProvedExclusively {
-		s.addRequest(request{Proof: proof, probeCount: 1, needsExclusiveBatch: link.GetPassCount() > 1})
-	}
-}
-
-// surveyHints requests a probe of each link of the previous map that has had none.
-func (s *surveyor) surveyHints() {
-	for hint := range s.state.Hints() {
-		s.addRequest(request{Proof: plan.Proof{Probe: hint}, probeCount: 1})
-		if !s.state.HasInstant() {
-			s.countLink(hint)
-			s.countUnfinished(hint, 1)
-		}
-	}
-}
-
-func (s *surveyor) surveyFirstProof(link *infer.History, status infer.ProofStatus) {
-	probe := getProbe(link)
-	s.countLink(probe)
-	requiredStatus, missingCount := s.assessment.GetRequiredFirstStatus(), s.assessment.CountMissingFirstPasses(link)
-	if status >= requiredStatus && missingCount == 0 {
-		if s.isAwaited(probe) {
-			s.credit++
-		}
-		return
-	}
-	s.countUnfinished(probe, max(1, missingCount))
-	if missingCount > 0 {
-		s.addRequest(request{Proof: plan.Proof{Probe: probe}, probeCount: missingCount})
-	} else if status = s.predictStatus(link); status < requiredStatus {
-		s.addRequest(request{Proof: plan.Proof{Probe: probe}, probeCount: 1, needsExclusiveBatch: status != infer.Unproved})
-	}
-}
-
-func (s *surveyor) surveySecondProof(link *infer.History, status infer.ProofStatus) {
-	s.countLink(getProbe(link))
-	missingCount := s.countMissingPasses(link)
-	s.credit += s.assessment.GetRequiredPassCount(link) - missingCount
-	if status == infer.ProvedTwice {
-		s.surveyProvedLink(link, missingCount)
-		return
-	}
-	if status = s.predictStatus(link); !s.hasFirstProof() {
-		return
-	}
-	s.countUnfinished(getProbe(link), max(1, missingCount))
-	if status != infer.ProvedTwice {
-		missingCount = max(1, missingCount)
-	}
-	// A probe that met a new link would meet it again in the same direction.
-	reference, latest := s.proofs[0], s.proofs[len(s.proofs)-1]
-	if latest.IsAfter(s.state.GetInstant()) && !latest.IsStrict() {
-		reference = latest
-	}
-	s.addRequest(request{
-		Proof: plan.Proof{
-			Probe: measurement.Probe{Source: reference.Sink, Sink: reference.Source}, Strict: true, Direction: plan.DirectionPreferred,
-		},
-		probeCount: missingCount, needsExclusiveBatch: s.state.RequiresExclusiveProof,
-	})
-}
-
-func (s *surveyor) surveyProvedLink(link *infer.History, missingPassCount int) {
-	if missingPassCount == 0 {
-		s.verified = append(s.verified, link)
-		s.credit++
-		return
-	}
-	s.countUnfinished(getProbe(link), missingPassCount)
-	s.addRequest(request{Proof: plan.Proof{Probe: link.GetReversedProbe(), Direction: plan.DirectionPreferred}, probeCount: missingPassCount})
-}
-
-func (s *surveyor) surveyRefutedPair(refuted *infer.History) {
-	probe, followUpCount := getProbe(refuted), s.assessment.CountFollowUps(refuted)
-	if followUpCount == 0 || !s.isAwaited(probe) {
-		return
-	}
-	s.addRequest(request{Proof: plan.Proof{Probe: probe, Strict: true}, probeCount: followUpCount})
-	if s.state.RequiresExclusiveProof || s.assessment.IsDetected() || !s.state.HasInstant() {
-		return
-	}
-	for _, peer := range [2]measurement.PeerIndex{refuted.A, refuted.B} {
-		s.refutedCounts[peer]++
-		isCluster := s.refutedCounts[peer] >= 2 && s.refutedCounts[peer]*clusterDegreeRatio > len(s.state.GetTable().GetNeighbors(peer))
-		s.awaitsFollowUp = s.awaitsFollowUp || isCluster || hidden.IsChurnRare(s.state)
-	}
-}
-
-func (s *surveyor) countMissingPasses(link *infer.History) int {
-	return max(0, s.assessment.GetRequiredPassCount(link)-link.GetPassCount())
-}
-
-func (s *surveyor) addRequest(added request) {
-	if added.probeCount > 0 {
-		s.requests = append(s.requests, added)
-	}
-}
-
-func (s *surveyor) isAwaited(probe measurement.Probe) bool {
-	return s.awaited.Contains(probe.Source) && s.awaited.Contains(probe.Sink)
-}
-
-func (s *surveyor) countLink(probe measurement.Probe) {
-	if s.isAwaited(probe) {
-		s.linkCount++
-	}
-}
-
-func (s *surveyor) countUnfinished(probe measurement.Probe, probeCount int) {
-	if s.isAwaited(probe) {
-		s.unfinishedCount++
-		s.remainingProbeCount += probeCount
-		s.awaitsMissingPeer = s.awaitsMissingPeer || s.missing.Contains(probe.Source) || s.missing.Contains(probe.Sink)
-	}
-}
-
-func getProbe(link *infer.History) measurement.Probe {
-	return measurement.Probe{Source: link.A, Sink: link.B}
+// selectUsableMembers returns the peers whose undecided pairs will probably be decided.
+func (e *Engine) selectUsableMembers() pairs.Set {
+	return e.state.SelectPeers(func(peer measurement.PeerIndex) bool { return e.canTakeRole(peer) && e.state.IsMember(peer) })
 }

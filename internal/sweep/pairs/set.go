@@ -31,6 +31,13 @@ func NewFullSet(peerCount int) Set {
 	return set
 }
 
+// GetComplement returns a new set of the indexes below peerCount that are no members.
+func (s Set) GetComplement(peerCount int) Set {
+	complement := NewFullSet(peerCount)
+	complement.Subtract(s)
+	return complement
+}
+
 // Add inserts peer, for which the set must have room.
 func (s Set) Add(peer measurement.PeerIndex) { s[peer>>6] |= 1 << (peer & 63) }
 

@@ -111,6 +111,11 @@ func (t *Table) UndecidedAmong(peer measurement.PeerIndex, within Set) iter.Seq[
 	return t.undecided[peer].Common(within)
 }
 
+// CountUndecidedAmong returns the number of members of within whose pair with peer is undecided.
+func (t *Table) CountUndecidedAmong(peer measurement.PeerIndex, within Set) int {
+	return t.undecided[peer].CountCommon(within)
+}
+
 // GetUndecidedCount returns the number of undecided pairs of peer, in constant time.
 func (t *Table) GetUndecidedCount(peer measurement.PeerIndex) int { return t.undecidedCounts[peer] }
 

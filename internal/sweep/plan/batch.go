@@ -18,6 +18,9 @@ type batch struct {
 	peerCount int
 	// usable holds the peers that are not blocked.
 	usable pairs.Set
+	// layerCount is the number of layers to plan, and freeRoleCount the number of sink roles
+	// that they may still assign.
+	layerCount, freeRoleCount int
 	// sinkRoles is the number of further layers in which each peer may be a sink.
 	sinkRoles []int
 	// presumed holds each peer's links that are not candidates in the table but
@@ -33,15 +36,14 @@ func newBatch(request *Request, random *rand.Rand) *batch {
 	peerCount := request.Table.GetPeerCount()
 	b := &batch{Request: request, random: random, peerCount: peerCount, usable: pairs.NewFullSet(peerCount), sinkRoles: make([]int, peerCount)}
 	b.usable.Subtract(request.Blocked)
-	for peer := range b.usable.All() {
-		b.sinkRoles[peer] = request.Shape.SinkRoleLimit
-	}
+	b.chooseShape()
 	b.findPresumedLinks()
 	b.buildAdjacency()
 	return b
 }
 
 func (b *batch) consumeSinkRoles(sinks []peerIndex) {
+	b.freeRoleCount -= len(sinks)
 	for _, sink := range sinks {
 		b.sinkRoles[sink]--
 	}
@@ -89,15 +91,11 @@ func (b *batch) getNeighbors(peer peerIndex) []peerIndex {
 	return b.adjacency[b.offsets[peer]:b.offsets[peer+1]]
 }
 
-func (b *batch) countFreeLayers() int { return b.Shape.LayerCount - len(b.layers) }
+func (b *batch) countFreeLayers() int { return b.layerCount - len(b.layers) }
 
 // getSinkQuota returns the next layer's equal share of the remaining sink roles.
 func (b *batch) getSinkQuota() int {
-	roleCount := 0
-	for _, count := range b.sinkRoles {
-		roleCount += count
-	}
-	return max(1, roleCount/b.countFreeLayers())
+	return max(1, b.freeRoleCount/b.countFreeLayers())
 }
 
 // fillLayers calls planLayer until the batch is full or a layer has no sink.

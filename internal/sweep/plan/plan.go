@@ -32,7 +32,11 @@ const (
 // Table must not shrink between the requests to one planner.
 type Request struct {
 	Table *pairs.Table
-	Shape measurement.Shape
+	// Shape, SinkRoleLimits and NonSinks are those of measurement.Constraints. A peer
+	// beyond the end of SinkRoleLimits is no sink.
+	Shape          measurement.Shape
+	SinkRoleLimits []uint8
+	NonSinks       []measurement.PeerIndex
 	// Blocked holds the peers that must be blockers in every layer. It may be nil.
 	Blocked pairs.Set
 	// InFlight holds the plans whose results are not yet in Table, oldest first.

@@ -1,0 +1,103 @@
+package sweep
+
+import (
+	"slices"
+	"time"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/infer"
+	"gossipmap/internal/sweep/pairs"
+	"gossipmap/internal/sweep/plan"
+)
+
+// A layer holds at most one strict proof of each peer, and a star has no such limit. But
+// stars need a pass of rechecks and then a horizon. journal/rechecked-star-planning.md has
+// the measurements behind these constants.
+const (
+	// layersPerDegree is the length of a strict pass without hubs, for each unit of mean degree.
+	layersPerDegree = 3.5
+	// starOverheadLayerCount is the number of layers that stars must save to pay.
+	starOverheadLayerCount = 100
+	// strictLoadLimit is the number of a peer's links that are left to strict proofs. They
+	// run beside the rechecks and during the horizon.
+	strictLoadLimit = 60
+	// recheckStartShare is the share of the stars that may be missing when rechecks start.
+	recheckStartShare = 0.1
+)
+
+// starPolicy decides which second proofs are stars. The zero value allows none.
+type starPolicy struct {
+	// loadLimit is the number of outstanding requests above which a peer gets stars.
+	loadLimit int
+	// lastBatch is the latest batch that was planned with stars.
+	lastBatch measurement.BatchID
+	// lastReleasedAt is the release time up to which stars are rechecked. A later one is a
+	// strict probe that met a second sink, and repeating it is faster.
+	lastReleasedAt time.Time
+}
+
+func (e *Engine) newStarPolicy() starPolicy {
+	table, maxDegree := e.state.GetTable(), 0
+	for peer := range measurement.PeerIndex(table.GetPeerCount()) {
+		maxDegree = max(maxDegree, len(table.GetNeighbors(peer)))
+	}
+	layerCount := layersPerDegree * e.getMeanDegree()
+	if !e.state.HasInstant() || e.record.Settings.StrictProofs || e.record.Settings.Receipts || float64(maxDegree) <= layerCount+starOverheadLayerCount {
+		return starPolicy{}
+	}
+	return starPolicy{loadLimit: int(max(strictLoadLimit, layerCount/2)), lastReleasedAt: e.state.GetTime()}
+}
+
+// getMeanDegree returns the mean number of candidate links of the measurable peers.
+func (e *Engine) getMeanDegree() float64 {
+	return 2 * float64(e.state.GetTable().GetCandidateCount()) / float64(max(1, e.state.SelectPeers(e.state.IsMeasurable).Count()))
+}
+
+func (p *starPolicy) recordResult(batch *measurement.Batch) {
+	if batch.ID <= p.lastBatch {
+		p.lastReleasedAt = batch.ReleasedAt
+	}
+}
+
+// allowStars lets each of proofs with an end above loadLimit be part of a star, and
+// returns their number.
+func (p *starPolicy) allowStars(proofs []plan.Proof, peerCount int) (starCount int) {
+	if p.loadLimit == 0 {
+		return 0
+	}
+	loads := make([]int, peerCount)
+	for _, proof := range proofs {
+		loads[proof.Source]++
+		loads[proof.Sink]++
+	}
+	for index, proof := range proofs {
+		if max(loads[proof.Source], loads[proof.Sink]) > p.loadLimit {
+			proofs[index] = plan.Proof{Probe: proof.Probe}
+			starCount++
+		}
+	}
+	return starCount
+}
+
+// areRechecksDeferred reports whether many stars are still to come. One pass of rechecks
+// after all stars takes far fewer layers than a recheck after each.
+func (e *Engine) areRechecksDeferred() bool {
+	if e.stars.loadLimit == 0 {
+		return false
+	}
+	proofs := slices.Grow([]plan.Proof(nil), len(e.work.requests))
+	for _, outstanding := range e.work.requests {
+		if e.canTakeRole(outstanding.Source) && e.canTakeRole(outstanding.Sink) {
+			proofs = append(proofs, outstanding.Proof)
+		}
+	}
+	return e.countBatchesWithoutProgress() <= 1 && float64(e.stars.allowStars(proofs, e.state.GetPeerCount())) > recheckStartShare*float64(len(e.work.recheckLinks))
+}
+
+func (e *Engine) isAwaitingRechecks(link *infer.History, usable pairs.Set) bool {
+	if at := link.GetLatestTrialTime(); at.After(e.stars.lastReleasedAt) || at.Before(e.state.GetInstant()) {
+		return false
+	}
+	_, isPossible := e.state.CountMissingRechecks(link, usable)
+	return isPossible
+}

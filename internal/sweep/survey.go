@@ -1,0 +1,164 @@
+package sweep
+
+import (
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/infer"
+	"gossipmap/internal/sweep/pairs"
+	"gossipmap/internal/sweep/plan"
+)
+
+// A link that passed and then failed has either closed or run through a hidden relay. A
+// large network always has some that closed, so a sweep without a defense against relays
+// waits for the follow-up only on a small network, or if a peer has lost two links and
+// more than one in clusterDegreeRatio.
+const clusterDegreeRatio = 5
+
+// linkSurvey collects the work that single links need. It only reads the engine, so
+// surveys of different links may run concurrently.
+type linkSurvey struct {
+	*Engine
+	linkWork
+	awaited, missing, usable pairs.Set
+	proofs                   []infer.Proof
+}
+
+// surveyHistory records what the pair needs, and reports whether that is nothing until it changes.
+func (s *linkSurvey) surveyHistory(history *infer.History) (isFinished bool) {
+	if !history.IsOpen() {
+		return s.surveyRefutedPair(history)
+	}
+	status := s.state.GetProofStatus(history)
+	if status == infer.Unproved {
+		s.unprovedCount++
+	}
+	if !s.state.HasInstant() {
+		return s.surveyFirstProof(history, status)
+	}
+	if status != infer.ProvedTwice {
+		s.notProvedTwiceCount++
+		s.surveySecondProof(history)
+		return false
+	}
+	if isFinished = s.state.IsConfirmed(history); !isFinished && s.isAwaited(getProbe(history)) {
+		s.unconfirmedCount++
+	}
+	return isFinished
+}
+
+// predictStatus returns the status that link will probably reach without a further probe,
+// and leaves the proofs behind it in s.proofs.
+func (s *linkSurvey) predictStatus(link *infer.History) infer.ProofStatus {
+	s.proofs = s.state.AppendExpectedProofs(s.proofs[:0], link, s.usable)
+	return s.state.SummarizeProofs(s.proofs)
+}
+
+func (s *linkSurvey) surveyFirstProof(link *infer.History, status infer.ProofStatus) (isFinished bool) {
+	probe, requiredStatus := getProbe(link), s.state.GetRequiredFirstStatus()
+	if link.IsReopened() {
+		return s.requestRetest(link, status)
+	}
+	if status >= requiredStatus {
+		return true
+	}
+	s.countUnfinished(probe)
+	if status = s.predictStatus(link); status < requiredStatus {
+		s.requests = append(s.requests, request{Proof: plan.Proof{Probe: probe}, probeCount: 1, needsExclusiveBatch: status != infer.Unproved})
+	} else if s.isAwaited(probe) {
+		s.expectedCount++
+	}
+	return false
+}
+
+// requestRetest tests a reopened pair for what it reveals about hidden relays. The sweep
+// does not wait for it.
+func (s *linkSurvey) requestRetest(link *infer.History, status infer.ProofStatus) (isFinished bool) {
+	if !s.state.RequiresExclusiveProof || status >= infer.ProvedExclusively {
+		return true
+	}
+	proof := plan.Proof{Probe: getProbe(link), Strict: !s.state.IsRelayDetected()}
+	s.requests = append(s.requests, request{Proof: proof, probeCount: 1, needsExclusiveBatch: link.GetPassCount() > 1})
+	return false
+}
+
+func (s *linkSurvey) surveySecondProof(link *infer.History) {
+	status := s.predictStatus(link)
+	if !s.state.HasFirstProof(s.proofs) {
+		if link.IsReopened() {
+			s.requestRetest(link, status)
+		}
+		return
+	}
+	s.countUnfinished(getProbe(link))
+	if status == infer.ProvedTwice {
+		return
+	}
+	if s.isAwaitingRechecks(link, s.usable) {
+		s.recheckLinks = append(s.recheckLinks, link)
+		return
+	}
+	// The reverse direction improves the delay estimate. Also, a probe that met a new
+	// link would meet it again in the same direction.
+	s.requests = append(s.requests, request{Proof: newReversedProof(link, true), probeCount: 1, needsExclusiveBatch: s.state.RequiresExclusiveProof})
+}
+
+func (s *linkSurvey) surveyRefutedPair(refuted *infer.History) (isFinished bool) {
+	probe, followUpCount := getProbe(refuted), s.state.CountFollowUps(refuted)
+	if followUpCount > 0 && s.isAwaited(probe) {
+		s.requests = append(s.requests, request{Proof: plan.Proof{Probe: probe, Strict: true}, probeCount: uint8(followUpCount)})
+		s.followUps = append(s.followUps, probe)
+	}
+	return followUpCount == 0
+}
+
+func (s *linkSurvey) requireFollowUps() {
+	if s.state.RequiresExclusiveProof || !s.state.HasInstant() {
+		return
+	}
+	refutedCounts := make(map[measurement.PeerIndex]int)
+	for _, pair := range s.followUps {
+		for _, peer := range normalizeProbe(pair) {
+			refutedCounts[peer]++
+			isCluster := refutedCounts[peer] >= 2 && refutedCounts[peer]*clusterDegreeRatio > len(s.state.GetTable().GetNeighbors(peer))
+			s.isRequired = s.isRequired || isCluster || s.state.IsChurnRare()
+		}
+	}
+}
+
+// surveyHint requests a probe of a link of the previous map, unless it has had one.
+func (s *linkSurvey) surveyHint(hint measurement.Probe) (isFinished bool) {
+	history := s.state.GetHistory(hint.Source, hint.Sink)
+	if history != nil && history.IsOpen() || s.state.GetTable().GetState(hint.Source, hint.Sink) != pairs.Candidate {
+		return true
+	}
+	s.unprovedCount++
+	s.notProvedTwiceCount++
+	s.requests = append(s.requests, request{Proof: plan.Proof{Probe: hint}, probeCount: 1})
+	if !s.state.HasInstant() {
+		s.countUnfinished(hint)
+	}
+	return false
+}
+
+func (s *linkSurvey) isAwaited(probe measurement.Probe) bool {
+	return s.awaited.Contains(probe.Source) && s.awaited.Contains(probe.Sink)
+}
+
+func (s *linkSurvey) countUnfinished(probe measurement.Probe) {
+	if s.isAwaited(probe) {
+		s.unfinishedCount++
+		s.isRequired = s.isRequired || s.missing.Contains(probe.Source) || s.missing.Contains(probe.Sink)
+	}
+}
+
+func getProbe(link *infer.History) measurement.Probe {
+	return measurement.Probe{Source: link.A, Sink: link.B}
+}
+
+// newReversedProof prefers the direction opposite to the link's latest trial.
+func newReversedProof(link *infer.History, isStrict bool) plan.Proof {
+	return plan.Proof{Probe: link.GetReversedProbe(), Strict: isStrict, Direction: plan.DirectionPreferred}
+}
+
+func normalizeProbe(probe measurement.Probe) [2]measurement.PeerIndex {
+	return [2]measurement.PeerIndex{min(probe.Source, probe.Sink), max(probe.Source, probe.Sink)}
+}
