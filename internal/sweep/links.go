@@ -3,11 +3,15 @@ package sweep
 import (
 	"slices"
 
+	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/parallel"
 	"gossipmap/internal/sweep/delay"
 	"gossipmap/internal/sweep/infer"
 	"gossipmap/snapshot"
 )
+
+// GuardGap is infer.InstantGuard.
+const GuardGap = infer.InstantGuard
 
 // linksPerTask is the number of links whose proofs one core collects at a time.
 const linksPerTask = 4096
@@ -34,6 +38,9 @@ type provedMap struct {
 
 // collectProvedMap withholds a proved link that has no delay, or whose delay changed between its proofs.
 func (e *Engine) collectProvedMap() (*provedMap, error) {
+	if e.proved != nil {
+		return e.proved, nil
+	}
 	links, candidateCount := e.collectProvedLinks()
 	transits := make([][]delay.Transit, len(links))
 	for index := range links {
@@ -53,6 +60,7 @@ func (e *Engine) collectProvedMap() (*provedMap, error) {
 			proved.links = append(proved.links, link)
 		}
 	}
+	e.proved = proved
 	return proved, nil
 }
 

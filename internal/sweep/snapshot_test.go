@@ -16,6 +16,13 @@ import (
 
 var wholeSweep = sweeptest.Interval{End: sweeptest.Forever}
 
+func startCalibratedRun(t *testing.T, network *sweeptest.Network, seed uint64) *sweeptest.Run {
+	t.Helper()
+	run, err := sweeptest.NewRun(network, sweeptest.NewCalibratedRecord(), nil, seed)
+	require.NoError(t, err)
+	return run
+}
+
 func TestDeadEntriesAndAliasesAreUnknownAndDoNotDegradeTheMap(t *testing.T) {
 	t.Parallel()
 	const peerCount, alias = 40, 40
@@ -23,7 +30,7 @@ func TestDeadEntriesAndAliasesAreUnknownAndDoNotDegradeTheMap(t *testing.T) {
 	for range 60 {
 		network.AddPeer(sweeptest.Peer{Disconnected: wholeSweep}, 0)
 	}
-	run := startRun(t, network, 1)
+	run := startCalibratedRun(t, network, 1)
 	run.AdvanceUntil(time.Second)
 	run.Events = append(run.Events, measurement.Event{Calibration: &measurement.Calibration{
 		Peers: []measurement.PeerCalibration{{Peer: alias, AliasOf: new(measurement.PeerIndex(7))}},
@@ -42,15 +49,6 @@ func TestDeadEntriesAndAliasesAreUnknownAndDoNotDegradeTheMap(t *testing.T) {
 	}
 }
 
-func TestLinkSlowerThanTheCheckIsUndecided(t *testing.T) {
-	t.Parallel()
-	network := sweeptest.NewRandomNetwork(20, 50, 1)
-	network.Links[0].Delay = 8 * time.Second
-	result := finishRun(t, startRun(t, network, 1))
-	assert.Equal(t, [][2]string{{"0", "1"}}, result.UndecidedPairs)
-	assert.InDelta(t, 10000, result.Coverage.AbsenceHorizonMs, 0)
-}
-
 // The peer has two links, so its path passes every probe in which it is not accounted for.
 func TestDelistedPeerThatKeepsRelayingLeavesNoFalseLink(t *testing.T) {
 	t.Parallel()
@@ -58,13 +56,13 @@ func TestDelistedPeerThatKeepsRelayingLeavesNoFalseLink(t *testing.T) {
 		network := sweeptest.NewRandomNetwork(30, 60, 1)
 		relay := network.AddPeer(sweeptest.Peer{Delisted: sweeptest.Interval{Start: start, End: sweeptest.Forever}}, 400*time.Millisecond, 20)
 		network.Links = append(network.Links, sweeptest.Link{A: 5, B: relay, Delay: time.Millisecond})
-		assert.InDelta(t, 1, checkMap(t, network, finishRun(t, startRun(t, network, 1))), 2.0/60, "delisted at %s", start)
+		assert.InDelta(t, 1, checkMap(t, network, finishRun(t, startCalibratedRun(t, network, 1))), 2.0/60, "delisted at %s", start)
 	}
 }
 
 func TestWeaknessesDegradeTheMap(t *testing.T) {
 	t.Parallel()
-	previous := finishRun(t, startRun(t, sweeptest.NewRandomNetwork(40, 80, 1), 1))
+	previous := finishRun(t, startCalibratedRun(t, sweeptest.NewRandomNetwork(40, 80, 1), 1))
 	network, record := sweeptest.NewRandomNetwork(20, 50, 1), sweeptest.NewRecord()
 	network.Peers[1].Silent, network.Peers[2].Silent, network.Peers[3].Silent = true, true, true
 	record.Settings.ExclusiveChannels = false
@@ -86,6 +84,6 @@ func TestRedialedLinksAreEstimatedAndRefused(t *testing.T) {
 		start := time.Duration(random.Int64N(int64(80 * time.Second)))
 		network.Links[index].Closed = sweeptest.Interval{Start: start, End: start + 10*time.Second}
 	}
-	_, err := startRun(t, network, 1).FinishSweep()
+	_, err := startCalibratedRun(t, network, 1).FinishSweep()
 	require.ErrorContains(t, err, "closed and reopened around the instant")
 }

@@ -117,6 +117,20 @@ func (c *checker) checkConditionalProofs() error {
 	return nil
 }
 
+func (c *checker) checkReceipts() error {
+	if !c.published.Settings.Receipts {
+		return nil
+	}
+	for peer := range measurement.PeerIndex(len(c.links)) {
+		for _, link := range c.links[peer] {
+			if err := c.receipts.checkLink(peer, link.partner); err != nil {
+				return fmt.Errorf("link %q-%q: %w", c.getPeerID(peer), c.getPeerID(link.partner), err)
+			}
+		}
+	}
+	return nil
+}
+
 // findPossibleRelay searches from the sink, through unaccounted peers and over pairs
 // that were never shown absent, for the source or another holder. It returns a peer
 // on such a path.

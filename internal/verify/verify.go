@@ -35,6 +35,7 @@ type checker struct {
 	conditionalProofs []conditionalProof
 	openRechecks      []*openRecheck
 	pending           []pendingBatch
+	receipts          receiptChecker
 	lastBatch         *measurement.Batch
 	// instant is the last one in the events.
 	instant time.Time
@@ -58,7 +59,8 @@ func CheckSnapshot(published *snapshot.Snapshot, events iter.Seq2[measurement.Ev
 		eventIndex++
 	}
 	for _, check := range []func() error{
-		c.checkEventsAreComplete, c.checkHorizon, c.checkPeerRules, c.checkConditionalProofs, c.checkRechecks, c.checkAbsentPairs, c.checkStatuses,
+		c.checkEventsAreComplete, c.checkHorizon, c.checkPeerRules, c.checkConditionalProofs, c.checkRechecks,
+		c.checkReceipts, c.checkAbsentPairs, c.checkStatuses,
 	} {
 		if err := check(); err != nil {
 			return wrapMismatch(err)
@@ -110,6 +112,7 @@ func (c *checker) applyResult(result *measurement.Result) error {
 		return fmt.Errorf("batch %d: %w", batch.ID, err)
 	}
 	c.lastBatch = batch
+	c.receipts.addResult(result)
 	responses := mergeResponses(result, len(c.peers))
 	c.updateReachability(batch, responses)
 	layers := readLayers(result, responses, c.selectRequiredPeers(batch))

@@ -39,7 +39,7 @@ func newArchive(t *testing.T) archive {
 // sweepNetwork returns an error if the map is refused.
 func sweepNetwork(t *testing.T, network *sweeptest.Network) (archive, error) {
 	t.Helper()
-	record := sweeptest.NewRecord()
+	record := sweeptest.NewCalibratedRecord()
 	record.Settings.MaxFalseLinks = 1
 	run, err := sweeptest.NewRun(network, record, nil, 1)
 	require.NoError(t, err)
@@ -107,8 +107,8 @@ func TestCheckSnapshot(t *testing.T) {
 		"within the window":                     func(a *archive) { a.Window.Start += 5e6 },
 		"belongs to sweep":                      func(a *archive) { a.Sweep++ },
 		"but the events list 0":                 func(a *archive) { a.events = nil },
-		"but the roster has 0":                  func(a *archive) { a.events = a.events[1:] },
-		"it follows batch":                      func(a *archive) { a.events[1], a.events[2] = a.events[2], a.events[1] },
+		"but the roster has 0":                  func(a *archive) { a.events = a.events[2:] },
+		"it follows batch":                      func(a *archive) { a.events[2], a.events[3] = a.events[3], a.events[2] },
 		"observations, but has":                 func(a *archive) { a.findCitedResult().Observations = nil },
 		"lacks its observation":                 func(a *archive) { a.findCitedResult().Observations[0] = nil },
 		"peer index 9999 is outside":            func(a *archive) { a.findCitedResult().Batch.Layers[0].Sinks[0] = 9999 },

@@ -15,7 +15,7 @@ func (s *State) MeasureChurn() (churn Churn) {
 	for history := range s.Histories() {
 		if len(history.failedRuns) > 0 {
 			s.addClosedPair(&churn, history)
-		} else if first := s.findFirstPass(&history.current); first != nil && !history.IsReopened() {
+		} else if first := s.findFirstPass(&history.current, s.isRelayDetected); first != nil && !history.IsReopened() {
 			churn.LinkSeconds += history.GetLatestTrialTime().Sub(first.releasedAt).Seconds()
 		}
 	}
@@ -24,25 +24,26 @@ func (s *State) MeasureChurn() (churn Churn) {
 
 func (s *State) addClosedPair(churn *Churn, history *History) {
 	closed := &history.failedRuns[0]
-	first := s.findFirstPass(&closed.run)
+	// A pair that is a link now has hardly passed through a relay before.
+	returned := s.findFirstPass(&history.current, s.isRelayDetected)
+	first := s.findFirstPass(&closed.run, s.isRelayDetected && returned == nil)
 	if first == nil || closed.isReopened {
 		return
 	}
 	churn.ClosureCount++
 	churn.LinkSeconds += closed.refutedBy.releasedAt.Sub(first.releasedAt).Seconds()
 	closedUntil := s.now
-	if returned := s.findFirstPass(&history.current); returned != nil {
+	if returned != nil {
 		churn.ReturnCount++
-		closedUntil = returned.releasedAt
+		closedUntil = history.current.getFirstBatch().releasedAt
 	}
 	churn.ClosedSeconds += closedUntil.Sub(closed.refutedBy.releasedAt).Seconds()
 }
 
-// findFirstPass returns the batch of the first proof of passes, or nil. If a hidden relay
-// is detected, only an exclusive proof counts.
-func (s *State) findFirstPass(passes *run) *batch {
+// findFirstPass returns the batch of the first proof of passes, or nil.
+func (s *State) findFirstPass(passes *run, exclusiveOnly bool) *batch {
 	for index := range passes.trials {
-		if tested := &passes.trials[index]; (!s.isRelayDetected || tested.layer.batch.isExclusive()) && s.isProof(tested, nil) {
+		if tested := &passes.trials[index]; (!exclusiveOnly || tested.layer.batch.isExclusive()) && s.isProof(tested, nil) {
 			return tested.layer.batch
 		}
 	}

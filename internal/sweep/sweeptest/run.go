@@ -28,8 +28,17 @@ func NewRecord() measurement.Sweep {
 	return measurement.Sweep{
 		ID:        1,
 		StartedAt: time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC),
-		Settings:  measurement.Settings{MaxLinkDelay: 3 * time.Second, MaxFalseLinks: 0.05, ExclusiveChannels: true},
+		Settings: measurement.Settings{
+			MaxLinkDelay: 3 * time.Second, MaxFalseLinks: 0.05, ExclusiveChannels: true,
+		},
 	}
+}
+
+// NewCalibratedRecord is NewRecord with calibration and a horizon.
+func NewCalibratedRecord() measurement.Sweep {
+	record := NewRecord()
+	record.Settings.Calibrated, record.Settings.AbsenceHorizon = true, 10*time.Second
+	return record
 }
 
 // Run is one sweep of a Network in virtual time.
@@ -99,7 +108,7 @@ func (r *Run) AdvanceUntil(elapsed time.Duration) bool {
 			return true
 		case step == sweep.StepProbe:
 			r.startBatch()
-		case len(r.inFlight) == 0:
+		default:
 			r.applyEvent(measurement.Event{Instant: new(r.engine.ChooseInstant(r.getTime()))})
 		}
 	}
@@ -175,6 +184,7 @@ func (r *Run) startBatch() {
 	var isUseful bool
 	batch.Plan, isUseful = r.engine.PlanBatch(measurement.Constraints{
 		Batch: batch.ID, Shape: measurement.Shape{LayerCount: 5, SinkRoleLimit: 1}, IsExclusive: batch.Members != nil, Unavailable: batch.Unconfirmed,
+		ExclusiveIn: max(0, gossip.ChannelExpiry-r.Elapsed),
 	})
 	if isUseful {
 		r.inFlight = append(r.inFlight, r.executeBatch(batch))
