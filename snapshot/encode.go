@@ -5,7 +5,11 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"io"
+	"slices"
 	"strconv"
+
+	"gossipmap/internal/platform/parallel"
 )
 
 // The text around the elements of "links" in a document. Each contains an unescaped
@@ -15,23 +19,59 @@ const (
 	linksEnd   = `],"undecided_pairs":`
 )
 
+// linksPerPart links are about 1 MB of a document.
+const linksPerPart = 2048
+
 // Encode returns the JSON document of s: the output of encoding/json and a newline,
 // except that a nil list is an empty array. Equal snapshots give equal bytes.
 func Encode(s *Snapshot) ([]byte, error) {
+	var document bytes.Buffer
+	document.Grow(estimateSize(s.Links))
+	if err := WriteDocument(&document, s); err != nil {
+		return nil, err
+	}
+	return document.Bytes(), nil
+}
+
+// WriteDocument writes the result of Encode to w. It encodes the links on several cores,
+// and never holds the whole document.
+func WriteDocument(w io.Writer, s *Snapshot) error {
 	envelope := *s
 	envelope.Peers, envelope.Links, envelope.UndecidedPairs = replaceNil(s.Peers), []Link{}, replaceNil(s.UndecidedPairs)
 	encodedEnvelope, err := json.Marshal(&envelope)
 	if err != nil {
-		return nil, fmt.Errorf("encode snapshot %d: %w", s.Number, err)
+		return fmt.Errorf("encode snapshot %d: %w", s.Number, err)
 	}
 	offset := bytes.Index(encodedEnvelope, []byte(linksStart)) + len(linksStart)
-	e := linkEncoder{output: make([]byte, 0, len(encodedEnvelope)+estimateSize(s.Links))}
-	e.output = append(e.output, encodedEnvelope[:offset]...)
-	appendList(&e, s.Links, e.appendLink)
-	if e.err != nil {
-		return nil, fmt.Errorf("encode the links of snapshot %d: %w", s.Number, e.err)
+	separator := encodedEnvelope[:offset]
+	for part, err := range parallel.Map(slices.Chunk(s.Links, linksPerPart), encodeLinks) {
+		if err == nil {
+			err = writeAll(w, separator, part)
+		}
+		if err != nil {
+			return fmt.Errorf("write the links of snapshot %d: %w", s.Number, err)
+		}
+		separator = []byte(",")
 	}
-	return append(append(e.output, encodedEnvelope[offset:]...), '\n'), nil
+	if len(s.Links) == 0 {
+		offset = 0
+	}
+	return writeAll(w, encodedEnvelope[offset:], []byte("\n"))
+}
+
+func writeAll(w io.Writer, parts ...[]byte) error {
+	for _, part := range parts {
+		if _, err := w.Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func encodeLinks(links []Link) ([]byte, error) {
+	e := linkEncoder{output: make([]byte, 0, estimateSize(links))}
+	appendList(&e, links, e.appendLink)
+	return e.output, e.err
 }
 
 func replaceNil[T any](values []T) []T {

@@ -21,7 +21,7 @@ const (
 // The options are constants, so the constructors cannot fail. EncodeAll and
 // DecodeAll are safe for concurrent use.
 var (
-	compressor, _   = zstd.NewWriter(nil, zstd.WithWindowSize(compressionWindowBytes), zstd.WithLowerEncoderMem(true))
+	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(compressionWindowBytes), zstd.WithLowerEncoderMem(true))
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxRecordBytes))
 )
 

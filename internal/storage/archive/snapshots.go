@@ -18,10 +18,6 @@ import (
 	"gossipmap/snapshot"
 )
 
-// chunkBytes is the length of a document's parts before compression. Readers
-// accept any length, so it is not part of the stored format.
-const chunkBytes = 2 << 20
-
 // The crash failpoints of Publish, in order. Only the last leaves a snapshot.
 const (
 	FailpointBeforeChunks    = "publish-before-chunks"
@@ -64,31 +60,16 @@ func (w *Writer) Publish(ctx context.Context, sweep measurement.Sweep, content *
 
 // writeDocument stores content's document and returns the manifest that describes it.
 func (w *Writer) writeDocument(ctx context.Context, content *snapshot.Snapshot) (snapshot.Manifest, error) {
-	document, err := snapshot.Encode(content)
-	if err != nil {
+	chunks, hash := w.newChunkWriter(ctx, content.Sweep), sha256.New()
+	encodeErr := snapshot.WriteDocument(io.MultiWriter(chunks, hash), content)
+	if err := cmp.Or(chunks.Close(), encodeErr); err != nil {
 		return snapshot.Manifest{}, err
 	}
-	writeErrors := make(chan error, 1)
-	go func() { writeErrors <- w.writeChunks(ctx, content.Sweep, document) }()
-	checksum := sha256.Sum256(document)
-	manifest := snapshot.NewManifest(content, len(document), checksum)
+	checksum := [sha256.Size]byte(hash.Sum(nil))
+	manifest := snapshot.NewManifest(content, chunks.offset, checksum)
+	var err error
 	manifest.EvidenceDigest, err = w.archive.computeEvidenceDigest(ctx, content.Sweep, checksum)
-	return manifest, cmp.Or(<-writeErrors, err)
-}
-
-func (w *Writer) writeChunks(ctx context.Context, id measurement.SweepID, document []byte) error {
-	chunks := slices.Collect(slices.Chunk(document, chunkBytes))
-	return runInParallel(ctx, len(chunks), func(index int) error {
-		value, err := compressValue(chunks[index])
-		if err != nil {
-			return err
-		}
-		defer failpoint.CrashAt(FailpointAfterFirstChunk)
-		key := makeKey(makeSweepPrefix(prefixChunk, id), uint64(index)*chunkBytes)
-		return w.writeWhileRunning(id, func(transaction *replica.Transaction) error {
-			return w.commitTransaction(ctx, transaction.Put(key, value))
-		})
-	})
+	return manifest, err
 }
 
 func (w *Writer) commitManifest(ctx context.Context, sweep measurement.Sweep, manifest *snapshot.Manifest) error {
