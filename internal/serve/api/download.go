@@ -32,12 +32,21 @@ func (s *server) getSnapshot(w http.ResponseWriter, r *http.Request, manifest sn
 		return newStatusError(http.StatusBadRequest, "compression %q is not none or zstd", compression)
 	}
 	return s.downloads.run(r.Context(), func() error {
-		file, err := s.files.getOrCompute(r.Context(), fileName, func() (*document, error) { return buildFile(r.Context(), manifest, options) })
-		if err == nil {
-			setFileName(w, fileName)
-			file.serve(w, r)
+		loadFile := func() (*document, error) {
+			return s.files.getOrCompute(r.Context(), fileName, func() (*document, error) { return buildFile(r.Context(), manifest, options) })
 		}
-		return err
+		mayRetainFile := len(s.downloads) <= maxRetainedFiles
+		file, err := loadFile()
+		if err != nil {
+			return err
+		}
+		setFileName(w, fileName)
+		if mayRetainFile {
+			file.serve(w, r)
+		} else {
+			serveInPieces(w, r, file, loadFile)
+		}
+		return nil
 	})
 }
 

@@ -30,8 +30,11 @@ const (
 	indexCacheSize  = 3
 	fileCacheSize   = 2
 	reportCacheSize = 8
-	// maxConcurrentDownloads bounds the evicted files that responses still refer to.
-	maxConcurrentDownloads = 8
+	// maxRetainedFiles bounds the evicted files that responses still refer to. Each
+	// further download holds only downloadPieceBytes, so slow readers delay no other.
+	maxRetainedFiles       = 8
+	downloadPieceBytes     = 2 << 20
+	maxConcurrentDownloads = 256
 )
 
 // limiter bounds the number of concurrent operations. Waiters are served in order.
