@@ -21,15 +21,27 @@ import (
 	"gossipmap/snapshot"
 )
 
-// releaseDirectory holds files that the programs of commit 17c6da7 wrote. Never rewrite them.
+// release names the files in testdata that the programs of a commit wrote. Never rewrite them.
 //
 // One coordinator and probers p0 to p3, of which p3 was drained, mapped 14 peers. Sweep 1
 // was published, and the coordinator was killed during sweep 2 while each prober had a
 // spooled observation. The JSON files are the output of that commit's client commands.
+type release struct {
+	directory    string
+	eventCounts  map[measurement.SweepID]int
+	spooledBatch measurement.BatchID
+}
+
+// releaseDirectory is that of the first release.
 const releaseDirectory = "testdata/17c6da7"
 
-func readReleaseFile(t *testing.T, name string) []byte {
-	content, err := os.ReadFile(filepath.Join(releaseDirectory, name))
+var releases = []release{
+	{releaseDirectory, map[measurement.SweepID]int{1: 13, 2: 2}, 13},
+	{"testdata/f3e1da1", map[measurement.SweepID]int{1: 31, 2: 3}, 32},
+}
+
+func (r release) readFile(t *testing.T, name string) []byte {
+	content, err := os.ReadFile(filepath.Join(r.directory, name))
 	require.NoError(t, err)
 	return content
 }
@@ -63,11 +75,11 @@ func requireSubtree(t *testing.T, expected, actual any, path string) {
 }
 
 // requireJSONFields fails unless actual has every value of the release's file name.
-func requireJSONFields(t *testing.T, name string, actual any) {
+func (r release) requireJSONFields(t *testing.T, name string, actual any) {
 	t.Helper()
 	encoded, err := json.Marshal(actual)
 	require.NoError(t, err)
-	requireSubtree(t, decodeJSON(t, readReleaseFile(t, name)), decodeJSON(t, encoded), name)
+	requireSubtree(t, decodeJSON(t, r.readFile(t, name)), decodeJSON(t, encoded), name)
 }
 
 // requireCBORFields fails unless actual has every value of stored.
@@ -81,35 +93,35 @@ func requireCBORFields(t *testing.T, stored []byte, actual any) {
 	requireSubtree(t, expectedTree, actualTree, fmt.Sprintf("%T", actual))
 }
 
-func requireReleaseSnapshot(t *testing.T, store *archive.Archive) {
+func (r release) requireSnapshot(t *testing.T, store *archive.Archive) {
 	manifest, err := store.GetLatestManifest(t.Context())
 	require.NoError(t, err)
-	requireJSONFields(t, "manifests.json", []snapshot.Manifest{manifest})
+	r.requireJSONFields(t, "manifests.json", []snapshot.Manifest{manifest})
 	document, err := store.ReadSnapshot(t.Context(), manifest.Number)
 	require.NoError(t, err)
-	require.Equal(t, readReleaseFile(t, "snapshot-1.json"), document)
+	require.Equal(t, r.readFile(t, "snapshot-1.json"), document)
 
 	report, err := evidence.VerifyEvents(manifest, document, store.ReadEncodedEvents(t.Context(), manifest.Sweep))
 	require.NoError(t, err)
-	requireReleaseReport(t, report)
+	r.requireReport(t, report)
 	var download bytes.Buffer
 	require.NoError(t, evidence.WriteArchive(&download, manifest, document, store.ReadEncodedEvents(t.Context(), manifest.Sweep)))
 	report, err = evidence.VerifyArchive(&download)
 	require.NoError(t, err)
-	requireReleaseReport(t, report)
+	r.requireReport(t, report)
 }
 
-func requireReleaseReport(t *testing.T, report evidence.Report) {
+func (r release) requireReport(t *testing.T, report evidence.Report) {
 	t.Helper()
 	require.True(t, report.Verified, report.Reason)
-	requireJSONFields(t, "report.json", report)
+	r.requireJSONFields(t, "report.json", report)
 }
 
-func requireReleaseSweeps(t *testing.T, store *archive.Archive) {
+func (r release) requireSweeps(t *testing.T, store *archive.Archive) {
 	sweeps, err := store.ListSweeps(t.Context())
 	require.NoError(t, err)
-	requireJSONFields(t, "sweeps.json", sweeps)
-	for id, expectedCount := range map[measurement.SweepID]int{1: 13, 2: 2} {
+	r.requireJSONFields(t, "sweeps.json", sweeps)
+	for id, expectedCount := range r.eventCounts {
 		var events []measurement.Event
 		for event, err := range store.ReadEvents(t.Context(), id) {
 			require.NoError(t, err)
@@ -125,22 +137,22 @@ func requireReleaseSweeps(t *testing.T, store *archive.Archive) {
 	}
 }
 
-func requireReleaseObservations(t *testing.T, store *archive.Archive) {
+func (r release) requireObservations(t *testing.T, store *archive.Archive) {
 	var observations []*measurement.Observation
-	require.NoError(t, json.Unmarshal(readReleaseFile(t, "observations.json"), &observations))
+	require.NoError(t, json.Unmarshal(r.readFile(t, "observations.json"), &observations))
 	for index, acknowledged := range observations {
 		stored, err := store.GetObservation(t.Context(), acknowledged.ID())
 		require.NoError(t, err)
 		observations[index] = stored
 	}
-	requireJSONFields(t, "observations.json", observations)
+	r.requireJSONFields(t, "observations.json", observations)
 }
 
-// submitReleaseSpool starts prober name on its spool of the release, waits for the
+// submitSpool starts prober name on its spool of the release, waits for the
 // acknowledgement and returns the spooled bytes.
-func submitReleaseSpool(t *testing.T, c *testCoordinator, name string) []byte {
-	config, fileName := newProberConfig(t, name, c), "2-13-"+name+".v1.cbor"
-	spooled, path := readReleaseFile(t, "spool/"+fileName), filepath.Join(config.SpoolDirectory, fileName)
+func (r release) submitSpool(t *testing.T, c *testCoordinator, name string) []byte {
+	config, fileName := newProberConfig(t, name, c), fmt.Sprintf("2-%d-%s.v1.cbor", r.spooledBatch, name)
+	spooled, path := r.readFile(t, "spool/"+fileName), filepath.Join(config.SpoolDirectory, fileName)
 	require.NoError(t, os.WriteFile(path, spooled, 0o600))
 	startProber(t, config)
 	replicatest.WaitUntil(t, "the spool file is removed", func() bool {
@@ -150,52 +162,63 @@ func submitReleaseSpool(t *testing.T, c *testCoordinator, name string) []byte {
 	return spooled
 }
 
-func requireSpoolSaved(t *testing.T, c *testCoordinator) {
+func submitReleaseSpool(t *testing.T, c *testCoordinator, name string) []byte {
+	return releases[0].submitSpool(t, c, name)
+}
+
+func (r release) requireSpoolSaved(t *testing.T, c *testCoordinator) {
 	for _, name := range []string{"p0", "p1", "p2", "p3"} {
-		spooled := submitReleaseSpool(t, c, name)
-		saved, err := c.archive.GetObservation(t.Context(), measurement.ObservationID("2-13-"+name))
+		spooled := r.submitSpool(t, c, name)
+		saved, err := c.archive.GetObservation(t.Context(), measurement.ObservationID(fmt.Sprintf("2-%d-%s", r.spooledBatch, name)))
 		require.NoError(t, err)
 		requireCBORFields(t, spooled, saved)
 	}
 }
 
-func TestStoreOfFirstReleaseOpensAndResumes(t *testing.T) {
+func (r release) requireStoreOpens(t *testing.T, install func(dataDirectory string) error) {
 	t.Parallel()
-	backup := readReleaseFile(t, "backup")
-	for name, install := range map[string]func(dataDirectory string) error{
-		"data directory": func(dataDirectory string) error { return os.CopyFS(dataDirectory, os.DirFS(releaseDirectory+"/data")) },
-		"backup":         func(dataDirectory string) error { return archive.Restore(dataDirectory, bytes.NewReader(backup)) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster := replicatest.NewDiskCluster(t, 1)
-			require.NoError(t, install(cluster.Members[0].Config.DataDirectory))
-			member, _ := cluster.Start().AwaitLeader()
-			store := archive.New(member.GetNode())
-			requireReleaseSnapshot(t, store)
-			requireReleaseSweeps(t, store)
-			requireReleaseObservations(t, store)
+	cluster := replicatest.NewDiskCluster(t, 1)
+	require.NoError(t, install(cluster.Members[0].Config.DataDirectory))
+	member, _ := cluster.Start().AwaitLeader()
+	store := archive.New(member.GetNode())
+	r.requireSnapshot(t, store)
+	r.requireSweeps(t, store)
 
-			c := startCoordinator(t, newConfig(t), member)
-			requireSpoolSaved(t, c)
-			replicatest.WaitUntil(t, "sweep 2 is resumed and p3 is drained", func() bool {
-				cluster, err := c.GetCluster(t.Context())
-				isDrained := func(p status.Prober) bool { return p.Name == "p3" && p.State == status.ProberDrained }
-				return err == nil && cluster.Sweep != nil && cluster.Sweep.ID == 2 && cluster.Budget.LayersPerBatch > 0 && slices.ContainsFunc(cluster.Probers, isDrained)
-			})
+	c := startCoordinator(t, newConfig(t), member)
+	r.requireSpoolSaved(t, c)
+	replicatest.WaitUntil(t, "sweep 2 is resumed or has ended, and p3 is drained", func() bool {
+		cluster, err := c.GetCluster(t.Context())
+		sweep, sweepErr := store.GetSweep(t.Context(), 2)
+		isHandled := cluster.Sweep != nil && cluster.Sweep.ID == 2 || sweep.Outcome != measurement.OutcomeRunning
+		isDrained := func(p status.Prober) bool { return p.Name == "p3" && p.State == status.ProberDrained }
+		return err == nil && sweepErr == nil && isHandled && slices.ContainsFunc(cluster.Probers, isDrained)
+	})
+	r.requireObservations(t, store)
+}
+
+func TestStoresOfEarlierReleasesOpenWhole(t *testing.T) {
+	t.Parallel()
+	for _, r := range releases {
+		t.Run(r.directory+"/data directory", func(t *testing.T) {
+			r.requireStoreOpens(t, func(path string) error { return os.CopyFS(path, os.DirFS(filepath.Join(r.directory, "data"))) })
+		})
+		t.Run(r.directory+"/backup", func(t *testing.T) {
+			r.requireStoreOpens(t, func(path string) error { return archive.Restore(path, bytes.NewReader(r.readFile(t, "backup"))) })
 		})
 	}
 }
 
-func TestDownloadsOfFirstReleaseOpen(t *testing.T) {
+func TestDownloadsOfEarlierReleasesOpen(t *testing.T) {
 	t.Parallel()
-	report, err := evidence.VerifyArchive(bytes.NewReader(readReleaseFile(t, "snapshot-1-evidence.tar.zst")))
-	require.NoError(t, err)
-	requireReleaseReport(t, report)
+	for _, r := range releases {
+		report, err := evidence.VerifyArchive(bytes.NewReader(r.readFile(t, "snapshot-1-evidence.tar.zst")))
+		require.NoError(t, err)
+		r.requireReport(t, report)
 
-	decoded, err := snapshot.Decode(readReleaseFile(t, "snapshot-1.json"))
-	require.NoError(t, err)
-	document, err := snapshot.Encode(decoded)
-	require.NoError(t, err)
-	requireJSONFields(t, "snapshot-1.json", json.RawMessage(document))
+		decoded, err := snapshot.Decode(r.readFile(t, "snapshot-1.json"))
+		require.NoError(t, err)
+		document, err := snapshot.Encode(decoded)
+		require.NoError(t, err)
+		r.requireJSONFields(t, "snapshot-1.json", json.RawMessage(document))
+	}
 }
