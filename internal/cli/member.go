@@ -5,9 +5,9 @@ import (
 	"context"
 	"strings"
 
-	"github.com/spf13/cobra"
+	"gossipmap/internal/storage/membership"
 
-	"gossipmap/internal/storage/replica"
+	"github.com/spf13/cobra"
 )
 
 func newMemberCommand() *cobra.Command {
@@ -25,7 +25,7 @@ func runMemberList(ctx context.Context, call *invocation) error {
 	return printResult(call, node, formatNode)
 }
 
-func formatNode(t *table, node replica.Status) {
+func formatNode(t *table, node membership.Status) {
 	t.addRow("reported by", node.Name)
 	t.addRow("leader", cmp.Or(node.Leader, "none"))
 	t.addRow("term", node.Term)
@@ -33,11 +33,12 @@ func formatNode(t *table, node replica.Status) {
 	t.addRow("disk full", node.DiskFull)
 	if len(node.WaitingFor) > 0 {
 		t.addRow("waiting for", strings.Join(node.WaitingFor, ", "))
+		t.addRow("remedy", membership.WaitRemedy)
 	}
 	t.addRow()
-	t.addRow("MEMBER", "ADDRESS", "CONNECTED")
+	t.addRow("MEMBER", "ADDRESS", "CONNECTED", "FENCED")
 	for _, member := range node.Members {
-		t.addRow(member.Name, member.Address, member.Connected)
+		t.addRow(member.Name, member.Address, member.Connected, member.Fenced)
 	}
 }
 

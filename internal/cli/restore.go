@@ -17,6 +17,7 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Create a coordinator's data directory from a backup",
 		Long: "Create a coordinator's data directory from a backup.\n\n" +
 			"Restore the same backup on every coordinator of a new cluster before starting any.\n" +
+			"Its schedule is paused until you start a sweep, and its snapshot numbers continue from the Unix time.\n" +
 			"A single coordinator that lost its disk needs no restore: it catches up from the others.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -30,7 +31,8 @@ func newRestoreCommand() *cobra.Command {
 			if err := errors.Join(archive.Restore(dataDirectory, file), file.Close()); err != nil {
 				return fmt.Errorf("restore %s: %w", arguments[0], err)
 			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "restored %s into %s\n", arguments[0], dataDirectory)
+			_, err = fmt.Fprintf(command.OutOrStdout(), "restored %s into %s\n"+
+				"a restored cluster schedules no sweep until `gossipmap sweep start`: first stop the original cluster\n", arguments[0], dataDirectory)
 			return err
 		},
 	}

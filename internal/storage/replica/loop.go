@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"gossipmap/internal/storage/membership"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -141,7 +143,7 @@ func (l *loop) handleTick() error {
 	}
 	if l.tickCount%waitWarningTicks == 0 {
 		if names := l.listAwaitedMembers(); len(names) > 0 {
-			l.config.Logger.Warn("waiting for other members", "members", names, "remedy", waitRemedy)
+			l.config.Logger.Warn("waiting for other members", "members", names, "remedy", membership.WaitRemedy)
 		} else if !l.recovery.hasTarget {
 			l.config.Logger.Warn("the store was corrupt, and no other member has data", "remedy", "restore a backup")
 		}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"gossipmap/internal/storage/membership"
+
 	"go.etcd.io/raft/v3"
 )
 
@@ -34,7 +36,7 @@ func (n *Node) AwaitReadIndex(ctx context.Context) error {
 	}
 	switch status := n.GetStatus(); {
 	case len(status.WaitingFor) > 0:
-		return fmt.Errorf("%w: no quorum: member %q is waiting for members %q: %s", ErrUnavailable, status.Name, status.WaitingFor, waitRemedy)
+		return fmt.Errorf("%w: no quorum: member %q is waiting for members %q: %s", ErrUnavailable, status.Name, status.WaitingFor, membership.WaitRemedy)
 	case status.Leader != "" && !status.CaughtUp:
 		return fmt.Errorf("%w: member %q is catching up", ErrUnavailable, status.Name)
 	default:

@@ -2,10 +2,6 @@ package replica
 
 import "go.etcd.io/raft/v3/raftpb"
 
-// waitRemedy ends the errors and warnings of a member that waits for others.
-const waitRemedy = "start them; if one is lost, start a coordinator with its name and an empty data directory, " +
-	"or restart this member once with --trust-disk if its disk was never restored, copied or damaged"
-
 // recovery is the restart rule. It performs no I/O.
 //
 // A member cannot tell whether its disk was rolled back, so after every start

@@ -5,39 +5,18 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"gossipmap/internal/storage/membership"
 )
 
 // statusLifetime is the age at which a status shows that the loop is blocked, as by a hung disk.
 const statusLifetime = 5 * time.Second
 
-// Status is one member's view of the cluster.
-type Status struct {
-	Name string `json:"name"`
-	// Leader is the leader's name, or "" if none is known.
-	Leader string `json:"leader"`
-	Term   uint64 `json:"term"`
-	// CaughtUp is true once the member has applied everything that was committed
-	// before it started.
-	CaughtUp bool `json:"caught_up"`
-	// WaitingFor lists the members whose reports the restart rule, or the end of a fence, still needs.
-	WaitingFor   []string `json:"waiting_for,omitempty"`
-	DiskFull     bool     `json:"disk_full"`
-	AppliedIndex uint64   `json:"applied_index"`
-	// CompactedIndex is the index of the last entry that was deleted from the log.
-	CompactedIndex uint64   `json:"compacted_index"`
-	Members        []Member `json:"members"`
-}
-
-// Member describes a member as seen by the one that reports it.
-type Member struct {
-	Name      string `json:"name"`
-	Address   string `json:"address"`
-	Connected bool   `json:"connected"`
-	// DisconnectedSince is when the reporting member lost the connection, or first failed to connect.
-	DisconnectedSince time.Time `json:"disconnected_since,omitzero"`
-	// Fenced is true if the reporting member can restart without this one.
-	Fenced bool `json:"fenced,omitempty"`
-}
+// The types of GetStatus.
+type (
+	Status = membership.Status
+	Member = membership.Member
+)
 
 // Leadership is one term in which this member leads. No term is granted twice.
 type Leadership struct {

@@ -1,0 +1,38 @@
+// Package membership describes the members of the replicated store. It imports neither
+// Raft nor Pebble, so that clients can use it.
+package membership
+
+import "time"
+
+// WaitRemedy ends the errors and warnings of a member that waits for others.
+const WaitRemedy = "start them; if one is lost, start a coordinator with its name and an empty data directory, " +
+	"or restart this member once with --trust-disk if its disk was never restored, copied or damaged"
+
+// Status is one member's view of the cluster.
+type Status struct {
+	Name string `json:"name"`
+	// Leader is the leader's name, or "" if none is known.
+	Leader string `json:"leader"`
+	Term   uint64 `json:"term"`
+	// CaughtUp is true once the member has applied everything that was committed
+	// before it started.
+	CaughtUp bool `json:"caught_up"`
+	// WaitingFor lists the members whose reports the restart rule, or the end of a fence, still needs.
+	WaitingFor   []string `json:"waiting_for,omitempty"`
+	DiskFull     bool     `json:"disk_full"`
+	AppliedIndex uint64   `json:"applied_index"`
+	// CompactedIndex is the index of the last entry that was deleted from the log.
+	CompactedIndex uint64   `json:"compacted_index"`
+	Members        []Member `json:"members"`
+}
+
+// Member describes a member as seen by the one that reports it.
+type Member struct {
+	Name      string `json:"name"`
+	Address   string `json:"address"`
+	Connected bool   `json:"connected"`
+	// DisconnectedSince is when the reporting member lost the connection, or first failed to connect.
+	DisconnectedSince time.Time `json:"disconnected_since,omitzero"`
+	// Fenced is true if the reporting member can restart without this one.
+	Fenced bool `json:"fenced,omitempty"`
+}
