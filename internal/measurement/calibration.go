@@ -5,19 +5,22 @@ import "time"
 // PeerRules are the rules that tests of one peer have shown. A zero field was not shown.
 type PeerRules struct {
 	// FloodLimit is the highest number of messages that the peer accepted in one window.
-	FloodLimit int `json:"flood_limit,omitempty"`
+	FloodLimit int `cbor:"1,keyasint,omitempty" json:"flood_limit,omitempty"`
 	// ReplaceBumpPercent is the lowest rank increase at which the peer replaced a version.
-	ReplaceBumpPercent int `json:"replace_bump_percent,omitempty"`
+	ReplaceBumpPercent int `cbor:"2,keyasint,omitempty" json:"replace_bump_percent,omitempty"`
 	// ChannelExpiry is an upper bound of the time after which the peer drops an idle channel.
-	ChannelExpiry time.Duration `json:"channel_expiry_ns,omitempty"`
+	ChannelExpiry time.Duration `cbor:"3,keyasint,omitempty" json:"channel_expiry_ns,omitempty"`
 }
 
 // PeerCalibration replaces what earlier events stated about Peer.
 type PeerCalibration struct {
-	Peer  PeerIndex
-	Rules PeerRules
+	Peer  PeerIndex `cbor:"1,keyasint"`
+	Rules PeerRules `cbor:"2,keyasint"`
 	// AliasOf, if set, is the entry under which the same peer is mapped.
-	AliasOf *PeerIndex `cbor:",omitempty"`
+	AliasOf *PeerIndex `cbor:"3,keyasint,omitempty"`
+	// IdleSince is the earliest time, from the start of the sweep, at which the peer can have
+	// stored the last message of its running expiry test. It is 0 if no such test is running.
+	IdleSince time.Duration `cbor:"4,keyasint,omitempty"`
 }
 
 // Calibration holds the test results since the previous Calibration of the sweep. A roster
@@ -30,4 +33,11 @@ type Calibration struct {
 	Budget int
 	// Jitter is the mean random delay of a frame.
 	Jitter time.Duration
+	// Ready is true once enough peers are tested for batches to begin.
+	Ready bool `cbor:",omitempty"`
+	// ShortestExpiry is the idle time that a channel survives at nearly all peers. It is
+	// gossip.ChannelExpiry until a shorter one is measured.
+	ShortestExpiry time.Duration `cbor:",omitempty"`
+	// LongestExpiry is an upper bound of the tested peers' channel expiry, or 0 while unknown.
+	LongestExpiry time.Duration `cbor:",omitempty"`
 }
