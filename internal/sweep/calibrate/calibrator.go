@@ -1,0 +1,187 @@
+// Package calibrate measures the rules of each peer before a sweep relies on them.
+// docs/calibration.md describes the tests.
+//
+// The package performs no I/O and reads no clock. All times are cluster times. The caller
+//  1. passes every answer to HandleAnswer, and every echo of a test channel to HandleEcho,
+//  2. calls Step periodically, and refuses the sweep if it returns an error,
+//  3. saves the State of that step before it sends the step's exchanges,
+//  4. and saves each returned event before a batch relies on it.
+package calibrate
+
+import (
+	"time"
+
+	"gossipmap/gossip"
+	"gossipmap/internal/measurement"
+)
+
+// The codes of this package's refusals.
+const (
+	RefusalForeignTraffic measurement.RefusalCode = "foreign_traffic"
+	RefusalAlias          measurement.RefusalCode = "unresolved_alias"
+	RefusalFloodLimit     measurement.RefusalCode = "flood_limit_too_low"
+	RefusalReplacement    measurement.RefusalCode = "unusable_replacement_rule"
+	RefusalStaging        measurement.RefusalCode = "staging_not_supported"
+	RefusalExpiry         measurement.RefusalCode = "unusable_channel_expiry"
+	RefusalCircuitBreaker measurement.RefusalCode = "circuit_breaker"
+)
+
+// Config holds the parameters of a Calibrator.
+type Config struct {
+	Sweep measurement.Sweep
+	// MinBudget is the lowest flood limit at which a sweep is possible.
+	MinBudget int
+	// FirstChannel is the first of ChannelCount channels that nothing else uses.
+	FirstChannel uint64
+	// Roster is read in every call. The caller may update it between calls.
+	Roster *measurement.Roster
+	// State is the latest one saved, by this or an earlier sweep. Events are this sweep's.
+	State  State
+	Events []measurement.Calibration
+}
+
+// stage names the next test of an entry.
+type stage uint8
+
+const (
+	stageIdentity stage = iota
+	stageFlood
+	stageBump
+	stageTested
+	stageAlias
+)
+
+// entry is the test state of one roster entry. Its times count from the sweep's start.
+type entry struct {
+	measurement.PeerCalibration
+	stage stage
+	// exchange is the unanswered one, and no other starts before nextExchangeAt.
+	exchange       *exchange
+	nextExchangeAt time.Duration
+	identity       entryIdentity
+	// mayHaveFloodFrame is true while a flood frame may have been sent and its result is unknown.
+	mayHaveFloodFrame bool
+	bump              bumpSearch
+	expiry            entryExpiry
+}
+
+// census counts the available entries in one step.
+type census struct {
+	availableCount, untestedCount, missingIdentityCount, sentinelCount, awaitedExpiryCount int
+	// These two include unavailable entries.
+	hasOpenFloodFrame bool
+	longestHeldAge    time.Duration
+}
+
+// Calibrator runs the tests of one sweep on one leader. It is not safe for concurrent use.
+type Calibrator struct {
+	config  Config
+	host    Host
+	entries []*entry
+	// now counts from the sweep's start.
+	now       time.Duration
+	lastToken Token
+	refusal   error
+
+	state, savedState State
+	// previous is complete, and current is being counted.
+	previous, current census
+	identity          identityTest
+	flood             floodTest
+	// bumpCounts holds the number of peers that have shown each bump.
+	bumpCounts map[int]int
+	jitter     jitterTest
+	expiry     expiryTest
+	events     eventBuffer
+}
+
+// New returns a Calibrator that continues from the saved state and events in config.
+func New(config Config, host Host, now time.Time) *Calibrator {
+	c := &Calibrator{config: config, host: host, savedState: config.State, bumpCounts: map[int]int{}}
+	c.now, c.state = now.Sub(config.Sweep.StartedAt), config.State.continueWith(config.Sweep.ID, now)
+	c.expiry = expiryTest{shortest: gossip.ChannelExpiry, surveyAge: gossip.ChannelExpiry}
+	c.addEntries()
+	for _, e := range c.entries {
+		e.mayHaveFloodFrame = c.state.HasSentFloodFrame
+	}
+	for _, event := range config.Events {
+		c.restoreEvent(event)
+	}
+	c.config.Events = nil
+	return c
+}
+
+func (c *Calibrator) addEntries() {
+	for index := len(c.entries); index < len(c.config.Roster.Peers); index++ {
+		c.entries = append(c.entries, &entry{
+			PeerCalibration: measurement.PeerCalibration{Peer: measurement.PeerIndex(index)},
+			bump:            bumpSearch{low: 1, high: maxBumpPercent},
+		})
+	}
+}
+
+// Step starts the exchanges that are due. It returns new results or nil, or a
+// *measurement.RefusalError.
+func (c *Calibrator) Step(now time.Time) (*measurement.Calibration, error) {
+	elapsed := now.Sub(c.config.Sweep.StartedAt)
+	c.events.waitTime += min(elapsed-c.now, time.Second) // a pause of the caller is no wait
+	c.now = elapsed
+	var event *measurement.Calibration
+	if c.refusal == nil {
+		c.addEntries()
+		for _, e := range c.entries {
+			c.stepEntry(e)
+		}
+		c.previous, c.current = c.current, census{}
+		c.stepJitter()
+		c.updateFloodIntent()
+		c.updateExpiry()
+		event = c.takeEvent()
+	}
+	if c.state != c.savedState {
+		c.savedState = c.state
+		c.host.SaveState(c.state)
+	}
+	return event, c.refusal
+}
+
+func (c *Calibrator) stepEntry(e *entry) {
+	if e.exchange != nil && c.now > e.exchange.deadline {
+		c.HandleAnswer(Answer{Peer: e.Peer, Token: e.exchange.token})
+	}
+	if e.stage != stageAlias && c.host.IsAvailable(e.Peer) {
+		c.current.availableCount++
+		if e.stage < stageTested && e.identity.failureCount == 0 {
+			c.current.untestedCount++
+		}
+		switch e.stage {
+		case stageIdentity:
+			c.stepIdentity(e)
+		case stageFlood:
+			c.stepFlood(e)
+		case stageBump:
+			c.rewriteIdentity(e)
+			c.stepBump(e)
+		default:
+			c.rewriteIdentity(e)
+			c.stepExpiry(e)
+		}
+	}
+	c.current.hasOpenFloodFrame = c.current.hasOpenFloodFrame || e.mayHaveFloodFrame
+	c.current.longestHeldAge = max(c.current.longestHeldAge, e.expiry.heldAge)
+}
+
+// HandleEcho reports that peer has relayed a message of a test channel.
+func (c *Calibrator) HandleEcho(peer measurement.PeerIndex) {
+	c.refuseSweep(RefusalStaging, "peer %q relayed a message behind a sequence gap, which must stay staged", c.getID(peer))
+}
+
+func (c *Calibrator) refuseSweep(code measurement.RefusalCode, format string, arguments ...any) {
+	if c.refusal == nil {
+		c.refusal = measurement.NewRefusal(code, format, arguments...)
+	}
+}
+
+func (c *Calibrator) getID(peer measurement.PeerIndex) string { return c.config.Roster.Peers[peer].ID }
+
+func (c *Calibrator) getTime() time.Time { return c.config.Sweep.StartedAt.Add(c.now) }

@@ -1,0 +1,90 @@
+package calibrate
+
+import (
+	"time"
+
+	"gossipmap/internal/measurement"
+)
+
+const (
+	// eventInterval is the shortest time between two events that change no limit.
+	eventInterval = 500 * time.Millisecond
+	// Batches begin when all available peers are tested. After stragglerTimeout without a
+	// result, 1 in stragglerInverse may be untested, and after progressTimeout any number.
+	stragglerTimeout = 2 * time.Second
+	stragglerInverse = 200
+	// progressTimeout outlasts a flood cooldown, and the credits of a frame whose fate is unknown.
+	progressTimeout = floodCooldown + 15*time.Second
+)
+
+type eventBuffer struct {
+	// latest is the previous event, without its peers.
+	latest measurement.Calibration
+	peers  []measurement.PeerCalibration
+	// waitTime is the time since the latest result.
+	waitTime time.Duration
+}
+
+func (c *Calibrator) reportEntry(e *entry) {
+	c.events.peers, c.events.waitTime = append(c.events.peers, e.PeerCalibration), 0
+}
+
+func (c *Calibrator) takeEvent() *measurement.Calibration {
+	latest := c.events.latest
+	event := measurement.Calibration{
+		At: c.getTime(), Budget: c.GetBudget(), Ready: latest.Ready || c.checkReadiness(),
+		ShortestExpiry: c.expiry.shortest, LongestExpiry: c.expiry.longest,
+	}
+	isUrgent := event.Budget != latest.Budget || event.Ready != latest.Ready ||
+		event.ShortestExpiry != latest.ShortestExpiry || event.LongestExpiry != latest.LongestExpiry
+	if !isUrgent && event.At.Sub(latest.At) < eventInterval {
+		return nil
+	}
+	if event.Jitter = c.jitter.updateEstimate(latest.Jitter); !isUrgent && event.Jitter == latest.Jitter && len(c.events.peers) == 0 {
+		return nil
+	}
+	c.events.latest = event
+	event.Peers, c.events.peers = c.events.peers, nil
+	return &event
+}
+
+func (c *Calibrator) checkReadiness() bool {
+	counts, waitTime := c.previous, c.events.waitTime
+	isComplete := counts.untestedCount == 0 || waitTime > stragglerTimeout && counts.untestedCount <= counts.availableCount/stragglerInverse
+	hasJitter := c.jitter.hasEstimate() || c.flood.resultCount == 0
+	switch {
+	case counts.availableCount == 0:
+		c.events.waitTime = 0
+	case waitTime < progressTimeout && (!isComplete || !hasJitter || c.host.IsConnecting()):
+	case len(c.bumpCounts) > 0:
+		return true
+	case waitTime < exchangeTimeout: // the first peers to connect may be atypical
+	case c.flood.resultCount == 0:
+		c.refuseSweep(RefusalStaging, "none of the %d connected peers stored a message behind a sequence gap", counts.availableCount)
+	default:
+		c.refuseSweep(RefusalReplacement, "none of the %d connected peers has a replacement bump of a whole percentage from 1 to %d",
+			counts.availableCount, maxBumpPercent)
+	}
+	return false
+}
+
+func (c *Calibrator) restoreEvent(event measurement.Calibration) {
+	for _, saved := range event.Peers {
+		e := c.entries[saved.Peer]
+		if bump := saved.Rules.ReplaceBumpPercent; bump != 0 && e.stage != stageTested {
+			c.bumpCounts[bump]++
+		}
+		e.PeerCalibration, e.stage, e.mayHaveFloodFrame = saved, stageTested, false
+		switch {
+		case saved.AliasOf != nil:
+			e.stage = stageAlias
+		case saved.IdleSince != 0:
+			c.trackExpiryTest(e, saved.IdleSince+sentinelPollInterval/2) // the round trip is not saved
+		case saved.Rules.ChannelExpiry != 0:
+			c.expiry.resultCount++
+			c.expiry.upperBound = max(c.expiry.upperBound, saved.Rules.ChannelExpiry)
+		}
+	}
+	event.Peers = nil
+	c.events.latest, c.expiry.shortest, c.expiry.longest = event, event.ShortestExpiry, event.LongestExpiry
+}

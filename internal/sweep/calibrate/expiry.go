@@ -1,0 +1,175 @@
+package calibrate
+
+import (
+	"slices"
+	"time"
+
+	"gossipmap/gossip"
+)
+
+// The messages of the flood frame stay on a channel that is never renewed. A sample of the
+// peers, the sentinels, is polled for them. The others are queried once, at the survey age,
+// and those that still hold the channel then become the next sentinels.
+
+const (
+	// A sweep needs channels that survive minExpiry and expire within maxExpiry.
+	minExpiry = 15 * time.Second
+	maxExpiry = 5 * time.Minute
+
+	maxSentinelCount     = 256
+	sentinelPollInterval = time.Second
+	// shortestQuorum is the number of sentinels that must show an expiry for it to be the
+	// shortest. A single peer can lose its messages by restarting.
+	shortestQuorum = 2
+	// cohortDuration is how much later than the first a test may start and still be awaited.
+	cohortDuration = 5 * time.Second
+	// maxQueryDelay is the lateness of a query at which repeating the test costs less than the loose bound.
+	maxQueryDelay = 40 * time.Second
+)
+
+type expiryTest struct {
+	// shortest and longest are the fields of the event.
+	shortest, longest time.Duration
+	surveyAge         time.Duration
+	// cohortStart is the start of the earliest test that can still have a result.
+	cohortStart time.Duration
+	// lastExpiredAge is the highest age of a query that found the channel expired, and
+	// upperBound the highest resulting bound.
+	lastExpiredAge, upperBound time.Duration
+	startedCount, resultCount  int
+	// survivedAges holds the last age at which each expired sentinel held the channel.
+	survivedAges []time.Duration
+}
+
+type entryExpiry struct {
+	// storedAt is the origin of ages: a query sent at storedAt + age arrives at about that age.
+	storedAt, heldAge time.Duration
+	isSentinel        bool
+	attemptCount      int
+}
+
+func (c *Calibrator) startExpiryTest(e *entry, answer Answer) {
+	if c.config.Sweep.Settings.ExclusiveChannels {
+		e.IdleSince = max(1, answer.EarliestAt.Sub(c.config.Sweep.StartedAt)-answer.RoundTrip)
+		c.trackExpiryTest(e, e.IdleSince+answer.RoundTrip)
+	}
+}
+
+func (c *Calibrator) trackExpiryTest(e *entry, storedAt time.Duration) {
+	stride := 1 + len(c.entries)/maxSentinelCount
+	e.expiry.storedAt, e.expiry.isSentinel = storedAt, c.expiry.longest == 0 && int(e.Peer)%stride == 0
+	if c.expiry.startedCount++; c.expiry.cohortStart == 0 {
+		c.expiry.cohortStart = storedAt
+	}
+}
+
+// newExpiryQuery returns one message of a plain flood frame and one of a combined one.
+func (c *Calibrator) newExpiryQuery() []gossip.Message {
+	return []gossip.Message{c.newMessage(expiryChannel, 1, 0), c.newMessage(expiryChannel, rungAbove, 0)}
+}
+
+func (c *Calibrator) stepExpiry(e *entry) {
+	t, own := &c.expiry, &e.expiry
+	switch {
+	case !c.config.Sweep.Settings.ExclusiveChannels || e.Rules.ChannelExpiry != 0 || own.heldAge > maxExpiry:
+		return
+	case e.IdleSince == 0:
+		c.restartExpiryTest(e)
+		return
+	case own.storedAt < t.cohortStart+cohortDuration || own.heldAge >= t.surveyAge:
+		c.current.awaitedExpiryCount++
+	}
+	if !own.isSentinel && own.heldAge >= t.surveyAge {
+		if c.previous.sentinelCount >= maxSentinelCount {
+			return
+		}
+		own.isSentinel = true
+		c.previous.sentinelCount++
+	}
+	dueAge := t.surveyAge
+	if own.isSentinel {
+		c.current.sentinelCount++
+		// The last poll before the survey age is omitted, since its exchange could delay the survey.
+		if next := own.heldAge + sentinelPollInterval; own.heldAge >= dueAge || next+sentinelPollInterval < dueAge {
+			dueAge = next
+		}
+	}
+	if age := c.now - own.storedAt; age >= dueAge && c.canSend(e, 0) {
+		c.sendExchange(e, nil, c.newExpiryQuery(), func(answer Answer) { c.recordExpiryAnswer(e, age, age-dueAge, answer) })
+	}
+}
+
+// restartExpiryTest stores a message of an unused key, which restarts the channel's idle time.
+func (c *Calibrator) restartExpiryTest(e *entry) {
+	if c.expiry.longest != 0 || e.expiry.attemptCount == keysPerEpoch || !c.canSend(e, 2) {
+		return
+	}
+	messages := []gossip.Message{c.newExpiryQuery()[0], c.newMessage(expiryChannel, c.state.getUnusedKey(e.expiry.attemptCount), 0)}
+	if c.sendExchange(e, messages, messages, func(answer Answer) {
+		if answer.isHeld(0) && answer.isHeld(1) {
+			c.startExpiryTest(e, answer)
+			c.reportEntry(e)
+		}
+	}) {
+		e.expiry.attemptCount++
+	}
+}
+
+func (c *Calibrator) recordExpiryAnswer(e *entry, age, queryDelay time.Duration, answer Answer) {
+	t := &c.expiry
+	switch {
+	case !answer.IsAnswered:
+	case answer.Held != 0:
+		e.expiry.heldAge = age
+	case queryDelay > maxQueryDelay && age > gossip.ChannelExpiry+cohortDuration:
+		e.IdleSince, e.expiry.heldAge = 0, 0
+		if t.startedCount--; t.resultCount == 0 {
+			t.cohortStart = c.now
+		}
+	default:
+		e.Rules.ChannelExpiry, e.IdleSince = answer.LatestAt.Sub(c.config.Sweep.StartedAt)-e.IdleSince, 0
+		c.reportEntry(e)
+		t.resultCount++
+		t.upperBound, t.lastExpiredAge = max(t.upperBound, e.Rules.ChannelExpiry), max(t.lastExpiredAge, age-queryDelay)
+		if e.expiry.heldAge >= t.surveyAge {
+			t.surveyAge = age
+		}
+		if e.expiry.isSentinel && queryDelay < sentinelPollInterval {
+			t.recordSurvivedAge(e.expiry.heldAge)
+		}
+	}
+}
+
+func (t *expiryTest) recordSurvivedAge(age time.Duration) {
+	t.survivedAges = append(t.survivedAges, age)
+	if slices.Sort(t.survivedAges); len(t.survivedAges) >= shortestQuorum {
+		t.survivedAges = t.survivedAges[:shortestQuorum]
+		t.shortest = min(t.shortest, max(minExpiry, t.survivedAges[shortestQuorum-1]))
+	}
+}
+
+func (c *Calibrator) updateExpiry() {
+	t := &c.expiry
+	if t.longest != 0 {
+		return
+	}
+	if c.previous.sentinelCount == 0 && t.lastExpiredAge > 0 {
+		t.surveyAge = min(t.surveyAge, t.lastExpiredAge+sentinelPollInterval)
+	}
+	const advice = "A hidden relay can then pass for a link. --exclusive-channels=false waives that defense"
+	switch {
+	case c.previous.longestHeldAge > maxExpiry:
+		c.refuseSweep(RefusalExpiry, "peers do not expire channels: %d still hold one that has been idle for %s. %s",
+			c.previous.awaitedExpiryCount, maxExpiry, advice)
+	case c.previous.awaitedExpiryCount > 0 || 2*t.resultCount <= min(t.startedCount, c.previous.availableCount):
+	case c.host.IsConnecting() && 10*t.resultCount < 8*t.startedCount, c.previous.availableCount == 0:
+	case t.upperBound < minExpiry:
+		c.refuseSweep(RefusalExpiry, "peers expire a channel within %s, and a sweep needs at least %s", t.upperBound.Round(time.Second), minExpiry)
+	case c.previous.longestHeldAge > t.upperBound: // the peer that showed it has become unavailable
+		t.longest = maxExpiry
+	case c.state.Epoch > 1: // an age that spans leaders can rest on wall clocks
+		t.longest = max(t.upperBound, gossip.ChannelExpiry)
+	default:
+		t.longest = t.upperBound
+	}
+}

@@ -1,0 +1,134 @@
+package calibrate
+
+import (
+	"math/bits"
+	"time"
+
+	"gossipmap/gossip"
+)
+
+const (
+	// floodCooldown is the period in which a peer counts the seconds with drops toward a ban.
+	floodCooldown = time.Minute
+	// maxBudget keeps a flood frame within the limits of one query and of a channel's staged messages.
+	maxBudget = 48
+	// slowStartCount is the number of open frames allowed until half as many have a result.
+	slowStartCount = 8
+	// minCombinedLength is the shortest flood frame that carries the first bump test.
+	minCombinedLength = 7
+)
+
+type floodTest struct{ sentCount, openCount, resultCount int }
+
+// GetBudget returns the number of messages that every tested peer accepts in one window.
+func (c *Calibrator) GetBudget() int {
+	budget := min(c.config.Sweep.Settings.Budget, maxBudget)
+	if c.state.LowestLimit > 0 {
+		return min(budget, c.state.LowestLimit)
+	}
+	return budget
+}
+
+func (c *Calibrator) stepFlood(e *entry) {
+	switch {
+	case !c.canSend(e, 0):
+	case e.identity.claimed != c.state.Generation:
+		e.stage = stageIdentity
+	case e.mayHaveFloodFrame:
+		c.recoverFloodFrame(e)
+	case c.GetBudget() < c.config.MinBudget:
+		c.refuseSweep(RefusalFloodLimit, "a peer accepted only %d messages in one second, and a sweep needs %d", c.GetBudget(), c.config.MinBudget)
+	case c.identity.openClaimCount > 0, c.now < c.identity.occupiedUntil, c.getTime().Before(c.state.CooldownUntil):
+	case c.flood.resultCount < slowStartCount/2 && c.flood.openCount >= slowStartCount:
+	case c.canSend(e, c.GetBudget()):
+		c.sendFloodFrame(e)
+	}
+}
+
+// newFloodFrame returns messages of distinct keys. They stay behind for the expiry test.
+func (c *Calibrator) newFloodFrame() []gossip.Message {
+	frame := make([]gossip.Message, c.GetBudget())
+	for index := range frame {
+		frame[index] = c.newMessage(expiryChannel, index, 0)
+	}
+	return frame
+}
+
+// sendFloodFrame sends the whole budget into an empty window. A peer accepts a prefix of
+// the frame, so the last message held is a lower bound of its limit.
+//
+//	plain:     bucket  1      2      3  4       5 ...
+//	combined:  rung 0  rung 1 rung 2 3  bucket  5 ... rung 3, last
+func (c *Calibrator) sendFloodFrame(e *entry) {
+	frame, bucketIndex, generation := c.newFloodFrame(), 0, c.state.Generation
+	isCombined, lastRungIndex := len(frame) >= minCombinedLength && c.flood.resultCount >= slowStartCount/2, len(frame)-2
+	guess := c.chooseBump(e)
+	if isCombined {
+		ladder := c.newLadder(e, guess)
+		copy(frame, ladder[:rungAbove])
+		frame[lastRungIndex], bucketIndex = ladder[rungAbove], rungAbove+1
+	}
+	frame[bucketIndex] = c.identity.buckets[e.Peer%bucketCount]
+	if !c.sendExchange(e, frame, frame, func(answer Answer) {
+		if c.flood.openCount--; !answer.IsAnswered {
+			return
+		}
+		if c.recordFloodResult(e, answer.Held, len(frame)); answer.Held == 0 {
+			return
+		}
+		if answer.isHeld(bucketIndex) {
+			e.identity.stored = generation
+		}
+		if !isCombined || answer.isHeld(rungAbove) {
+			c.startExpiryTest(e, answer)
+		}
+		if isCombined && answer.isHeld(len(frame)-1) {
+			c.recordLadder(e, guess, answer.Held&(1<<rungAbove-1)|answer.Held>>lastRungIndex&1<<rungAbove)
+		}
+	}) {
+		return
+	}
+	c.flood.sentCount++
+	c.flood.openCount++
+	e.mayHaveFloodFrame, c.state.HasSentFloodFrame, c.state.FloodIntentAt = true, true, c.getTime()
+}
+
+// recoverFloodFrame learns the result of a frame without a second one. The budget only
+// falls, so the frame had at least the length of the query.
+func (c *Calibrator) recoverFloodFrame(e *entry) {
+	query, canStillArrive := c.newFloodFrame(), c.host.CountUsedCredits(e.Peer) >= c.GetBudget()
+	c.sendExchange(e, nil, query, func(answer Answer) {
+		switch {
+		case answer.Held != 0:
+			c.recordFloodResult(e, answer.Held, len(query))
+		case answer.IsAnswered && !canStillArrive:
+			e.mayHaveFloodFrame = false
+		default:
+			e.nextExchangeAt = c.now + gossip.FloodWindow
+		}
+	})
+}
+
+func (c *Calibrator) recordFloodResult(e *entry, held uint64, frameLength int) {
+	acceptedCount := min(bits.Len64(held), frameLength)
+	if e.mayHaveFloodFrame = false; acceptedCount == 0 { // it accepted its claim, so no flood limit explains this
+		e.identity.failureCount++
+		e.nextExchangeAt = c.now + floodCooldown
+		return
+	}
+	c.flood.resultCount++
+	e.stage, e.Rules.FloodLimit = stageBump, acceptedCount
+	if acceptedCount < frameLength {
+		c.state.LowestLimit, c.state.DropAt = min(acceptedCount, c.GetBudget()), c.getTime()
+	}
+	if acceptedCount < c.config.MinBudget {
+		c.refuseSweep(RefusalFloodLimit, "peer %q stored only the first %d of %d messages in one second, and a sweep needs %d",
+			c.getID(e.Peer), acceptedCount, frameLength, c.config.MinBudget)
+	}
+}
+
+func (c *Calibrator) updateFloodIntent() {
+	if !c.previous.hasOpenFloodFrame {
+		c.state.FloodIntentAt = time.Time{}
+	}
+}

@@ -1,0 +1,187 @@
+package calibrate
+
+import (
+	"math/bits"
+	"time"
+
+	"gossipmap/gossip"
+	"gossipmap/internal/measurement"
+)
+
+// An entry claims its peer by storing its own version of the claim key. A peer holds one
+// version, so of its entries only one succeeds. That one also stores the version of the
+// bucket key for its index modulo bucketCount. Any other entry can then find the claim's
+// owner with queries alone, and takes nothing from a budget that batches are using.
+//
+// Both keys expire. If an entry needs them later, all peers get them again on the channel
+// of a new generation.
+
+const (
+	claimKey = iota
+	bucketKey
+)
+
+const (
+	bucketCount = gossip.MaxVersionsPerQuery
+	// maxRetryExponent limits the doubling of the delay between an entry's failed lookups.
+	maxRetryExponent = 10
+	firstRetryDelay  = 250 * time.Millisecond
+)
+
+type identityTest struct {
+	// validUntil is when the keys of the current generation may begin to expire.
+	validUntil time.Duration
+	// buckets holds all versions of the current generation's bucket key.
+	buckets        []gossip.Message
+	openClaimCount int
+	// occupiedUntil is when failed claims have left the flood windows of their unknown peers.
+	occupiedUntil time.Duration
+}
+
+type entryIdentity struct {
+	// These are the generations of the latest successful claim, failed claim and stored bucket key.
+	claimed, rejected, stored int
+	failureCount              int
+	// candidates are the possible owners of the claim that have not been queried.
+	candidates []measurement.PeerIndex
+	// unclaimedIn is the state in which a lookup found no bucket key.
+	unclaimedIn lookupContext
+}
+
+// lookupContext changes whenever a peer can have got a bucket key.
+type lookupContext struct{ generation, floodFrameCount int }
+
+func (c *Calibrator) newIdentityMessage(keyIndex, versionIndex int) gossip.Message {
+	return c.newMessage(firstIdentityChannel+c.state.Generation%(ChannelCount-firstIdentityChannel), keyIndex, versionIndex)
+}
+
+func (c *Calibrator) startGeneration() {
+	c.state.Generation++
+	c.identity.validUntil, c.identity.buckets = c.now+2*c.expiry.shortest/3, make([]gossip.Message, bucketCount)
+	for index := range c.identity.buckets {
+		c.identity.buckets[index] = c.newIdentityMessage(bucketKey, index)
+	}
+	// No lookup is valid before a complete census under the new generation.
+	c.previous.missingIdentityCount++
+	c.current.missingIdentityCount++
+}
+
+func (c *Calibrator) stepIdentity(e *entry) {
+	if !c.canSend(e, 0) {
+		return
+	}
+	if c.now >= c.identity.validUntil {
+		c.startGeneration()
+	}
+	switch context := (lookupContext{c.state.Generation, c.flood.sentCount}); {
+	case len(e.identity.candidates) > 0:
+		c.queryCandidates(e)
+	case !c.state.HasSentFloodFrame || e.identity.unclaimedIn == context:
+		if e.identity.rejected != c.state.Generation && c.canSend(e, 1) {
+			c.sendClaim(e)
+		}
+	case c.flood.openCount == 0 && c.previous.missingIdentityCount == 0 && !c.host.IsConnecting():
+		c.queryBuckets(e, context)
+	}
+}
+
+func (c *Calibrator) sendClaim(e *entry) {
+	claim, generation := []gossip.Message{c.newIdentityMessage(claimKey, int(e.Peer))}, c.state.Generation
+	if c.sendExchange(e, claim, claim, func(answer Answer) {
+		c.identity.openClaimCount--
+		if answer.isHeld(0) {
+			e.stage, e.identity = stageFlood, entryIdentity{claimed: generation}
+			return
+		}
+		e.identity.unclaimedIn = lookupContext{}
+		c.identity.occupiedUntil = max(c.identity.occupiedUntil, max(c.now, answer.LatestAt.Sub(c.config.Sweep.StartedAt))+gossip.FloodWindow)
+		if answer.IsAnswered {
+			e.identity.rejected = generation
+			c.delayIdentity(e)
+		}
+	}) {
+		c.identity.openClaimCount++
+	}
+}
+
+func (c *Calibrator) delayIdentity(e *entry) {
+	e.identity.failureCount++
+	e.nextExchangeAt = c.now + firstRetryDelay<<min(e.identity.failureCount, maxRetryExponent)
+}
+
+func (c *Calibrator) queryBuckets(e *entry, context lookupContext) {
+	c.sendExchange(e, nil, c.identity.buckets, func(answer Answer) {
+		switch {
+		case !answer.IsAnswered:
+		case answer.Held != 0:
+			for peer := bits.TrailingZeros64(answer.Held); peer < len(c.entries); peer += bucketCount {
+				e.identity.candidates = append(e.identity.candidates, measurement.PeerIndex(peer))
+			}
+		case e.identity.rejected == context.generation:
+			c.delayIdentity(e)
+		default:
+			e.identity.unclaimedIn = context
+		}
+	})
+}
+
+func (c *Calibrator) queryCandidates(e *entry) {
+	candidates, generation := e.identity.candidates, c.state.Generation
+	query := make([]gossip.Message, min(len(candidates), gossip.MaxVersionsPerQuery))
+	for index := range query {
+		query[index] = c.newIdentityMessage(claimKey, int(candidates[index]))
+	}
+	c.sendExchange(e, nil, query, func(answer Answer) {
+		if !answer.IsAnswered {
+			return
+		}
+		index := bits.TrailingZeros64(answer.Held)
+		if index >= len(query) {
+			if e.identity.candidates = candidates[len(query):]; len(e.identity.candidates) == 0 {
+				c.delayIdentity(e)
+			}
+			return
+		}
+		e.identity.candidates = nil
+		switch owner := c.entries[candidates[index]]; {
+		case owner == e: // an earlier leader made the claim
+			e.stage, e.identity = stageFlood, entryIdentity{claimed: generation}
+		case owner.stage == stageTested:
+			e.stage, e.AliasOf = stageAlias, new(owner.Peer)
+			c.reportEntry(e)
+		default:
+			c.delayIdentity(e)
+		}
+	})
+}
+
+// rewriteIdentity stores the keys of the current generation at an identified peer.
+func (c *Calibrator) rewriteIdentity(e *entry) {
+	generation := c.state.Generation
+	if e.identity.stored == generation || c.now >= c.identity.validUntil {
+		return
+	}
+	if c.current.missingIdentityCount++; !c.canSend(e, 2) {
+		return
+	}
+	keys := []gossip.Message{c.newIdentityMessage(claimKey, int(e.Peer)), c.identity.buckets[e.Peer%bucketCount]}
+	c.sendExchange(e, keys, keys, func(answer Answer) {
+		if answer.isHeld(0) {
+			e.identity.stored = generation
+		} else if answer.IsAnswered {
+			c.checkLostClaim(e, generation)
+		}
+	})
+}
+
+// checkLostClaim distinguishes a peer that stores nothing from one that a second entry has
+// claimed while e was unavailable. Batches may have staged that peer under both entries.
+func (c *Calibrator) checkLostClaim(e *entry, generation int) {
+	c.sendExchange(e, nil, c.identity.buckets, func(answer Answer) {
+		if answer.Held != 0 {
+			c.refuseSweep(RefusalAlias, "peer %q was tested under a second id while this one was unreachable", c.getID(e.Peer))
+		} else if answer.IsAnswered {
+			e.identity.stored = generation
+		}
+	})
+}

@@ -1,0 +1,47 @@
+package calibrate
+
+import (
+	"time"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
+)
+
+// keysPerEpoch is the number of keys that one leader has for each peer and channel.
+const keysPerEpoch = 64
+
+// State is what must be saved before exchanges are sent. It outlives the sweep.
+type State struct {
+	Sweep measurement.SweepID
+	// Epoch counts the leaders of Sweep, and Generation its identity channels, both from 1.
+	Epoch, Generation int
+	HasSentFloodFrame bool
+	// FloodIntentAt is the time of the latest flood frame, or zero if all results are known.
+	FloodIntentAt time.Time
+	// CooldownUntil delays flood frames, because those of an earlier sweep have unknown results.
+	CooldownUntil time.Time
+	// LowestLimit is the lowest flood limit that a drop has shown, or 0. DropAt is the latest drop.
+	LowestLimit int
+	DropAt      time.Time
+}
+
+// continueWith returns the state with which a new leader, or a new sweep, starts.
+func (s State) continueWith(sweep measurement.SweepID, now time.Time) State {
+	if s.Sweep == sweep {
+		s.Epoch++
+		return s
+	}
+	next := State{Sweep: sweep, Epoch: 1}
+	// The limit bounds the wait if the wall clocks have stepped back.
+	remaining := clock.GetLater(s.CooldownUntil, s.FloodIntentAt.Add(floodCooldown)).Sub(now)
+	if remaining > 0 {
+		next.CooldownUntil = now.Add(min(remaining, floodCooldown))
+	}
+	if now.Sub(s.DropAt) < floodCooldown {
+		next.LowestLimit, next.DropAt = s.LowestLimit, s.DropAt
+	}
+	return next
+}
+
+// getUnusedKey returns a key index that no earlier leader, and no other attempt below keysPerEpoch, has used.
+func (s State) getUnusedKey(attempt int) int { return s.Epoch*keysPerEpoch + attempt%keysPerEpoch }
