@@ -25,7 +25,19 @@ func (e DirectoryEntry) SelectAddress(failureCount int) DirectoryEntry {
 
 // Directory is the JSON document that a directory URL serves.
 type Directory struct {
-	Peers []DirectoryEntry `json:"peers"`
+	Peers     []DirectoryEntry   `json:"peers"`
+	Omissions DirectoryOmissions `json:"-"`
+}
+
+// DirectoryOmissions counts what the reader of a directory has left out.
+type DirectoryOmissions struct {
+	// SkippedCount is the number of invalid entries, and SkipReason describes the first.
+	SkippedCount int    `json:"skipped_count"`
+	SkipReason   string `json:"skip_reason,omitempty"`
+	// OptOutCount is the number of ids that the opt-out list has removed.
+	OptOutCount int `json:"opt_out_count"`
+	// DroppedAttributeCount is the number of attributes beyond the limits of size or count.
+	DroppedAttributeCount int `json:"dropped_attribute_count"`
 }
 
 // Equal reports whether all fields of the two entries are equal.

@@ -3,16 +3,15 @@ package server
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"maps"
 	"net"
-	"net/url"
 	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"gossipmap/internal/coordinator"
+	"gossipmap/internal/directory"
 	"gossipmap/internal/leader"
 	"gossipmap/internal/platform/security"
 	"gossipmap/internal/serve/api"
@@ -31,7 +30,7 @@ type coordinatorOptions struct {
 	config                    coordinator.Config
 	replica                   replica.Config
 	apiAddress, proberAddress string
-	directoryURL              string
+	directory                 directory.Reader
 	leaderConfig              *leader.Config
 	newPreparer               func() (protocol.Preparer, error)
 	publicRead                bool
@@ -58,7 +57,8 @@ func NewCoordinatorCommand(capabilities protocol.Capabilities, newPreparer func(
 	flags.StringVar(&o.apiAddress, "api-listen", defaultAPIAddress, "address of the HTTP API and the web page")
 	flags.StringVar(&o.config.APIURL, "api-url", "", "URL at which other coordinators reach the API (default: from --api-listen)")
 	flags.BoolVar(&o.publicRead, "public-read", false, "serve maps without a token")
-	flags.StringVar(&o.directoryURL, "directory-url", "", "URL of the peer directory (required)")
+	flags.StringVar(&o.directory.Location, "directory-url", "", "URL or path of the peer directory, in JSON or CSV (required)")
+	flags.StringVar(&o.directory.OptOutPath, "opt-out-file", "", "file with the ids, hosts and networks that are never dialed")
 	for _, name := range []string{"data-directory", "members", "directory-url"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
@@ -94,11 +94,11 @@ func (o *coordinatorOptions) run(command *cobra.Command) error {
 }
 
 func (o *coordinatorOptions) resolveConfig() (err error) {
-	if parsed, err := url.Parse(o.directoryURL); err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-		return fmt.Errorf("directory-url is %q, expected an http or https URL", o.directoryURL)
+	if err := o.directory.Validate(); err != nil {
+		return err
 	}
 	o.config.Config = *o.leaderConfig
-	o.config.OpenDirectory = func() leader.DirectoryReader { return coordinator.OpenDirectory(o.directoryURL) }
+	o.config.OpenDirectory = func() leader.DirectoryReader { return new(o.directory).ReadListing }
 	if o.newPreparer != nil {
 		o.config.Preparer, err = o.newPreparer()
 	}

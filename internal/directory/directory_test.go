@@ -24,19 +24,18 @@ func writeFile(t *testing.T, content string) string {
 	return path
 }
 
-func readListing(t *testing.T, reader Reader) Listing {
+func readListing(t *testing.T, reader Reader) gossip.Directory {
 	t.Helper()
-	listing, changed, err := reader.ReadListing(t.Context())
+	listing, err := reader.ReadListing(t.Context())
 	require.NoError(t, err)
-	require.True(t, changed)
-	return listing
+	return *listing
 }
 
 func TestFormatsGiveEqualListings(t *testing.T) {
 	const clean = "id,address,region\n007,h:1,europe\nü,h:2,\n"
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(clean, ",", "\t"))
 	require.NoError(t, err)
-	expected := Listing{Directory: gossip.Directory{Peers: []gossip.DirectoryEntry{{ID: "007", Address: "h:1", Region: "europe"}, {ID: "ü", Address: "h:2"}}}}
+	expected := gossip.Directory{Peers: []gossip.DirectoryEntry{{ID: "007", Address: "h:1", Region: "europe"}, {ID: "ü", Address: "h:2"}}}
 	for name, content := range map[string]string{
 		"object":          `{"peers":[{"id":"007","address":"h:1","region":"europe"},{"id":"ü","address":"h:2","region":null}],"crawler":1}`,
 		"array with BOM":  "\ufeff\r\n" + `[{"ID":"007","Address":"h:1","region":"europe"},{"id":"ü","address":"h:2"}]`,
@@ -61,9 +60,9 @@ func TestInvalidEntriesAreSkippedAndIDsMerged(t *testing.T) {
 		ID: "a", Address: "h:1", Region: "asia", AlternateAddresses: []string{"h:5", "h:6"},
 		Attributes: map[string]string{"client": "geth", "port": "30303"},
 	}
-	require.Equal(t, Listing{
-		Directory:    gossip.Directory{Peers: []gossip.DirectoryEntry{entry}},
-		SkippedCount: 6, SkipReason: "entry 1 has no address", DroppedAttributeCount: 1,
+	require.Equal(t, gossip.Directory{
+		Peers:     []gossip.DirectoryEntry{entry},
+		Omissions: gossip.DirectoryOmissions{SkippedCount: 6, SkipReason: "entry 1 has no address", DroppedAttributeCount: 1},
 	}, listing)
 	for failureCount, expected := range []string{"h:1", "h:5", "h:6", "h:1"} {
 		require.Equal(t, expected, entry.SelectAddress(failureCount).Address)
@@ -92,10 +91,9 @@ func TestErrorsNameTheCause(t *testing.T) {
 		"no such file":          filepath.Join(t.TempDir(), "\xff"),
 		"expected an http":      "ftp://localhost/peers",
 	} {
-		_, changed, err := (&Reader{Location: location}).ReadListing(t.Context())
+		_, err := (&Reader{Location: location}).ReadListing(t.Context())
 		require.ErrorContains(t, err, expected)
 		require.True(t, utf8.ValidString(err.Error()))
-		require.False(t, changed)
 	}
 }
 
@@ -111,9 +109,9 @@ kept,198.51.100.1:8`)
 	optOut := "\ufeffa # kept\r\nmy node\r\n\r\nhost.example, 192.0.2.0/24\r\n2001:DB8:0::1\r\n\"198.51.100.1:7\""
 	listing := readListing(t, Reader{Location: location, OptOutPath: writeFile(t, optOut)})
 	require.Equal(t, []gossip.DirectoryEntry{{ID: "kept", Address: "198.51.100.1:8"}}, listing.Peers)
-	require.Equal(t, 6, listing.OptOutCount)
+	require.Equal(t, 6, listing.Omissions.OptOutCount)
 	for _, path := range []string{location + "-missing", writeFile(t, "192.0.2.0/99")} {
-		_, _, err := (&Reader{Location: location, OptOutPath: path}).ReadListing(t.Context())
+		_, err := (&Reader{Location: location, OptOutPath: path}).ReadListing(t.Context())
 		require.ErrorContains(t, err, "opt-out list")
 	}
 }
@@ -130,9 +128,9 @@ func TestOnlyChangesAreReturned(t *testing.T) {
 		reader := Reader{Location: location}
 		for index, content := range []string{"a,h:1", "a,h:1", "b,h:1", "b,h:1"} {
 			require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-			_, changed, err := reader.ReadListing(t.Context())
+			listing, err := reader.ReadListing(t.Context())
 			require.NoError(t, err)
-			require.Equal(t, index%2 == 0, changed)
+			require.Equal(t, index%2 == 0, listing != nil)
 		}
 	}
 }

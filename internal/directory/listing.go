@@ -21,19 +21,6 @@ const (
 	maxAttributeCount = 32
 )
 
-// Listing is one reading of the directory.
-type Listing struct {
-	// Directory has one entry for each valid id that has not opted out.
-	gossip.Directory
-	// SkippedCount is the number of invalid entries, and SkipReason describes the first.
-	SkippedCount int
-	SkipReason   string
-	// OptOutCount is the number of ids that the opt-out list has removed.
-	OptOutCount int
-	// DroppedAttributeCount is the number of attributes beyond the limits of size or count.
-	DroppedAttributeCount int
-}
-
 // record is one entry of the document, before validation.
 type record struct {
 	id, region string
@@ -65,7 +52,7 @@ func isOversized(field string) bool { return len(field) > maxFieldSize }
 
 // listingBuilder merges the records of each id.
 type listingBuilder struct {
-	Listing
+	gossip.Directory
 	optOut    optOutList
 	indexByID map[string]int
 	optedOut  map[string]bool
@@ -73,10 +60,10 @@ type listingBuilder struct {
 	unit string
 }
 
-func parseListing(document []byte, optOut optOutList) (Listing, error) {
+func parseListing(document []byte, optOut optOutList) (gossip.Directory, error) {
 	text, err := normalizeText(document)
 	if err != nil {
-		return Listing{}, err
+		return gossip.Directory{}, err
 	}
 	builder := listingBuilder{optOut: optOut, indexByID: map[string]int{}, optedOut: map[string]bool{}}
 	switch trimmed := bytes.TrimSpace(text); {
@@ -91,17 +78,17 @@ func parseListing(document []byte, optOut optOutList) (Listing, error) {
 		builder.unit = "line"
 		err = builder.addCSV(text)
 	}
-	if err == nil && len(builder.Peers) == 0 && builder.SkippedCount > 0 {
-		err = fmt.Errorf("all %d entries are invalid: %s", builder.SkippedCount, builder.SkipReason)
+	if err == nil && len(builder.Peers) == 0 && builder.Omissions.SkippedCount > 0 {
+		err = fmt.Errorf("all %d entries are invalid: %s", builder.Omissions.SkippedCount, builder.Omissions.SkipReason)
 	}
-	builder.OptOutCount = len(builder.optedOut)
+	builder.Omissions.OptOutCount = len(builder.optedOut)
 	builder.Peers = slices.DeleteFunc(builder.Peers, func(entry gossip.DirectoryEntry) bool { return builder.optedOut[entry.ID] })
-	return builder.Listing, err
+	return builder.Directory, err
 }
 
 func (b *listingBuilder) skipRecord(position int, reason string) {
-	if b.SkippedCount++; b.SkippedCount == 1 {
-		b.SkipReason = fmt.Sprintf("%s %d %s", b.unit, position, reason)
+	if b.Omissions.SkippedCount++; b.Omissions.SkippedCount == 1 {
+		b.Omissions.SkipReason = fmt.Sprintf("%s %d %s", b.unit, position, reason)
 	}
 }
 
@@ -152,7 +139,7 @@ func (b *listingBuilder) mergeAttributes(entry *gossip.DirectoryEntry, attribute
 		switch value := attributes[name]; {
 		case entry.Attributes[name] != "":
 		case isOversized(name) || isOversized(value) || len(entry.Attributes) == maxAttributeCount:
-			b.DroppedAttributeCount++
+			b.Omissions.DroppedAttributeCount++
 		case entry.Attributes == nil:
 			entry.Attributes = map[string]string{name: value}
 		default:

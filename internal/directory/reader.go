@@ -18,6 +18,8 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"gossipmap/gossip"
 )
 
 const (
@@ -34,15 +36,20 @@ type Reader struct {
 	// OptOutPath, if not empty, is the file that names the peers to leave out.
 	OptOutPath string
 
-	// etag and digest identify the document of the last Listing returned.
+	// etag and digest identify the document of the last directory returned.
 	etag   string
 	digest [sha256.Size]byte
 }
 
-// ValidateLocation returns an error unless location has the syntax of Reader.Location.
-func ValidateLocation(location string) error {
-	_, err := parseLocation(location)
-	return err
+// Validate checks the syntax of Location and the content of the opt-out list.
+func (r *Reader) Validate() error {
+	if _, err := parseLocation(r.Location); err != nil {
+		return fmt.Errorf("directory-url is %q, %w", r.Location, err)
+	}
+	if _, err := readOptOutList(r.OptOutPath); err != nil {
+		return fmt.Errorf("opt-out-file: %w", err)
+	}
+	return nil
 }
 
 func parseLocation(location string) (*url.URL, error) {
@@ -56,33 +63,34 @@ func parseLocation(location string) (*url.URL, error) {
 	return nil, errors.New("expected an http or https URL, a file:/// URL or a path")
 }
 
-// ReadListing returns the directory, or changed == false if it equals the last one returned.
+// ReadListing returns the directory, or nil if it equals the last one returned.
 // The text of an error is valid UTF-8, so that it can be stored.
-func (r *Reader) ReadListing(ctx context.Context) (listing Listing, changed bool, err error) {
-	if listing, changed, err = r.readChangedListing(ctx); err != nil {
-		return Listing{}, false, errors.New(strings.ToValidUTF8(err.Error(), string(utf8.RuneError)))
+func (r *Reader) ReadListing(ctx context.Context) (*gossip.Directory, error) {
+	listing, err := r.readChangedListing(ctx)
+	if err != nil {
+		return nil, errors.New(strings.ToValidUTF8(err.Error(), string(utf8.RuneError)))
 	}
-	return listing, changed, nil
+	return listing, nil
 }
 
-func (r *Reader) readChangedListing(ctx context.Context) (Listing, bool, error) {
+func (r *Reader) readChangedListing(ctx context.Context) (*gossip.Directory, error) {
 	document, etag, err := r.readDocument(ctx)
 	if err != nil || document == nil {
-		return Listing{}, false, err
+		return nil, err
 	}
 	digest := sha256.Sum256(document)
 	if digest == r.digest {
-		return Listing{}, false, nil
+		return nil, nil
 	}
 	optOut, err := readOptOutList(r.OptOutPath)
 	if err != nil {
-		return Listing{}, false, fmt.Errorf("opt-out list: %w", err)
+		return nil, fmt.Errorf("opt-out list: %w", err)
 	}
 	listing, err := parseListing(document, optOut)
 	if err == nil {
 		r.etag, r.digest = etag, digest
 	}
-	return listing, true, err
+	return &listing, err
 }
 
 // readDocument returns a nil document if the server reports that it has not changed.

@@ -6,12 +6,10 @@ import (
 	"time"
 
 	"gossipmap/gossip"
+	"gossipmap/internal/directory"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/timing"
 )
-
-// maxPeerCount bounds the pair table to about 2 GB.
-const maxPeerCount = 125_000
 
 // directoryPoller is the state of the directory's readings during one run.
 type directoryPoller struct {
@@ -21,6 +19,7 @@ type directoryPoller struct {
 	nextPollAt time.Time
 	// unapplied is the latest reading while it lacks a peer that the roster still lists.
 	unapplied *gossip.Directory
+	omissions gossip.DirectoryOmissions
 }
 
 func (r *sweepRun) pollDirectory(now time.Time) {
@@ -31,8 +30,8 @@ func (r *sweepRun) pollDirectory(now time.Time) {
 	d.isBusy = true
 	var change measurement.RosterChange
 	var readError error
+	var listing *gossip.Directory
 	r.startJob(nil, JobNetwork, func(ctx context.Context) error { // isBusy keeps the roster and unapplied from changing
-		var listing *gossip.Directory
 		if listing, readError = d.read(ctx); listing != nil {
 			d.unapplied = listing
 		}
@@ -45,6 +44,10 @@ func (r *sweepRun) pollDirectory(now time.Time) {
 		if r.state != sweepMeasuring {
 			return
 		}
+		if listing != nil && listing.Omissions != d.omissions {
+			d.omissions = listing.Omissions
+			r.runtime.Logger.Warn("parts of the directory are left out", "omissions", d.omissions)
+		}
 		if refusal := r.checkRosterChange(change, readError, now); refusal != nil {
 			r.refuseSweep(refusal, now)
 		} else {
@@ -55,8 +58,9 @@ func (r *sweepRun) pollDirectory(now time.Time) {
 
 func (r *sweepRun) checkRosterChange(change measurement.RosterChange, readError error, now time.Time) *measurement.RefusalError {
 	switch peerCount := len(r.roster.Peers) + len(change.Joined); {
-	case peerCount > maxPeerCount:
-		return measurement.NewRefusal(measurement.RefusalDirectory, "the directory has listed %d peers, above the limit of %d", peerCount, maxPeerCount)
+	case peerCount > directory.MaxEntryCount:
+		return measurement.NewRefusal(measurement.RefusalDirectory, "the directory has listed %d peers, above the limit of %d",
+			peerCount, directory.MaxEntryCount)
 	case len(r.roster.Peers) > 0:
 		if readError != nil {
 			r.runtime.Logger.Warn("directory is not readable", "error", readError)
@@ -65,7 +69,9 @@ func (r *sweepRun) checkRosterChange(change measurement.RosterChange, readError 
 	case readError != nil:
 		return measurement.NewRefusal(measurement.RefusalDirectory, "the directory is not readable: %v", readError)
 	case peerCount < 2:
-		return measurement.NewRefusal(measurement.RefusalDirectory, "the directory lists %d peers, and a map needs at least 2", peerCount)
+		return measurement.NewRefusal(measurement.RefusalDirectory,
+			"the directory lists %d peers, and a map needs at least 2 (%d entries are invalid, and %d have opted out)",
+			peerCount, r.directory.omissions.SkippedCount, r.directory.omissions.OptOutCount)
 	default:
 		r.peerCount = peerCount
 		return r.checkProberCount(peerCount, now)

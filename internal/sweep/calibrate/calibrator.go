@@ -26,6 +26,10 @@ const (
 	RefusalCircuitBreaker measurement.RefusalCode = "circuit_breaker"
 )
 
+// resumeDelay lets the messages of an earlier leader leave the flood windows. Credits do
+// not cover those that it sent to an alias.
+const resumeDelay = 2 * gossip.FloodWindow
+
 // Config holds the parameters of a Calibrator.
 type Config struct {
 	Sweep measurement.Sweep
@@ -102,7 +106,9 @@ func New(config Config, host Host, now time.Time) *Calibrator {
 	c.expiry = expiryTest{shortest: gossip.ChannelExpiry, surveyAge: gossip.ChannelExpiry}
 	c.addEntries()
 	for _, e := range c.entries {
-		e.mayHaveFloodFrame = c.state.HasSentFloodFrame
+		if e.mayHaveFloodFrame = c.state.HasSentFloodFrame; c.state.Epoch > 1 {
+			e.nextExchangeAt = c.now + resumeDelay
+		}
 	}
 	for _, event := range config.Events {
 		c.restoreEvent(event)

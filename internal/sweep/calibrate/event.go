@@ -74,7 +74,7 @@ func (c *Calibrator) restoreEvent(event measurement.Calibration) {
 		if bump := saved.Rules.ReplaceBumpPercent; bump != 0 && e.stage != stageTested {
 			c.bumpCounts[bump]++
 		}
-		e.PeerCalibration, e.stage, e.mayHaveFloodFrame = saved, stageTested, false
+		e.PeerCalibration, e.stage, e.mayHaveFloodFrame, e.nextExchangeAt = saved, stageTested, false, 0
 		switch {
 		case saved.AliasOf != nil:
 			e.stage = stageAlias
