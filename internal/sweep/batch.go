@@ -75,7 +75,7 @@ func (e *Engine) canTakeRole(peer measurement.PeerIndex) bool {
 
 func (e *Engine) planLayers(constraints measurement.Constraints, blocked pairs.Set) []measurement.Layer {
 	request := plan.Request{
-		Table: e.state.GetTable(), Blocked: blocked, Discover: true,
+		Table: e.state.GetTable(), Timing: &e.timing, Blocked: blocked, Discover: true,
 		Shape: constraints.Shape, SinkRoleLimits: constraints.SinkRoleLimits, NonSinks: constraints.NonSinks,
 	}
 	for _, planned := range e.inFlight {

@@ -40,6 +40,7 @@ type Engine struct {
 	state     infer.State
 	estimator *delay.Estimator
 	planner   plan.Planner
+	timing    plan.Timing
 	random    *rand.Rand
 	// previous guides planning. It is dropped once the first roster is known.
 	previous          *snapshot.Snapshot
@@ -110,8 +111,9 @@ func New(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (*E
 func (e *Engine) Apply(event measurement.Event) {
 	e.work, e.proved = nil, nil
 	if event.Result != nil && e.state.ValidateResult(event.Result) == nil {
-		var estimation sync.WaitGroup // the estimator shares no mutable data with the state
+		var estimation sync.WaitGroup // these share no mutable data with the state
 		estimation.Go(func() { e.estimator.AddResult(event.Result) })
+		estimation.Go(func() { e.timing.AddResult(event.Result) })
 		defer estimation.Wait()
 	}
 	if err := e.state.Apply(event); err != nil {

@@ -17,10 +17,10 @@ const (
 	// layersPerDegree is the length of a strict pass without hubs, for each unit of mean degree.
 	layersPerDegree = 3.5
 	// starOverheadLayerCount is the number of layers that stars must save to pay.
-	starOverheadLayerCount = 100
+	starOverheadLayerCount = 100.0
 	// strictLoadLimit is the number of a peer's links that are left to strict proofs. They
 	// run beside the rechecks and during the horizon.
-	strictLoadLimit = 60
+	strictLoadLimit = 60.0
 	// recheckStartShare is the share of the stars that may be missing when rechecks start.
 	recheckStartShare = 0.1
 )

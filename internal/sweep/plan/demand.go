@@ -11,7 +11,12 @@ import (
 type option struct {
 	source peerIndex
 	value  float32
-	strict bool
+	// arrival is when the marker of source reaches the sink.
+	arrival interval
+	// rivalCount is the number of the sink's first neighbors whose markers could be as
+	// early. It includes source.
+	rivalCount int32
+	strict     bool
 }
 
 // demand prices a batch's proof requests. A price or value estimates the share of a
@@ -41,7 +46,7 @@ type endDemand struct {
 // newDemand prices b's requests against a backlog of pairCount pairs.
 func newDemand(b *batch, pairCount float64) *demand {
 	peerCount := float64(max(1, b.peerCount))
-	meanDegree := float64(len(b.adjacency)) / peerCount
+	meanDegree := float64(len(b.neighbors)) / peerCount
 	// On a random graph of degree d, greedy choice finds independent sinks in a share
 	// of about ln(d)/d of the peers, and their layer tests about 2.5/(d+2) of the pairs.
 	sinkShare := min(math.Log(meanDegree+2)/(meanDegree+2), float64(b.Shape.SinkRoleLimit)/float64(b.Shape.LayerCount))
@@ -104,7 +109,7 @@ func (d *demand) measureContention(b *batch) {
 
 func (d *demand) listOptions(b *batch, proofs []Proof) {
 	d.options = make([][]option, b.peerCount)
-	storage := make([]option, len(b.adjacency))
+	storage := make([]option, len(b.neighbors))
 	for peer := range d.options {
 		d.options[peer] = storage[b.offsets[peer]:b.offsets[peer]:b.offsets[peer+1]]
 	}
@@ -114,12 +119,20 @@ func (d *demand) listOptions(b *batch, proofs []Proof) {
 		if proof.Strict {
 			value += source.bottleneckPrice + sink.bottleneckPrice
 		}
-		d.options[proof.Sink] = append(d.options[proof.Sink], option{proof.Source, value, proof.Strict})
+		d.options[proof.Sink] = append(d.options[proof.Sink], option{source: proof.Source, value: value, strict: proof.Strict})
 		if proof.Direction == DirectionPreferred {
 			value *= float32(reversedProofShare)
 		}
-		d.options[proof.Source] = append(d.options[proof.Source], option{proof.Sink, value, proof.Strict})
+		d.options[proof.Source] = append(d.options[proof.Source], option{source: proof.Sink, value: value, strict: proof.Strict})
 	}
+	splitRange(b.peerCount, func(first, end int) {
+		var sorter arrivalSorter
+		for sink := first; sink < end; sink++ {
+			if len(d.options[sink]) > 0 {
+				sorter.sortByArrival(b, peerIndex(sink), d.options[sink])
+			}
+		}
+	})
 }
 
 // removeRequest removes both options of the request that target serves.

@@ -10,12 +10,14 @@ import (
 
 const topLevel = math.MaxUint8
 
-// draft is a layer under construction. Sinks are added at rising levels. A peer is
-// open until it or a neighbor becomes a sink. It then closes, as a source just below
-// that neighbor's level, so that its marker tests all earlier sinks and not this one.
+// draft is a layer under construction. Sinks are added at rising levels. A peer is open
+// until it becomes a sink, or its marker could be the first to reach one over a known
+// link. It then closes, as a source just below that sink's level, so that its marker tests
+// all earlier sinks and not this one.
 //
-// Invariants, over known links: no two sinks are adjacent; a marker can replace the
-// decoy of a neighbor only if the two are a target; a strict target shares no source.
+// Invariants, over known links: no marker can reach a sink without a target; no other
+// marker can reach the sink of a target before that of its source; a strict target shares
+// no source; the sinks of a star are not adjacent.
 type draft struct {
 	*batch
 	layer     measurement.Layer
@@ -27,9 +29,14 @@ type draft struct {
 	// closedLevels holds, for each closed peer, the lowest level that it must not
 	// replace. It is 0 for a sink or a blocker.
 	closedLevels []int16
-	// levelSources holds the sources of the targets at the current level.
-	levelSources pairs.Set
-	// stars holds the sinks of each open source of star targets.
+	// free holds the participants that are neither a sink nor the source of a target.
+	free pairs.Set
+	// windows holds, for each peer, when it may relay a marker of the current level
+	// without overtaking the marker of an earlier target, or being overtaken by it.
+	windows []interval
+	// levelSenders holds both ends of the targets at the current level.
+	levelSenders pairs.Set
+	// stars holds the sinks of each source of star targets, and starSources those sources.
 	stars       map[peerIndex][]peerIndex
 	starSources pairs.Set
 }
@@ -41,7 +48,9 @@ func newDraft(b *batch, participants []peerIndex) draft {
 		open:         pairs.NewSet(b.peerCount, participants...),
 		openCount:    len(participants),
 		closedLevels: make([]int16, b.peerCount),
-		levelSources: pairs.NewSet(b.peerCount),
+		free:         pairs.NewSet(b.peerCount, participants...),
+		windows:      slices.Repeat([]interval{{-never, never}}, b.peerCount),
+		levelSenders: pairs.NewSet(b.peerCount),
 		stars:        make(map[peerIndex][]peerIndex),
 		starSources:  pairs.NewSet(b.peerCount),
 	}
@@ -49,28 +58,36 @@ func newDraft(b *batch, participants []peerIndex) draft {
 
 func (d *draft) isFull() bool { return len(d.layer.Sinks) >= d.sinkQuota }
 
-func (d *draft) canBeSink(peer peerIndex) bool {
-	return d.open.Contains(peer) && d.sinkRoles[peer] > 0 && !d.starSources.Contains(peer)
+func (d *draft) canBeSink(peer peerIndex) bool { return d.free.Contains(peer) && d.sinkRoles[peer] > 0 }
+
+// canDiscover reports whether no marker can reach sink through an adjacent sink.
+func (d *draft) canDiscover(sink peerIndex) bool {
+	return d.open.Contains(sink) && d.windows[sink].latest == never
 }
 
-// canServe reports whether sink can be the target of served. A star proves nothing
-// unless its sinks are pairwise absent.
-func (d *draft) canServe(sink peerIndex, served option) bool {
-	switch {
-	case !d.starSources.Contains(served.source):
+// canServe reports whether sink can be the target of served, as far as its source and the times decide.
+func (d *draft) canServe(sink peerIndex, served *option) bool {
+	return d.open.Contains(served.source) && served.arrival.earliest >= d.windows[sink].earliest &&
+		served.arrival.latest <= d.windows[sink].latest && (!served.strict || !d.starSources.Contains(served.source))
+}
+
+// canJoinStar reports whether sink is absent with the other sinks of source. A star
+// proves nothing otherwise.
+func (d *draft) canJoinStar(sink, source peerIndex) bool {
+	if !d.starSources.Contains(source) {
 		return true
-	case served.strict:
-		return false
-	default:
-		return d.Table.GetUndecidedCount(sink) == 0 || !slices.ContainsFunc(d.stars[served.source], d.Table.GetUndecided(sink).Contains)
 	}
+	if d.windows[sink].latest == never && d.Table.GetUndecidedCount(sink) == 0 {
+		return true // it is adjacent to no sink of any star
+	}
+	return !slices.ContainsFunc(d.stars[source], func(other peerIndex) bool { return d.Table.GetState(sink, other) != pairs.Absent })
 }
 
-// makeLevelSafe raises the level if a neighbor of sink other than source serves a target
-// at this level. It returns false if it must keep the levels for the sinks still to come.
-func (d *draft) makeLevelSafe(sink, source peerIndex) bool {
-	canHit := func(neighbor peerIndex) bool { return neighbor != source && d.levelSources.Contains(neighbor) }
-	if !slices.ContainsFunc(d.getNeighbors(sink), canHit) {
+// makeLevelSafe raises the level if a rival of served sends a marker at this level. It
+// returns false if it must keep the levels for the sinks still to come.
+func (d *draft) makeLevelSafe(sink peerIndex, served *option) bool {
+	canHit := func(neighbor peerIndex) bool { return neighbor != served.source && d.levelSenders.Contains(neighbor) }
+	if !slices.ContainsFunc(d.getNeighbors(sink)[:served.rivalCount], canHit) {
 		return true
 	}
 	return d.level < topLevel/2+topLevel/2*len(d.layer.Sinks)/d.sinkQuota && d.raiseLevel()
@@ -81,30 +98,47 @@ func (d *draft) raiseLevel() bool {
 		return false
 	}
 	d.level, d.levelSize = d.level+1, 0
-	clear(d.levelSources)
+	clear(d.levelSenders)
 	return true
 }
 
 // addTarget adds sink as the target of served.
-func (d *draft) addTarget(sink peerIndex, served option) {
+func (d *draft) addTarget(sink peerIndex, served *option) {
 	source := served.source
 	d.layer.Targets = append(d.layer.Targets, measurement.Probe{Source: source, Sink: sink})
-	d.levelSources.Add(source)
-	d.closePeer(source, d.level+1)
-	d.addSink(sink)
-	if !served.strict {
-		d.open.Add(source) // it can serve further sinks
-		d.openCount++
+	d.free.Remove(source)
+	d.levelSenders.Add(source)
+	d.levelSenders.Add(sink)
+	if served.strict {
+		d.closePeer(source, d.level+1)
+	} else {
+		// The source stays open for further sinks, so its level can still rise.
 		d.starSources.Add(source)
 		d.stars[source] = append(d.stars[source], sink)
+		for index, delay := range d.getDelays(sink) {
+			window := &d.windows[d.getNeighbors(sink)[index]]
+			window.latest = min(window.latest, served.arrival.earliest+delay)
+		}
 	}
+	d.addSink(sink, served)
 }
 
-// addSink adds sink at the current level and closes its neighbors.
-func (d *draft) addSink(sink peerIndex) {
+// newDiscoveryOption returns the option of a sink without a target: all neighbors are rivals.
+func (d *draft) newDiscoveryOption(sink peerIndex) option {
+	return option{source: sink, arrival: interval{-never, never}, rivalCount: int32(len(d.getNeighbors(sink)))}
+}
+
+// addSink adds sink at the current level and closes the rivals of served.
+func (d *draft) addSink(sink peerIndex, served *option) {
 	d.closePeer(sink, 0)
-	for _, neighbor := range d.getNeighbors(sink) {
-		d.closePeer(neighbor, d.level)
+	d.closedLevels[sink] = 0
+	d.free.Remove(sink)
+	delays := d.getDelays(sink)
+	for index, neighbor := range d.getNeighbors(sink)[:served.rivalCount] {
+		if neighbor != served.source {
+			d.closePeer(neighbor, d.level)
+			d.windows[neighbor].earliest = max(d.windows[neighbor].earliest, served.arrival.latest-delays[index])
+		}
 	}
 	d.layer.Sinks, d.layer.SinkLevels = append(d.layer.Sinks, sink), append(d.layer.SinkLevels, uint8(d.level))
 	// The sinks that can still follow share the remaining levels equally.

@@ -21,6 +21,10 @@ type ordering struct {
 	hubDegree int
 	// ranked lists the peers that were open when the round began.
 	ranked []peerIndex
+	// candidates lists the peers that may still gain something as a sink.
+	candidates []peerIndex
+	// roleCost is the cost of a sink role in this round.
+	roleCost float32
 	// pairCounts holds each ranked peer's backlog pairs with open peers, and
 	// sourcePairCounts those with discoverySinks. A peer gives up the latter as a sink,
 	// because a pair of two sinks is not tested.
@@ -39,7 +43,7 @@ func newOrdering(b *batch, pending *backlog, prices *demand) *ordering {
 		backlog:          pending,
 		demand:           prices,
 		pairPrice:        float32(1 / max(1, pending.countPairs()*prices.testedShare)),
-		hubDegree:        2 * len(b.adjacency) / max(1, b.peerCount),
+		hubDegree:        2 * len(b.neighbors) / max(1, b.peerCount),
 		pairCounts:       make([]float32, b.peerCount),
 		sourcePairCounts: make([]float32, b.peerCount),
 		weights:          make([]float32, b.peerCount),
@@ -53,7 +57,7 @@ func newOrdering(b *batch, pending *backlog, prices *demand) *ordering {
 			o.tieBreaks[peer] = 1 + float32(tieBreakShare)*b.random.Float32()
 		}
 	}
-	o.draft = newDraft(b, o.ranked)
+	o.draft, o.candidates = newDraft(b, o.ranked), slices.Clone(o.ranked)
 	return o
 }
 
@@ -76,24 +80,26 @@ func (o *ordering) chooseSinks() {
 func (o *ordering) runRound(openWeight float32) {
 	minOpenCount, weightAllowance := int(float64(o.openCount)*(1-roundShare)), openWeight*float32(roundShare)
 	for len(o.queue) > 0 && o.openCount > minOpenCount && weightAllowance > 0 && !o.isFull() {
-		best, openCount := o.queue[0], o.openCount
+		best := o.queue[0]
 		heap.Pop(&o.queue)
-		if o.trySink(best); o.openCount < openCount {
-			weightAllowance -= best.closedWeight
-		}
+		weightAllowance -= o.trySink(best)
 	}
 }
 
 // rankSinks fills the queue with the peers that gain something as the next sink.
 func (o *ordering) rankSinks(openWeight float32) {
-	roleCost := float32(sinkRolePrice) * openWeight / float32(max(1, len(o.ranked)))
-	o.queue = o.queue[:len(o.ranked)]
-	splitRange(len(o.ranked), func(first, end int) {
+	o.roleCost = float32(sinkRolePrice) * openWeight / float32(max(1, len(o.ranked)))
+	o.queue = o.queue[:len(o.candidates)]
+	splitRange(len(o.candidates), func(first, end int) {
 		for index := first; index < end; index++ {
-			o.queue[index] = o.scoreSink(o.ranked[index], roleCost)
+			o.queue[index] = o.scoreSink(o.candidates[index])
 		}
 	})
-	o.queue = slices.DeleteFunc(o.queue, func(entry scoredSink) bool { return entry.gain == 0 })
+	o.queue = slices.DeleteFunc(o.queue, func(entry scoredSink) bool { return entry.score == 0 })
+	o.candidates = o.candidates[:len(o.queue)]
+	for index, entry := range o.queue {
+		o.candidates[index] = entry.peer
+	}
 	heap.Init(&o.queue)
 }
 
@@ -117,19 +123,43 @@ func (o *ordering) updateWeights() float32 {
 	return sum
 }
 
-func (o *ordering) scoreSink(peer peerIndex, roleCost float32) scoredSink {
-	if !o.canBeSink(peer) {
-		return scoredSink{}
+// scoreSink returns the best use of peer as the next sink. Its score is 0 if there is none.
+func (o *ordering) scoreSink(peer peerIndex) scoredSink {
+	best := scoredSink{peer: peer}
+	if !o.canBeSink(peer) || o.windows[peer].earliest == never {
+		return best
 	}
-	gain := max(o.getDiscoveryValue(peer, o.pairCounts[peer]), o.findBestOption(peer).value) - o.pairPrice*o.sourcePairCounts[peer]
-	if gain <= 0 {
-		return scoredSink{}
+	neighbors, options := o.getNeighbors(peer), o.demand.options[peer]
+	loss, closedWeight, closedCount := o.pairPrice*o.sourcePairCounts[peer], o.weights[peer], int32(0)
+	for index := range options {
+		served := &options[index]
+		if !o.canServe(peer, served) {
+			continue
+		}
+		closedWeight, closedCount = closedWeight+o.sumWeights(neighbors[closedCount:served.rivalCount]), served.rivalCount
+		cost := closedWeight
+		if !served.strict {
+			cost = max(0, cost-float32(starDiscount)*o.weights[served.source])
+		}
+		if score := (served.value - loss) / (o.roleCost + cost); score > best.score && o.canJoinStar(peer, served.source) {
+			best = scoredSink{peer, int32(index), cost, score}
+		}
 	}
-	closedWeight := o.weights[peer]
-	for _, neighbor := range o.getNeighbors(peer) {
-		closedWeight += o.weights[neighbor]
+	if gain := o.getDiscoveryValue(peer, o.pairCounts[peer]) - loss; gain > 0 && o.canDiscover(peer) {
+		closedWeight += o.sumWeights(neighbors[closedCount:])
+		if score := gain / (o.roleCost + closedWeight); score >= best.score {
+			best = scoredSink{peer, -1, closedWeight, score}
+		}
 	}
-	return scoredSink{peer: peer, gain: gain, closedWeight: closedWeight, score: gain / (roleCost + closedWeight) * o.tieBreaks[peer]}
+	best.score *= o.tieBreaks[peer]
+	return best
+}
+
+func (o *ordering) sumWeights(peers []peerIndex) (sum float32) {
+	for _, peer := range peers {
+		sum += o.weights[peer]
+	}
+	return sum
 }
 
 // getDiscoveryValue returns the value of testing pairCount pairs of sink. A hub
@@ -143,41 +173,39 @@ func (o *ordering) recountPairs(peer peerIndex) {
 	o.pairCounts[peer], o.sourcePairCounts[peer] = o.backlog.rows[peer].countPairsWithEach(o.open, o.discoverySinks)
 }
 
-// findBestOption returns the most valuable option that sink can serve, or the zero value.
-func (o *ordering) findBestOption(sink peerIndex) option {
-	var best option
-	for _, candidate := range o.demand.options[sink] {
-		if candidate.value > best.value && o.open.Contains(candidate.source) && o.canServe(sink, candidate) {
-			best = candidate
-		}
-	}
-	return best
-}
-
-// trySink adds entry.peer, unless the sinks added since the ranking have halved its gain.
-func (o *ordering) trySink(entry scoredSink) {
+// trySink adds entry.peer, unless the sinks added since the ranking have halved its score.
+// It returns the weight that has closed.
+func (o *ordering) trySink(entry scoredSink) (closedWeight float32) {
 	sink := entry.peer
-	if !o.canBeSink(sink) {
-		return
+	if !o.canBeSink(sink) || o.windows[sink].earliest == never {
+		return 0
 	}
 	o.recountPairs(sink)
-	discoveryValue, best := o.getDiscoveryValue(sink, o.pairCounts[sink]), o.findBestOption(sink)
-	switch {
-	case max(discoveryValue, best.value)-o.pairPrice*o.sourcePairCounts[sink] < entry.gain/2:
-	case discoveryValue >= best.value:
-		if o.makeLevelSafe(sink, sink) {
-			o.addSink(sink)
-			o.discoverySinks.Add(sink)
-		}
-	case o.makeLevelSafe(sink, best.source):
-		o.addTarget(sink, best)
-		o.demand.removeRequest(measurement.Probe{Source: best.source, Sink: sink})
+	current := o.scoreSink(sink)
+	served := o.newDiscoveryOption(sink)
+	if current.score < entry.score/2 {
+		return 0
+	} else if current.optionIndex >= 0 {
+		served = o.demand.options[sink][current.optionIndex]
 	}
+	switch {
+	case !o.makeLevelSafe(sink, &served):
+		return 0
+	case current.optionIndex < 0:
+		o.addSink(sink, &served)
+		o.discoverySinks.Add(sink)
+	default:
+		o.addTarget(sink, &served)
+		o.demand.removeRequest(measurement.Probe{Source: served.source, Sink: sink})
+	}
+	return current.closedWeight
 }
 
 type scoredSink struct {
-	peer                      peerIndex
-	gain, closedWeight, score float32
+	peer peerIndex
+	// optionIndex is the position among the peer's options, or -1 for discovery.
+	optionIndex         int32
+	closedWeight, score float32
 }
 
 // sinkQueue implements heap.Interface with the highest score first. Pop returns nil,

@@ -24,4 +24,15 @@ const (
 	// bottleneckPrice * x^bottleneckExponent to the value of each.
 	bottleneckPrice    = 0.1
 	bottleneckExponent = 3.0
+	// layerShare is the share of a batch's capacity that layers take. Sink roles get the rest.
+	layerShare = 0.8
+	// A proof's value is scaled by the share of its sink's neighbors that are rivals, to the
+	// power of rivalExponent. Without that, the slowest links would all be left to the end.
+	rivalExponent = 0.7
+	// A predicted relay time has a margin of minMargin milliseconds plus marginFactor times
+	// its mean error, on each side.
+	marginFactor = 1.5
+	minMargin    = 1.0
+	// starDiscount is the share of its source's weight that a star target is not charged.
+	starDiscount = 0.0
 )

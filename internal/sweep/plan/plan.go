@@ -44,6 +44,8 @@ type Request struct {
 	// EarlyHits is parallel to InFlight, or shorter. It holds the markers that sinks
 	// have echoed so far, duplicates allowed. They are unsaved and only guide planning.
 	EarlyHits [][]measurement.Probe
+	// Timing may be nil. No marker can then cross a known link other than a target.
+	Timing *Timing
 	// Discover asks for layers that decide undecided pairs.
 	Discover bool
 	// Proofs holds at most one request for each link. The caller leaves out the

@@ -29,6 +29,3 @@ func (b *batch) chooseShape() {
 	}
 	b.freeRoleCount = min(b.freeRoleCount, int(sustainedRoleCount*float64(b.usable.Count())))
 }
-
-// layerShare is the share of the capacity that layers take.
-const layerShare = 0.8
