@@ -21,16 +21,17 @@ func (t *Table) MarkUndecided(peers Set, fillPartners func(peer measurement.Peer
 			for _, neighbor := range t.neighbors[peer] {
 				partners.Remove(neighbor)
 			}
-			t.undecided[peer].addAll(partners)
-			t.undecidedCounts[peer] = t.undecided[peer].Count()
+			undecided := &t.undecided[peer]
+			undecided.expand(t.GetPeerCount())
+			undecided.bitmap.addAll(partners)
+			undecided.count = undecided.bitmap.Count()
 		}
 	})
 	parallel.ProcessRanges(len(others), rowsPerTask/wordSize, func(start, end int) {
 		for _, peer := range members {
-			for offset := range t.undecided[peer][start:end].Common(others[start:end]) {
-				if partner := start*wordSize + int(offset); !t.undecided[partner].Contains(peer) {
-					t.undecided[partner].Add(peer)
-					t.undecidedCounts[partner]++
+			for offset := range t.undecided[peer].bitmap[start:end].Common(others[start:end]) {
+				if partner := start*wordSize + int(offset); !t.undecided[partner].contains(peer) {
+					t.undecided[partner].addRange(int(peer), int(peer)+1, t.GetPeerCount())
 				}
 			}
 		}

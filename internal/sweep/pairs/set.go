@@ -17,12 +17,14 @@ type Set []uint64
 
 // NewSet returns a set of members with room for the indexes below peerCount.
 func NewSet(peerCount int, members ...measurement.PeerIndex) Set {
-	set := make(Set, (peerCount+wordSize-1)/wordSize)
+	set := make(Set, countWords(peerCount))
 	for _, peer := range members {
 		set.Add(peer)
 	}
 	return set
 }
+
+func countWords(peerCount int) int { return (peerCount + wordSize - 1) / wordSize }
 
 // NewFullSet returns the set of all indexes below peerCount.
 func NewFullSet(peerCount int) Set {

@@ -27,14 +27,11 @@ const spareWordCount = 4
 // rowsPerTask is the number of rows that MarkAbsent gives to one core at a time.
 const rowsPerTask = 512
 
-// Table holds the state of all pairs in peerCount² bits plus the candidate
+// Table holds the state of all pairs in at most peerCount² bits plus the candidate
 // graph. The zero value is an empty table. Concurrent reads are safe.
 type Table struct {
-	// undecided is a symmetric bit matrix with a clear diagonal. The bits of a
-	// candidate link are clear.
-	undecided []Set
-	// undecidedCounts[p] is the number of members of undecided[p].
-	undecidedCounts []int
+	// undecided is symmetric, and holds neither the diagonal nor a candidate link.
+	undecided []row
 	// neighbors is the symmetric candidate graph. Each list is in ascending order.
 	neighbors      [][]measurement.PeerIndex
 	candidateCount int
@@ -54,25 +51,18 @@ func (t *Table) Grow(peerCount int) {
 		return
 	}
 	addedCount := peerCount - oldCount
-	t.undecided = append(t.undecided, make([]Set, addedCount)...)
-	t.undecidedCounts = append(t.undecidedCounts, make([]int, addedCount)...)
+	t.undecided = append(t.undecided, make([]row, addedCount)...)
 	t.neighbors = append(t.neighbors, make([][]measurement.PeerIndex, addedCount)...)
-	wordCount := (peerCount + wordSize - 1) / wordSize
-	for peer, row := range t.undecided {
-		if cap(row) < wordCount {
-			row = append(make(Set, 0, wordCount+spareWordCount), row...)
+	parallel.ProcessRanges(peerCount, rowsPerTask, func(start, end int) {
+		for peer := start; peer < end; peer++ {
+			if peer < oldCount {
+				t.undecided[peer].addRange(oldCount, peerCount, peerCount)
+				continue
+			}
+			t.undecided[peer].addRange(0, peerCount, peerCount)
+			t.undecided[peer].remove(measurement.PeerIndex(peer))
 		}
-		row = row[:wordCount]
-		t.undecided[peer] = row
-		if peer < oldCount {
-			row.addRange(oldCount, peerCount)
-			t.undecidedCounts[peer] += addedCount
-			continue
-		}
-		row.addRange(0, peerCount)
-		row.Remove(measurement.PeerIndex(peer))
-		t.undecidedCounts[peer] = peerCount - 1
-	}
+	})
 }
 
 // GetPeerCount returns the number of peers.
@@ -83,7 +73,7 @@ func (t *Table) GetCandidateCount() int { return t.candidateCount }
 
 // GetState returns the state of the pair a-b.
 func (t *Table) GetState(a, b measurement.PeerIndex) State {
-	if t.undecided[a].Contains(b) {
+	if t.undecided[a].contains(b) {
 		return Undecided
 	}
 	if _, found := slices.BinarySearch(t.neighbors[a], b); found {
@@ -98,36 +88,48 @@ func (t *Table) GetNeighbors(peer measurement.PeerIndex) []measurement.PeerIndex
 	return t.neighbors[peer]
 }
 
-// GetUndecided returns the peers whose pair with peer is undecided. The set is
-// read-only and valid until the table changes.
-func (t *Table) GetUndecided(peer measurement.PeerIndex) Set { return t.undecided[peer] }
+// UndecidedWords iterates over the index and value of each nonzero word of the Set of peer's
+// undecided partners, cyclically from firstIndex. The table must not change meanwhile.
+func (t *Table) UndecidedWords(peer measurement.PeerIndex, firstIndex int) iter.Seq2[int, uint64] {
+	return func(yield func(int, uint64) bool) {
+		if partners := &t.undecided[peer]; partners.visitWords(firstIndex, countWords(t.GetPeerCount()), yield) {
+			partners.visitWords(0, firstIndex, yield)
+		}
+	}
+}
 
 // IsUndecided reports whether the pair a-b is undecided.
-func (t *Table) IsUndecided(a, b measurement.PeerIndex) bool { return t.undecided[a].Contains(b) }
+func (t *Table) IsUndecided(a, b measurement.PeerIndex) bool { return t.undecided[a].contains(b) }
 
 // UndecidedAmong iterates, in ascending order, over the members of within whose pair with
 // peer is undecided. The table must not change meanwhile.
 func (t *Table) UndecidedAmong(peer measurement.PeerIndex, within Set) iter.Seq[measurement.PeerIndex] {
-	return t.undecided[peer].Common(within)
+	return t.undecided[peer].common(within)
 }
 
 // CountUndecidedAmong returns the number of members of within whose pair with peer is undecided.
 func (t *Table) CountUndecidedAmong(peer measurement.PeerIndex, within Set) int {
-	return t.undecided[peer].CountCommon(within)
+	count := t.undecided[peer].bitmap.CountCommon(within)
+	for _, partner := range t.undecided[peer].list {
+		if within.Contains(partner) {
+			count++
+		}
+	}
+	return count
 }
 
 // GetUndecidedCount returns the number of undecided pairs of peer, in constant time.
-func (t *Table) GetUndecidedCount(peer measurement.PeerIndex) int { return t.undecidedCounts[peer] }
+func (t *Table) GetUndecidedCount(peer measurement.PeerIndex) int { return t.undecided[peer].count }
 
 // CountUndecidedPairs returns the number of undecided pairs with neither peer in
 // excluded, which may be nil. It reads only the rows of the excluded peers.
 func (t *Table) CountUndecidedPairs(excluded Set) int64 {
 	var endCount int64
-	for _, count := range t.undecidedCounts {
-		endCount += int64(count)
+	for peer := range t.undecided {
+		endCount += int64(t.undecided[peer].count)
 	}
 	for peer := range excluded.All() {
-		endCount -= int64(2*t.undecidedCounts[peer] - t.undecided[peer].CountCommon(excluded))
+		endCount -= int64(2*t.undecided[peer].count - t.CountUndecidedAmong(peer, excluded))
 	}
 	return endCount / 2
 }
@@ -152,16 +154,14 @@ func (t *Table) setRowState(peer, other measurement.PeerIndex, oldState, state S
 	position, _ := slices.BinarySearch(t.neighbors[peer], other)
 	switch oldState {
 	case Undecided:
-		t.undecided[peer].Remove(other)
-		t.undecidedCounts[peer]--
+		t.undecided[peer].remove(other)
 	case Candidate:
 		t.neighbors[peer] = slices.Delete(t.neighbors[peer], position, position+1)
 	case Absent:
 	}
 	switch state {
 	case Undecided:
-		t.undecided[peer].Add(other)
-		t.undecidedCounts[peer]++
+		t.undecided[peer].addRange(int(other), int(other)+1, t.GetPeerCount())
 	case Candidate:
 		t.neighbors[peer] = slices.Insert(t.neighbors[peer], position, other)
 	case Absent:
@@ -175,7 +175,7 @@ func (t *Table) MarkAbsent(coverages ...*Coverage) {
 	parallel.ProcessRanges(t.GetPeerCount(), rowsPerTask, func(start, end int) {
 		partnerSets := make([]Set, 0, len(coverages))
 		for peer := start; peer < end; peer++ {
-			if t.undecidedCounts[peer] == 0 {
+			if t.undecided[peer].count == 0 {
 				continue
 			}
 			partnerSets = partnerSets[:0]
@@ -185,7 +185,7 @@ func (t *Table) MarkAbsent(coverages ...*Coverage) {
 				}
 			}
 			if len(partnerSets) > 0 {
-				t.undecidedCounts[peer] -= t.undecided[peer].subtractUnion(partnerSets)
+				t.undecided[peer].subtractUnion(partnerSets)
 			}
 		}
 	})

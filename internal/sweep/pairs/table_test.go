@@ -57,6 +57,29 @@ func drawCoverage(t *rapid.T, peerCount int, expected naiveTable) *Coverage {
 	return NewCoverage(sinks, sources, levels)
 }
 
+// decideAllButOnePeer leaves rows that are short enough to become lists.
+func decideAllButOnePeer(table *Table, expected naiveTable, remaining peerIndex) {
+	peerCount := table.GetPeerCount()
+	for sink := range NewSet(peerCount, remaining).GetComplement(peerCount).All() {
+		sources := NewSet(peerCount, remaining, sink).GetComplement(peerCount)
+		table.MarkAbsent(NewCoverage(NewSet(peerCount, sink), sources, make([]uint8, peerCount)))
+		for source := range sources.All() {
+			if expected.getState(sink, source) == Undecided {
+				expected.setState(sink, source, Absent)
+			}
+		}
+	}
+}
+
+func retractAbsences(table *Table, expected naiveTable, peer peerIndex, partners Set) {
+	table.MarkUndecided(NewSet(table.GetPeerCount(), peer), func(_ peerIndex, filled Set) { copy(filled, partners) })
+	for partner := range partners.All() {
+		if expected.getState(peer, partner) == Absent {
+			expected.setState(peer, partner, Undecided)
+		}
+	}
+}
+
 func requireEqualTables(t *rapid.T, expected naiveTable, table *Table) {
 	peerCount := peerIndex(table.GetPeerCount())
 	excluded := drawSet(t, int(peerCount), "excluded")
@@ -74,8 +97,13 @@ func requireEqualTables(t *rapid.T, expected naiveTable, table *Table) {
 			}
 		}
 		require.True(t, slices.Equal(partners[Candidate], table.GetNeighbors(a)), "neighbors of %d", a)
-		require.Equal(t, partners[Undecided], slices.Collect(table.GetUndecided(a).All()))
+		require.Equal(t, partners[Undecided], slices.Collect(table.UndecidedAmong(a, NewFullSet(table.GetPeerCount()))))
 		require.Len(t, partners[Undecided], table.GetUndecidedCount(a))
+		words := NewSet(int(peerCount))
+		for index, word := range table.UndecidedWords(a, int(a)%len(words)) {
+			words[index] += word
+		}
+		require.Equal(t, partners[Undecided], slices.Collect(words.All()))
 		candidateEndCount += len(partners[Candidate])
 	}
 	require.Equal(t, candidateEndCount/2, table.GetCandidateCount())
@@ -84,7 +112,7 @@ func requireEqualTables(t *rapid.T, expected naiveTable, table *Table) {
 
 func TestTableMatchesNaiveTable(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		table, expected := NewTable(rapid.IntRange(1, 70).Draw(t, "peer count")), naiveTable{}
+		table, expected := NewTable(rapid.SampledFrom([]int{1, 2, 30, 64, 65, 130}).Draw(t, "peer count")), naiveTable{}
 		for range 4 {
 			peers := rapid.Int32Range(0, int32(table.GetPeerCount()-1))
 			for range 20 {
@@ -93,7 +121,12 @@ func TestTableMatchesNaiveTable(t *testing.T) {
 				table.SetState(a, b, state)
 				expected.setState(a, b, state)
 			}
-			applyRandomBatch(t, table, expected)
+			if applyRandomBatch(t, table, expected); rapid.Bool().Draw(t, "decide nearly all") {
+				decideAllButOnePeer(table, expected, peerIndex(peers.Draw(t, "remaining peer")))
+			}
+			if retracted := peerIndex(peers.Draw(t, "retracted peer")); rapid.Bool().Draw(t, "retract") {
+				retractAbsences(table, expected, retracted, drawSet(t, table.GetPeerCount(), "partners"))
+			}
 			table.Grow(table.GetPeerCount() + rapid.IntRange(-1, 25).Draw(t, "added peer count"))
 		}
 		requireEqualTables(t, expected, table)

@@ -47,8 +47,10 @@ func (l *backlog) loadPairs(b *batch, likelyHit pairs.Set) {
 			for _, neighbor := range b.presumed[peer] {
 				presumed.Add(neighbor)
 			}
-			l.rows[peer].samplePairs(b.Table.GetUndecided(peer), b.usable, tested, sampleOffset+int(peer))
-			clear(presumed)
+			l.rows[peer].samplePairs(b, peer, tested, (sampleOffset+int(peer))%len(b.usable))
+			for _, neighbor := range b.presumed[peer] {
+				presumed.Remove(neighbor)
+			}
 		}
 	})
 }
@@ -66,24 +68,28 @@ func (l *backlog) clearRows(peerCount int) {
 	}
 }
 
-// samplePairs reads undecided cyclically from word firstIndex until the sample is full.
-func (r *backlogRow) samplePairs(undecided, usable pairs.Set, tested []pairs.Set, firstIndex int) {
-	index, readCount, pairCount := firstIndex%len(undecided), 0, 0
-	for ; readCount < len(undecided) && len(r.words) < sampleWordLimit && pairCount < samplePairLimit; readCount++ {
-		if word := undecided[index] & usable[index]; word != 0 {
-			for _, partners := range tested {
-				word &^= partners[index]
-			}
-			if word != 0 {
-				r.words, r.indexes = append(r.words, word), append(r.indexes, int32(index))
-				pairCount += bits.OnesCount64(word)
+// samplePairs reads the undecided pairs of peer cyclically from word firstIndex, until the
+// sample is full.
+func (r *backlogRow) samplePairs(b *batch, peer peerIndex, tested []pairs.Set, firstIndex int) {
+	wordCount := len(b.usable)
+	readCount, pairCount := wordCount, 0
+	for index, word := range b.Table.UndecidedWords(peer, firstIndex) {
+		word &= b.usable[index]
+		for _, partners := range tested {
+			if word &^= partners[index]; word == 0 {
+				break
 			}
 		}
-		if index++; index == len(undecided) {
-			index = 0
+		if word == 0 {
+			continue
+		}
+		r.words, r.indexes = append(r.words, word), append(r.indexes, int32(index))
+		if pairCount += bits.OnesCount64(word); len(r.words) == sampleWordLimit || pairCount >= samplePairLimit {
+			readCount = (index-firstIndex+wordCount)%wordCount + 1
+			break
 		}
 	}
-	r.scale = float32(len(undecided)) / float32(readCount)
+	r.scale = float32(wordCount) / float32(readCount)
 	r.pairCount = r.scale * float32(pairCount)
 }
 

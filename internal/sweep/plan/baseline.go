@@ -53,7 +53,7 @@ func (p *singleSinkPlanner) listSources(b *batch, sink peerIndex) []peerIndex {
 		position := slices.IndexFunc(row.words, func(word uint64) bool { return word != 0 })
 		return []peerIndex{peerIndex(int(row.indexes[position])*64 + bits.TrailingZeros64(row.words[position]))}
 	}
-	sources := slices.Collect(b.Table.GetUndecided(sink).Common(b.usable))
+	sources := slices.Collect(b.Table.UndecidedAmong(sink, b.usable))
 	return slices.DeleteFunc(sources, func(source peerIndex) bool { return slices.Contains(b.presumed[sink], source) })
 }
 

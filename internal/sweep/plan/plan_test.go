@@ -45,7 +45,7 @@ func runDiscovery(t require.TestingT, m *model, planner Planner, maxBatchCount i
 // newProofRequest marks the undecided pairs of table absent and requests each link.
 func newProofRequest(table *pairs.Table, strict bool) *Request {
 	for a := range peerIndex(table.GetPeerCount()) {
-		for _, b := range slices.Collect(table.GetUndecided(a).All()) {
+		for _, b := range slices.Collect(table.UndecidedAmong(a, pairs.NewFullSet(table.GetPeerCount()))) {
 			table.SetState(a, b, pairs.Absent)
 		}
 	}
