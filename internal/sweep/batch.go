@@ -7,14 +7,11 @@ import (
 	"gossipmap/internal/sweep/infer"
 	"gossipmap/internal/sweep/pairs"
 	"gossipmap/internal/sweep/plan"
+	"gossipmap/internal/sweep/receipt"
 )
 
-const (
-	// randomlyBlockedShare is the share of the peers that get no role after a batch without progress.
-	randomlyBlockedShare = 0.25
-	// originShare is the share of a region's peers at which a release is injected.
-	originShare = 0.3
-)
+// randomlyBlockedShare is the share of the peers that get no role after a batch without progress.
+const randomlyBlockedShare = 0.25
 
 // NeedsExclusiveBatches reports whether the current phase needs exclusive proofs.
 func (e *Engine) NeedsExclusiveBatches() bool {
@@ -38,15 +35,12 @@ func (e *Engine) PlanBatch(constraints measurement.Constraints) (measurement.Pla
 			usable.Remove(peer)
 		}
 	}
-	blocked := usable.GetComplement(e.state.GetPeerCount())
-	var layers []measurement.Layer
-	if e.phase != phaseRefresh && e.phase != phaseRemeasure && e.countBatchesWithoutProgress() > 0 {
-		layers = e.planLayers(constraints, e.blockRandomPeers(blocked))
+	receiptPairs := e.listReceiptPairs()
+	if len(receiptPairs) > 0 {
+		constraints.Shape.LayerCount--
 	}
-	if len(layers) == 0 {
-		layers = e.planLayers(constraints, blocked)
-	}
-	if len(layers) == 0 {
+	layers := e.planLayers(constraints, usable.GetComplement(e.state.GetPeerCount()))
+	if len(layers) == 0 && len(receiptPairs) == 0 {
 		awaitsHorizon := e.phase == phaseSecondProofs && e.work.countUnconfirmed() > 0
 		if !awaitsHorizon && slices.ContainsFunc(e.inFlight, func(planned plannedBatch) bool { return planned.isExclusive == constraints.IsExclusive }) {
 			return measurement.Plan{}, false
@@ -56,16 +50,25 @@ func (e *Engine) PlanBatch(constraints measurement.Constraints) (measurement.Pla
 		layers = make([]measurement.Layer, 1)
 	}
 	planned := measurement.Plan{Layers: layers, Origins: e.chooseOrigins(slices.Collect(usable.All()))}
-	e.inFlight = append(e.inFlight, plannedBatch{id: constraints.Batch, plan: planned, isExclusive: constraints.IsExclusive})
+	if len(receiptPairs) > 0 {
+		planned = e.receipts.ExtendPlan(planned, receiptPairs, slices.Collect(usable.All()), e.random)
+	}
+	e.inFlight = append(e.inFlight, plannedBatch{id: constraints.Batch, plan: planned, isExclusive: constraints.IsExclusive, isAfterInstant: e.state.HasInstant()})
 	return planned, true
 }
 
-// blockRandomPeers returns blocked with further members. The planner is nearly
-// deterministic, so it would repeat a layer that has changed nothing.
-func (e *Engine) blockRandomPeers(blocked pairs.Set) pairs.Set {
-	return e.state.SelectPeers(func(peer measurement.PeerIndex) bool {
-		return blocked.Contains(peer) || e.random.Float64() < randomlyBlockedShare
-	})
+// listReceiptPairs returns the pairs for the batch's receipt layer, or none if it needs no such layer.
+func (e *Engine) listReceiptPairs() []receipt.Pair {
+	if !e.record.Settings.Receipts || !e.state.HasInstant() {
+		return nil
+	}
+	var candidates []receipt.Pair
+	for link := range e.state.Histories() {
+		if link.IsOpen() {
+			candidates = append(candidates, receipt.Pair{link.A, link.B})
+		}
+	}
+	return e.receipts.ListPairs(candidates)
 }
 
 // canTakeRole reports whether peer is expected to work as a source or a sink.
@@ -82,57 +85,62 @@ func (e *Engine) planLayers(constraints measurement.Constraints, blocked pairs.S
 		request.InFlight = append(request.InFlight, planned.plan)
 		request.EarlyHits = append(request.EarlyHits, planned.earlyHits)
 	}
-	targetCounts := e.countTargetsInFlight(constraints.IsExclusive)
-	requests := e.work.requests
-	if e.phase == phaseRefresh {
-		requests = slices.Concat(requests, e.listRefreshes())
-	} else if e.phase == phaseRemeasure {
-		requests = e.remeasurement.listRequests(e.state.RequiresExclusiveProof)
-	}
-	for _, outstanding := range requests {
-		if (constraints.IsExclusive || !outstanding.needsExclusiveBatch) && targetCounts[normalizeProbe(outstanding.Probe)] < int(outstanding.probeCount) &&
-			!blocked.Contains(outstanding.Source) && !blocked.Contains(outstanding.Sink) {
-			request.Proofs = append(request.Proofs, outstanding.Proof)
-		}
-	}
+	request.Proofs = e.listProofs(constraints.IsExclusive, blocked)
 	if e.stars.allowStars(request.Proofs, e.state.GetPeerCount()) > 0 {
 		e.stars.lastBatch = constraints.Batch
+	}
+	// The planner is nearly deterministic, so it would repeat a layer that has changed nothing.
+	if e.phase != phaseRefresh && e.phase != phaseRemeasure && e.countBatchesWithoutProgress() > 0 {
+		perturbed := request
+		perturbed.Blocked = e.state.SelectPeers(func(peer measurement.PeerIndex) bool {
+			return blocked.Contains(peer) || e.random.Float64() < randomlyBlockedShare
+		})
+		if layers := e.planner.PlanLayers(&perturbed); len(layers) > 0 {
+			return layers
+		}
 	}
 	return e.planner.PlanLayers(&request)
 }
 
-func (e *Engine) countTargetsInFlight(exclusiveOnly bool) map[[2]measurement.PeerIndex]int {
-	counts := make(map[[2]measurement.PeerIndex]int)
+// listProofs returns the requests of the phase that the batch can serve, less those that the
+// batches in flight serve.
+func (e *Engine) listProofs(isExclusive bool, blocked pairs.Set) []plan.Proof {
+	requests := e.work.requests
+	switch e.phase {
+	case phaseRefresh:
+		requests = slices.Concat(requests, e.listRefreshes())
+	case phaseRemeasure:
+		requests = e.remeasurement.listRequests(e.state.RequiresExclusiveProof)
+	default:
+	}
+	targets, proofs := e.listTargetsInFlight(isExclusive), make([]plan.Proof, 0, len(requests))
+	for _, outstanding := range requests {
+		ends, missingCount := normalizeProbe(outstanding.Probe), int(outstanding.probeCount)
+		for _, partner := range targets[ends[0]] {
+			if partner == ends[1] {
+				missingCount--
+			}
+		}
+		if missingCount > 0 && (isExclusive || !outstanding.needsExclusiveBatch) && !blocked.Contains(ends[0]) && !blocked.Contains(ends[1]) {
+			proofs = append(proofs, outstanding.Proof)
+		}
+	}
+	return proofs
+}
+
+// listTargetsInFlight returns, for each peer, the higher ends of the targets whose lower end it is.
+func (e *Engine) listTargetsInFlight(exclusiveOnly bool) [][]measurement.PeerIndex {
+	partners := make([][]measurement.PeerIndex, e.state.GetPeerCount())
 	for _, planned := range e.inFlight {
-		if exclusiveOnly && !planned.isExclusive {
+		if exclusiveOnly && !planned.isExclusive || planned.isAfterInstant != e.state.HasInstant() {
 			continue
 		}
 		for _, layer := range planned.plan.Layers {
 			for _, target := range layer.Targets {
-				counts[normalizeProbe(target)]++
+				ends := normalizeProbe(target)
+				partners[ends[0]] = append(partners[ends[0]], ends[1])
 			}
 		}
 	}
-	return counts
-}
-
-// chooseOrigins returns the peers of usable, which it reorders, at which to inject a
-// release. A hidden relay copies the neighbor that the release reaches it through, and
-// releases from a single region vary that neighbor the most.
-func (e *Engine) chooseOrigins(usable []measurement.PeerIndex) []measurement.PeerIndex {
-	if len(usable) == 0 {
-		return nil
-	}
-	entries, regions := e.state.GetRoster().Peers, make([]string, len(usable))
-	for index, peer := range usable {
-		regions[index] = entries[peer].Region
-	}
-	if e.random.IntN(2) == 0 { // a small region then has the same chance as a large one
-		slices.Sort(regions)
-		regions = slices.Compact(regions)
-	}
-	region := regions[e.random.IntN(len(regions))]
-	regional := slices.DeleteFunc(usable, func(peer measurement.PeerIndex) bool { return entries[peer].Region != region })
-	e.random.Shuffle(len(regional), func(i, j int) { regional[i], regional[j] = regional[j], regional[i] })
-	return slices.Sorted(slices.Values(regional[:max(1, int(originShare*float64(len(regional))))]))
+	return partners
 }

@@ -17,6 +17,7 @@ import (
 	"gossipmap/internal/sweep/delay"
 	"gossipmap/internal/sweep/infer"
 	"gossipmap/internal/sweep/plan"
+	"gossipmap/internal/sweep/receipt"
 	"gossipmap/snapshot"
 )
 
@@ -39,6 +40,7 @@ type Engine struct {
 	record    measurement.Sweep
 	state     infer.State
 	estimator *delay.Estimator
+	receipts  *receipt.Tracker
 	planner   plan.Planner
 	timing    plan.Timing
 	random    *rand.Rand
@@ -72,10 +74,10 @@ type Engine struct {
 }
 
 type plannedBatch struct {
-	id          measurement.BatchID
-	plan        measurement.Plan
-	earlyHits   []measurement.Probe
-	isExclusive bool
+	id                          measurement.BatchID
+	plan                        measurement.Plan
+	earlyHits                   []measurement.Probe
+	isExclusive, isAfterInstant bool
 }
 
 // ValidateSettings returns an error if settings names an unknown planner or relay model.
@@ -98,6 +100,7 @@ func New(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (*E
 		record:            record,
 		state:             *infer.NewState(record.Settings),
 		estimator:         delay.NewEstimator(record.Settings),
+		receipts:          receipt.NewTracker(record.Settings),
 		planner:           planner,
 		random:            rand.New(rand.NewPCG(seed, uint64(record.ID))),
 		previous:          previous,
@@ -126,6 +129,7 @@ func (e *Engine) Apply(event measurement.Event) {
 		e.applyWarmStart()
 	case event.Result != nil:
 		e.inFlight = slices.DeleteFunc(e.inFlight, func(planned plannedBatch) bool { return planned.id <= event.Result.Batch.ID })
+		e.receipts.AddResult(event.Result)
 		e.stars.recordResult(event.Result.Batch)
 	}
 }

@@ -41,7 +41,7 @@ func (e *Engine) updatePhase() {
 	}
 	e.work = e.surveyWork(isNewPhase)
 	e.trend.recordWork(e.work, e.state.GetBatchCount())
-	e.stall.recordWork(e.work, &e.state)
+	e.stall.recordWork(e.work, e.receipts.GetProgress(), &e.state)
 	e.phase = e.chooseNextPhase()
 }
 

@@ -17,6 +17,7 @@ const (
 type stallDetector struct {
 	undecidedPairCount int64
 	unfinishedCount    int
+	receiptTestCount   int
 	progressAt         time.Time
 	// batchCount and exclusiveBatchCount are those of the state at progressAt.
 	batchCount, exclusiveBatchCount int
@@ -28,12 +29,13 @@ func (e *Engine) resetStallDetector() {
 	e.stall = stallDetector{batchCount: e.state.GetBatchCount() + len(e.inFlight), exclusiveBatchCount: e.state.GetExclusiveBatchCount() + len(e.inFlight)}
 }
 
-func (d *stallDetector) recordWork(current *work, state *infer.State) {
-	if d.progressAt.IsZero() || current.undecidedPairCount < d.undecidedPairCount || current.unfinishedCount-len(current.recheckLinks) < d.unfinishedCount {
+func (d *stallDetector) recordWork(current *work, receiptTestCount int, state *infer.State) {
+	unfinishedCount := current.unfinishedCount - len(current.recheckLinks)
+	if d.progressAt.IsZero() || current.undecidedPairCount < d.undecidedPairCount || unfinishedCount < d.unfinishedCount || receiptTestCount > d.receiptTestCount {
 		d.progressAt = state.GetTime()
 		d.batchCount, d.exclusiveBatchCount = max(d.batchCount, state.GetBatchCount()), max(d.exclusiveBatchCount, state.GetExclusiveBatchCount())
 	}
-	d.undecidedPairCount, d.unfinishedCount = current.undecidedPairCount, current.unfinishedCount-len(current.recheckLinks)
+	d.undecidedPairCount, d.unfinishedCount, d.receiptTestCount = current.undecidedPairCount, unfinishedCount, receiptTestCount
 }
 
 func (e *Engine) isStalled() bool {

@@ -1,6 +1,8 @@
 package sweep
 
 import (
+	"math"
+
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/infer"
 	"gossipmap/internal/sweep/pairs"
@@ -36,7 +38,16 @@ func (s *linkSurvey) surveyHistory(history *infer.History) (isFinished bool) {
 	}
 	if status != infer.ProvedTwice {
 		s.notProvedTwiceCount++
+	}
+	switch missingCount := s.receipts.CountMissingLayers(history.A, history.B); {
+	case s.receipts.IsRejected(history.A, history.B):
+		return false
+	case status != infer.ProvedTwice:
 		s.surveySecondProof(history)
+		return false
+	case missingCount > 0: // the probes meanwhile are delay samples
+		s.countUnfinished(getProbe(history))
+		s.requests = append(s.requests, request{Proof: newReversedProof(history, false), probeCount: uint8(min(missingCount, math.MaxUint8))})
 		return false
 	}
 	if isFinished = s.state.IsConfirmed(history); !isFinished && s.isAwaited(getProbe(history)) {

@@ -113,7 +113,7 @@ func (e *Engine) surveyWork(isNewPhase bool) *work {
 		awaited: state.SelectPeers(func(peer measurement.PeerIndex) bool { return int(peer) < e.corePeerCount && state.IsMeasurable(peer) }),
 		usable:  e.selectUsableMembers(),
 	}
-	e.pending.addChanged(state, isNewPhase)
+	e.pending.addChanged(state, isNewPhase || e.record.Settings.Receipts) // receipts change no history
 	parts := slices.Repeat([]linkSurvey{survey}, (len(e.pending)+peersPerSurvey-1)/peersPerSurvey)
 	parallel.ProcessRanges(len(e.pending), peersPerSurvey, func(start, end int) {
 		part := &parts[start/peersPerSurvey]
