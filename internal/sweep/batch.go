@@ -15,13 +15,13 @@ const randomlyBlockedShare = 0.25
 
 // NeedsExclusiveBatches reports whether the current phase needs exclusive proofs.
 func (e *Engine) NeedsExclusiveBatches() bool {
-	return e.state.RequiresExclusiveProof && (e.state.HasInstant() || e.state.IsRelayDetected())
+	return e.record.Settings.ExclusiveChannels && (e.hasInstant() || e.state.IsRelayDetected())
 }
 
 // PlanBatch plans the next batch, or returns false if no batch is useful now.
 func (e *Engine) PlanBatch(constraints measurement.Constraints) (measurement.Plan, bool) {
 	e.updatePhase()
-	if e.exclusiveIn = constraints.ExclusiveIn; !e.state.HasInstant() {
+	if e.exclusiveIn = constraints.ExclusiveIn; !e.hasInstant() {
 		e.phase = e.chooseNextPhase()
 	}
 	// An open batch would delay the first exclusive one.
@@ -53,13 +53,13 @@ func (e *Engine) PlanBatch(constraints measurement.Constraints) (measurement.Pla
 	if len(receiptPairs) > 0 {
 		planned = e.receipts.ExtendPlan(planned, receiptPairs, slices.Collect(usable.All()), e.random)
 	}
-	e.inFlight = append(e.inFlight, plannedBatch{id: constraints.Batch, plan: planned, isExclusive: constraints.IsExclusive, isAfterInstant: e.state.HasInstant()})
+	e.inFlight = append(e.inFlight, plannedBatch{id: constraints.Batch, plan: planned, isExclusive: constraints.IsExclusive, isAfterInstant: e.hasInstant()})
 	return planned, true
 }
 
 // listReceiptPairs returns the pairs for the batch's receipt layer, or none if it needs no such layer.
 func (e *Engine) listReceiptPairs() []receipt.Pair {
-	if !e.record.Settings.Receipts || !e.state.HasInstant() {
+	if !e.record.Settings.Receipts || !e.hasInstant() {
 		return nil
 	}
 	var candidates []receipt.Pair
@@ -110,7 +110,7 @@ func (e *Engine) listProofs(isExclusive bool, blocked pairs.Set) []plan.Proof {
 	case phaseRefresh:
 		requests = slices.Concat(requests, e.listRefreshes())
 	case phaseRemeasure:
-		requests = e.remeasurement.listRequests(e.state.RequiresExclusiveProof)
+		requests = e.remeasurement.listRequests(e.record.Settings.ExclusiveChannels)
 	default:
 	}
 	targets, proofs := e.listTargetsInFlight(isExclusive), make([]plan.Proof, 0, len(requests))
@@ -132,7 +132,7 @@ func (e *Engine) listProofs(isExclusive bool, blocked pairs.Set) []plan.Proof {
 func (e *Engine) listTargetsInFlight(exclusiveOnly bool) [][]measurement.PeerIndex {
 	partners := make([][]measurement.PeerIndex, e.state.GetPeerCount())
 	for _, planned := range e.inFlight {
-		if exclusiveOnly && !planned.isExclusive || planned.isAfterInstant != e.state.HasInstant() {
+		if exclusiveOnly && !planned.isExclusive || planned.isAfterInstant != e.hasInstant() {
 			continue
 		}
 		for _, layer := range planned.plan.Layers {

@@ -60,7 +60,8 @@ type Engine struct {
 	proved *provedMap
 	// The following fields are up to date while work is not nil.
 	phase           phase
-	surveyedInstant time.Time
+	objective       objective
+	rejectedInstant time.Time
 	pending         pendingLinks
 	stall           stallDetector
 	trend           discoveryTrend
@@ -176,7 +177,7 @@ const lateJoinerShare = 0.05
 func (e *Engine) extendCore() {
 	roster := e.state.GetRoster()
 	hasGrown := float64(roster.CountListed()) > (1+lateJoinerShare)*float64(e.corePeerCount)
-	if !e.state.HasInstant() && (e.state.GetBatchCount() == 0 || hasGrown) {
+	if !e.hasInstant() && (e.state.GetBatchCount() == 0 || hasGrown) {
 		e.corePeerCount = len(roster.Peers)
 		e.resetStallDetector()
 	}

@@ -25,37 +25,56 @@ const (
 // due. A link that closes and reopens between its proofs can be false, so it is not earlier.
 const instantLeadTime = 1200 * time.Millisecond
 
+// objective determines which proofs the links need.
+type objective struct {
+	// instant is zero before the second proofs.
+	instant         time.Time
+	isRelayDetected bool
+}
+
+func (e *Engine) hasInstant() bool {
+	return e.state.HasInstant() && !e.state.GetInstant().Equal(e.rejectedInstant)
+}
+
 // updatePhase surveys the events since its last call, and makes all transitions that are due.
 func (e *Engine) updatePhase() {
 	if e.work != nil {
 		return
 	}
-	instant := e.state.GetInstant()
-	isNewPhase := !instant.Equal(e.surveyedInstant)
-	if e.surveyedInstant = instant; isNewPhase {
-		if e.phase = phaseFirstProofs; e.state.HasInstant() {
-			e.phase = phaseStars
-		}
-		e.stars, e.remeasurement = e.newStarPolicy(), remeasurement{}
-		e.resetStallDetector()
+	e.updateWork()
+	// If many links turn out to have no first proof, the sweep places its instant again, once.
+	if e.rejectedInstant.IsZero() && float64(e.work.lateCount) > lateLinkShare*float64(e.work.linkCount) {
+		e.rejectedInstant = e.state.GetInstant()
+		e.updateWork()
 	}
-	e.work = e.surveyWork(isNewPhase)
-	e.trend.recordWork(e.work, e.state.GetBatchCount())
-	e.stall.recordWork(e.work, e.receipts.GetProgress(), &e.state)
 	e.phase = e.chooseNextPhase()
 }
 
-// chooseNextPhase is the transition function. Only an instant event, or its withdrawal by
-// inference, leads across the instant.
+func (e *Engine) updateWork() {
+	current, firstPhase := objective{isRelayDetected: e.state.IsRelayDetected()}, phaseFirstProofs
+	if e.hasInstant() {
+		current.instant, firstPhase = e.state.GetInstant(), phaseStars
+	}
+	isNewObjective := current != e.objective
+	if isNewObjective {
+		e.objective, e.phase, e.stars, e.remeasurement = current, firstPhase, e.newStarPolicy(), remeasurement{}
+		e.resetStallDetector()
+	}
+	e.work = e.surveyWork(isNewObjective)
+	e.trend.recordWork(e.work, e.state.GetBatchCount())
+	e.stall.addSample(e.sampleWork())
+}
+
+// chooseNextPhase is the transition function. A new objective restarts it.
 func (e *Engine) chooseNextPhase() phase {
 	isAborted := e.isRefusalCertain() || e.isStalled()
-	if !e.state.HasInstant() {
+	if !e.hasInstant() {
 		switch {
 		case isAborted:
 			return phaseInstantDue
 		case !e.hasFirstProofs():
 			return phaseFirstProofs
-		case e.state.RequiresExclusiveProof && e.exclusiveIn > instantLeadTime:
+		case e.record.Settings.ExclusiveChannels && e.exclusiveIn > instantLeadTime:
 			return phaseRefresh
 		default:
 			return phaseInstantDue

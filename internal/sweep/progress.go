@@ -29,13 +29,13 @@ func (e *Engine) GetProgress() measurement.Progress {
 	e.updatePhase()
 	current := e.work
 	name, fraction := e.estimateProgress()
-	if e.state.RequiresExclusiveProof && e.state.GetExclusiveBatchCount() == 0 && e.exclusiveIn > 0 && e.phase != phasePublish {
+	if e.record.Settings.ExclusiveChannels && e.state.GetExclusiveBatchCount() == 0 && e.exclusiveIn > 0 && e.phase != phasePublish {
 		// No second proof is possible until the first channel has expired.
 		elapsed := max(0, e.state.GetTime().Sub(e.record.StartedAt).Seconds())
 		fraction = min(fraction, instantFraction*elapsed/(elapsed+e.exclusiveIn.Seconds()))
 	}
 	provedTwiceCount := 0
-	if e.state.HasInstant() {
+	if e.hasInstant() {
 		provedTwiceCount = current.linkCount - current.notProvedTwiceCount
 	}
 	e.fraction = max(e.fraction, fraction)
@@ -56,7 +56,7 @@ func (e *Engine) estimateProgress() (phaseName string, fraction float64) {
 		return PhaseDiscover, 0
 	case e.phase == phasePublish:
 		return PhasePublish, publishFraction
-	case e.state.HasInstant():
+	case e.hasInstant():
 		finishedShare := 1 - float64(current.unfinishedCount)/float64(max(current.linkCount, 1))
 		return PhaseProveAgain, instantFraction + (publishFraction-instantFraction)*finishedShare
 	default:

@@ -1,52 +1,70 @@
 package sweep
 
 import (
+	"slices"
 	"time"
-
-	"gossipmap/internal/sweep/infer"
 )
 
-// A phase ends after stallTimeout and stallBatchCount batches without progress. The
-// timeout exceeds the one after which a missing peer is unreachable.
 const (
+	// A phase ends after stallTimeout and stallBatchCount batches without a new minimum of the
+	// remaining work. The timeout exceeds the one after which a missing peer is unreachable.
 	stallTimeout    = 90 * time.Second
 	stallBatchCount = 20
+	// minimumWindow is the time over which that minimum is taken. Work that is done and
+	// retracted again and again is then no progress, but work that was added once is.
+	minimumWindow = 60 * time.Second
 )
 
-// stallDetector tracks the latest survey that improved on the one before it.
+// stallDetector tracks the remaining work of one phase.
 type stallDetector struct {
-	undecidedPairCount int64
-	unfinishedCount    int
-	receiptTestCount   int
-	progressAt         time.Time
-	// batchCount and exclusiveBatchCount are those of the state at progressAt.
-	batchCount, exclusiveBatchCount int
+	// recent holds the surveys of the last minimumWindow, and at least the latest.
+	recent []workSample
+	// decrease is the latest survey with less work than the one before it, and minimum the
+	// latest with less than all recent ones.
+	decrease, minimum workSample
+	// ignoredBatchCount is the number of results to come that were planned for other work.
+	ignoredBatchCount int
 }
 
-// resetStallDetector starts a new count, without the batches in flight: they were planned
-// for other work.
-func (e *Engine) resetStallDetector() {
-	e.stall = stallDetector{batchCount: e.state.GetBatchCount() + len(e.inFlight), exclusiveBatchCount: e.state.GetExclusiveBatchCount() + len(e.inFlight)}
+type workSample struct {
+	at             time.Time
+	remainingCount float64
+	// batchCount leaves out open batches if they cannot do the work.
+	batchCount int
 }
 
-func (d *stallDetector) recordWork(current *work, receiptTestCount int, state *infer.State) {
-	unfinishedCount := current.unfinishedCount - len(current.recheckLinks)
-	if d.progressAt.IsZero() || current.undecidedPairCount < d.undecidedPairCount || unfinishedCount < d.unfinishedCount || receiptTestCount > d.receiptTestCount {
-		d.progressAt = state.GetTime()
-		d.batchCount, d.exclusiveBatchCount = max(d.batchCount, state.GetBatchCount()), max(d.exclusiveBatchCount, state.GetExclusiveBatchCount())
+func (e *Engine) resetStallDetector() { e.stall = stallDetector{ignoredBatchCount: len(e.inFlight)} }
+
+func (e *Engine) sampleWork() workSample {
+	sample := workSample{
+		at:             e.state.GetTime(),
+		remainingCount: e.work.countUnfinished() - float64(len(e.work.recheckLinks)+e.receipts.GetProgress()),
+		batchCount:     e.state.GetBatchCount(),
 	}
-	d.undecidedPairCount, d.unfinishedCount, d.receiptTestCount = current.undecidedPairCount, unfinishedCount, receiptTestCount
+	if e.NeedsExclusiveBatches() {
+		sample.batchCount = e.state.GetExclusiveBatchCount()
+	}
+	return sample
+}
+
+func (d *stallDetector) addSample(sample workSample) {
+	if len(d.recent) == 0 {
+		d.decrease = sample
+		d.decrease.batchCount += d.ignoredBatchCount
+	} else if sample.remainingCount < d.recent[len(d.recent)-1].remainingCount && sample.batchCount > d.decrease.batchCount {
+		d.decrease = sample
+	}
+	if !slices.ContainsFunc(d.recent, func(earlier workSample) bool { return earlier.remainingCount <= sample.remainingCount }) {
+		d.minimum = sample
+	}
+	d.recent = append(slices.DeleteFunc(d.recent, func(earlier workSample) bool { return sample.at.Sub(earlier.at) > minimumWindow }), sample)
 }
 
 func (e *Engine) isStalled() bool {
-	isWaitingForChannel := e.phase == phaseRefresh
-	return !isWaitingForChannel && e.state.GetTime().Sub(e.stall.progressAt) >= stallTimeout && e.countBatchesWithoutProgress() >= stallBatchCount
+	current := e.sampleWork()
+	return e.phase != phaseRefresh && current.at.Sub(e.stall.minimum.at) >= stallTimeout && current.batchCount-e.stall.minimum.batchCount >= stallBatchCount
 }
 
-// countBatchesWithoutProgress leaves out open batches if they cannot do the work.
 func (e *Engine) countBatchesWithoutProgress() int {
-	if e.NeedsExclusiveBatches() {
-		return e.state.GetExclusiveBatchCount() - e.stall.exclusiveBatchCount
-	}
-	return e.state.GetBatchCount() - e.stall.batchCount
+	return e.sampleWork().batchCount - e.stall.decrease.batchCount
 }

@@ -42,7 +42,7 @@ func (e *Engine) newStarPolicy() starPolicy {
 		maxDegree = max(maxDegree, len(table.GetNeighbors(peer)))
 	}
 	layerCount := layersPerDegree * e.getMeanDegree()
-	if !e.state.HasInstant() || e.record.Settings.StrictProofs || e.record.Settings.Receipts || float64(maxDegree) <= layerCount+starOverheadLayerCount {
+	if !e.hasInstant() || e.record.Settings.StrictProofs || e.record.Settings.Receipts || float64(maxDegree) <= layerCount+starOverheadLayerCount {
 		return starPolicy{}
 	}
 	return starPolicy{loadLimit: int(max(strictLoadLimit, layerCount/2)), lastReleasedAt: e.state.GetTime()}

@@ -33,7 +33,7 @@ func (s *linkSurvey) surveyHistory(history *infer.History) (isFinished bool) {
 	if status == infer.Unproved {
 		s.unprovedCount++
 	}
-	if !s.state.HasInstant() {
+	if !s.hasInstant() {
 		return s.surveyFirstProof(history, status)
 	}
 	if status != infer.ProvedTwice {
@@ -83,7 +83,7 @@ func (s *linkSurvey) surveyFirstProof(link *infer.History, status infer.ProofSta
 // requestRetest tests a reopened pair for what it reveals about hidden relays. The sweep
 // does not wait for it.
 func (s *linkSurvey) requestRetest(link *infer.History, status infer.ProofStatus) (isFinished bool) {
-	if !s.state.RequiresExclusiveProof || status >= infer.ProvedExclusively {
+	if !s.record.Settings.ExclusiveChannels || status >= infer.ProvedExclusively {
 		return true
 	}
 	proof := plan.Proof{Probe: getProbe(link), Strict: !s.state.IsRelayDetected()}
@@ -96,6 +96,8 @@ func (s *linkSurvey) surveySecondProof(link *infer.History) {
 	if !s.state.HasFirstProof(s.proofs) {
 		if link.IsReopened() {
 			s.requestRetest(link, status)
+		} else if s.isAwaited(getProbe(link)) {
+			s.lateCount++
 		}
 		return
 	}
@@ -109,7 +111,7 @@ func (s *linkSurvey) surveySecondProof(link *infer.History) {
 	}
 	// The reverse direction improves the delay estimate. Also, a probe that met a new
 	// link would meet it again in the same direction.
-	s.requests = append(s.requests, request{Proof: newReversedProof(link, true), probeCount: 1, needsExclusiveBatch: s.state.RequiresExclusiveProof})
+	s.requests = append(s.requests, request{Proof: newReversedProof(link, true), probeCount: 1, needsExclusiveBatch: s.record.Settings.ExclusiveChannels})
 }
 
 func (s *linkSurvey) surveyRefutedPair(refuted *infer.History) (isFinished bool) {
@@ -122,7 +124,7 @@ func (s *linkSurvey) surveyRefutedPair(refuted *infer.History) (isFinished bool)
 }
 
 func (s *linkSurvey) requireFollowUps() {
-	if s.state.RequiresExclusiveProof || !s.state.HasInstant() {
+	if s.record.Settings.ExclusiveChannels || !s.hasInstant() {
 		return
 	}
 	refutedCounts := make(map[measurement.PeerIndex]int)
@@ -144,7 +146,7 @@ func (s *linkSurvey) surveyHint(hint measurement.Probe) (isFinished bool) {
 	s.unprovedCount++
 	s.notProvedTwiceCount++
 	s.requests = append(s.requests, request{Proof: plan.Proof{Probe: hint}, probeCount: 1})
-	if !s.state.HasInstant() {
+	if !s.hasInstant() {
 		s.countUnfinished(hint)
 	}
 	return false

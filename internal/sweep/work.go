@@ -15,6 +15,8 @@ const (
 	// phase ends. Link churn always leaves some, and it is published as undecided. It
 	// rounds to zero on small networks.
 	leftoverShare = 0.0003
+	// lateLinkShare is the share of the links that may be lost for lack of a first proof.
+	lateLinkShare = 2 * leftoverShare
 	// peersPerSurvey is the number of peers whose links one core surveys at a time.
 	peersPerSurvey = 512
 )
@@ -45,6 +47,8 @@ type linkWork struct {
 	// proof of the phase. An expected link is unfinished, and lacks only absences. An
 	// unconfirmed link lacks only a horizon.
 	unfinishedCount, expectedCount, unconfirmedCount int
+	// lateCount counts the awaited links without a first proof, unless they opened during the sweep.
+	lateCount int
 	// unprovedCount and notProvedTwiceCount count among all surveyed links.
 	unprovedCount, notProvedTwiceCount int
 	// isRequired is true if some of the work must not be left over.
@@ -62,6 +66,7 @@ func (w *linkWork) addWork(other *linkWork) {
 	w.unfinishedCount += other.unfinishedCount
 	w.expectedCount += other.expectedCount
 	w.unconfirmedCount += other.unconfirmedCount
+	w.lateCount += other.lateCount
 	w.unprovedCount += other.unprovedCount
 	w.notProvedTwiceCount += other.notProvedTwiceCount
 	w.isRequired = w.isRequired || other.isRequired
@@ -104,8 +109,8 @@ func (p *pendingLinks) addChanged(state *infer.State, isAll bool) {
 	}
 }
 
-// surveyWork returns the remaining work. With isNewPhase it reads finished links too.
-func (e *Engine) surveyWork(isNewPhase bool) *work {
+// surveyWork returns the remaining work. With isNewObjective it reads finished links too.
+func (e *Engine) surveyWork(isNewObjective bool) *work {
 	state, table := &e.state, e.state.GetTable()
 	survey := linkSurvey{
 		Engine:  e,
@@ -113,7 +118,7 @@ func (e *Engine) surveyWork(isNewPhase bool) *work {
 		awaited: state.SelectPeers(func(peer measurement.PeerIndex) bool { return int(peer) < e.corePeerCount && state.IsMeasurable(peer) }),
 		usable:  e.selectUsableMembers(),
 	}
-	e.pending.addChanged(state, isNewPhase || e.record.Settings.Receipts) // receipts change no history
+	e.pending.addChanged(state, isNewObjective || e.record.Settings.Receipts) // receipts change no history
 	parts := slices.Repeat([]linkSurvey{survey}, (len(e.pending)+peersPerSurvey-1)/peersPerSurvey)
 	parallel.ProcessRanges(len(e.pending), peersPerSurvey, func(start, end int) {
 		part := &parts[start/peersPerSurvey]
