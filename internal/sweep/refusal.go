@@ -25,10 +25,9 @@ func (e *Engine) checkAssumptions() error {
 		return measurement.NewRefusal(RefusalExclusion,
 			"%v; if peers do not expire channels, set exclusive_channels to false, which waives the defense against hidden relays", err)
 	}
-	if limit := e.record.Settings.MaxFalseLinks; e.isDefenseWaived() && e.state.IsRelayDetected() && limit < falseLinksPerRelay {
+	if limit := e.record.Settings.MaxFalseLinks; e.isDefenseWaived() && e.state.IsRelayDetected() && limit < minFalseLinksPerRelay {
 		return measurement.NewRefusal(RefusalFalseLinks,
-			"a hidden relay was detected, and without exclusive channels it is expected to leave %g false links, which exceeds max_false_links (%g)",
-			falseLinksPerRelay, limit)
+			"a hidden relay was detected, and without exclusive channels it is expected to leave a false link, which exceeds max_false_links (%g)", limit)
 	}
 	return nil
 }

@@ -5,9 +5,8 @@ import (
 	"gossipmap/snapshot"
 )
 
-// falseLinksPerRelay is the number of false links that one hidden relay is expected to
-// leave if the defense is waived. journal/hidden-relays.md has the measured rates.
-const falseLinksPerRelay = 4.0
+// minFalseLinksPerRelay is what a hidden relay with two links leaves if the defense is waived.
+const minFalseLinksPerRelay = 1.0
 
 func (e *Engine) isDefenseWaived() bool { return !e.record.Settings.ExclusiveChannels }
 
@@ -18,7 +17,8 @@ func (e *Engine) estimateRisk(links []provedLink) (snapshot.Coverage, error) {
 	}))
 	relayedCount, reopenedCount := 0.0, e.estimateReopenedLinks(links)
 	if e.isDefenseWaived() {
-		relayedCount = relayCount * falseLinksPerRelay
+		// A relay that always copies one neighbor links it to each of the others.
+		relayedCount = relayCount * max(minFalseLinksPerRelay, e.getMeanDegree())
 	}
 	coverage := snapshot.Coverage{EstimatedHiddenRelays: relayCount, ExpectedFalseLinks: relayedCount + reopenedCount}
 	if limit := e.record.Settings.MaxFalseLinks; coverage.ExpectedFalseLinks > limit {

@@ -58,6 +58,10 @@ func TestCalibrationRules(t *testing.T) {
 		"omitted alias":                {[]modification{testEnds, findAlias(peerX)}, "the calibrations show"},
 		"mapped alias":                 {[]modification{testX, findAlias(sink), claimAlias(sink)}, "but is mapped"},
 		"alias outside the roster":     {[]modification{testX, findAlias(9)}, "peer index 9"},
-		"plain star as last proof":     {[]modification{testEnds, func(f *linkFixture) { f.Links[0].Evidence[1].Kind = snapshot.ProofStar }}, "neither strict nor"},
+		"open first proof with relays": {[]modification{testEnds, func(f *linkFixture) {
+			f.Settings.ExclusiveChannels, f.Coverage.EstimatedHiddenRelays = true, 1
+			f.last.Batch.Members = &measurement.Membership{PeerCount: fixturePeerCount}
+		}}, "the batch is not exclusive"},
+		"plain star as last proof": {[]modification{testEnds, func(f *linkFixture) { f.Links[0].Evidence[1].Kind = snapshot.ProofStar }}, "neither strict nor"},
 	})
 }

@@ -58,7 +58,8 @@ func (c *checker) checkCitations(result *measurement.Result, layers []*layer) er
 			return cited.annotateError(err)
 		}
 		isLast := cited.Evidence == &cited.link.Evidence[len(cited.link.Evidence)-1]
-		if isLast && c.published.Settings.ExclusiveChannels && result.Batch.Members == nil {
+		hasRelays := c.published.Settings.Calibrated && c.published.Coverage.EstimatedHiddenRelays > 0 // earlier releases cited any first proof
+		if (isLast || hasRelays) && c.published.Settings.ExclusiveChannels && result.Batch.Members == nil {
 			return cited.annotateError(errors.New("the batch is not exclusive, but exclusive_channels is true"))
 		}
 		if err := c.checkHolders(cited, layers[cited.Layer]); err != nil {

@@ -34,7 +34,12 @@ func (r *run) hasExclusivePass() bool {
 	return slices.ContainsFunc(r.trials, func(tested trial) bool { return tested.isDirect && tested.layer.batch.isExclusive() })
 }
 
+// hasUnexplainedPass reports whether a hidden relay may have carried a pass that no
+// unaccounted peer could. An exclusive pass shows that the run is that of a link.
 func (s *State) hasUnexplainedPass(passes *run, filter passFilter) bool {
+	if passes.hasExclusivePass() {
+		return false
+	}
 	for index := range passes.trials {
 		pass := s.refreshTrial(&passes.trials[index])
 		isSelected := (!filter.strictOnly || pass.isSoleHolder) && pass.layer.batch.number < filter.batchCount

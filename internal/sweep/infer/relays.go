@@ -76,7 +76,7 @@ func (s *State) countRelaySigns(batchCount int) map[measurement.PeerIndex]relayS
 	for history := range s.failedPairs {
 		isIntermittent := s.isIntermittent(history, passFilter{strictOnly: !s.isRelayDetected, batchCount: batchCount})
 		hasFailed := slices.ContainsFunc(history.failedRuns, func(failed failedRun) bool {
-			return failed.refutedBy.number < batchCount && !failed.hasExclusivePass() && s.hasUnexplainedPass(&failed.run, passFilter{batchCount: batchCount})
+			return failed.refutedBy.number < batchCount && s.hasUnexplainedPass(&failed.run, passFilter{batchCount: batchCount})
 		})
 		for _, peer := range [2]measurement.PeerIndex{history.A, history.B} {
 			signs := counts[peer]
