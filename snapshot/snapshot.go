@@ -96,6 +96,8 @@ type Peer struct {
 	// UndecidedByDefault makes every unlinked pair of the peer undecided. It is set
 	// for unknown peers, and for partial peers with too many undecided pairs to list.
 	UndecidedByDefault bool `json:"undecided_by_default,omitempty"`
+	// Attributes are those of the peer's first directory entry, such as its provider or client.
+	Attributes map[string]string `json:"attributes,omitempty"`
 	// Rules is zero for an alias, and for a peer that was not calibrated.
 	Rules PeerRules `json:"rules,omitzero"`
 	// Aliases holds the other IDs under which the directory lists the peer. Each has an

@@ -46,6 +46,15 @@ func TestRelayThatAlwaysCopiesOnePeerLeavesNoFalseLink(t *testing.T) {
 	})
 }
 
+func hasInstant(event measurement.Event) bool { return event.Instant != nil }
+
+func advanceToInstant(t *testing.T, run *sweeptest.Run) {
+	t.Helper()
+	for !slices.ContainsFunc(run.Events, hasInstant) {
+		require.False(t, run.AdvanceUntil(run.Elapsed+time.Second))
+	}
+}
+
 // The relay's pairs first fail after the instant. One of them then becomes a real link.
 func TestRelayDetectedAfterTheInstantCausesANewInstant(t *testing.T) {
 	t.Parallel()
@@ -55,10 +64,7 @@ func TestRelayDetectedAfterTheInstantCausesANewInstant(t *testing.T) {
 		sweeptest.Link{A: 10, B: relay, Delay: 10 * time.Millisecond},
 		sweeptest.Link{A: 10, B: 25, Delay: 30 * time.Millisecond, Closed: sweeptest.Interval{End: sweeptest.Forever}})
 	run := startRun(t, network, 1)
-	hasInstant := func(event measurement.Event) bool { return event.Instant != nil }
-	for !slices.ContainsFunc(run.Events, hasInstant) {
-		require.False(t, run.AdvanceUntil(run.Elapsed+time.Second))
-	}
+	advanceToInstant(t, run)
 	network.Links[len(network.Links)-1].Closed.End = run.Elapsed
 	result := finishRun(t, run)
 	assert.InDelta(t, 1, checkMap(t, network, result), 0)
@@ -100,6 +106,6 @@ func TestRelaysWithoutExclusiveChannelsAreRefusedUnlessTheLimitIsRaised(t *testi
 	refused := startOpenRun(t, network, 0.05)
 	_, err := refused.FinishSweep()
 	assert.Less(t, refused.Elapsed, time.Minute)
-	require.ErrorContains(t, err, "false links, which exceeds max_false_links (0.05)")
+	require.ErrorContains(t, err, "a false link, which exceeds max_false_links (0.05)")
 	assert.Greater(t, finishRun(t, startOpenRun(t, network, 100)).Coverage.ExpectedFalseLinks, 0.05)
 }

@@ -2,6 +2,7 @@ package sweep
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/parallel"
@@ -34,6 +35,7 @@ type provedMap struct {
 	imprecise []*infer.History
 	// delayReasons is empty unless the delays degrade the map.
 	delayReasons []string
+	churn        churnRates
 }
 
 // collectProvedMap withholds a proved link that has no delay, or whose delay changed between its proofs.
@@ -42,15 +44,18 @@ func (e *Engine) collectProvedMap() (*provedMap, error) {
 		return e.proved, nil
 	}
 	links, candidateCount := e.collectProvedLinks()
+	churn := make(chan churnRates, 1)
+	go func() { churn <- e.estimateChurnRates(links) }() // the estimator does not read the state
 	transits := make([][]delay.Transit, len(links))
 	for index := range links {
 		transits[index] = links[index].transits
 	}
 	estimates, err := e.estimator.EstimateLinks(transits, e.state.GetInstant())
+	rates := <-churn
 	if err != nil {
 		return nil, measurement.NewRefusal(RefusalDelays, "estimate the delays of %d links: %v", len(links), err)
 	}
-	proved := &provedMap{links: links[:0], candidateCount: candidateCount, delayReasons: estimates.DegradedReasons}
+	proved := &provedMap{links: links[:0], candidateCount: candidateCount, delayReasons: estimates.DegradedReasons, churn: rates}
 	for index, estimate := range estimates.Links {
 		link := links[index]
 		if estimate.IsWide || estimate.Status == delay.StatusUnmeasured {
@@ -66,25 +71,31 @@ func (e *Engine) collectProvedMap() (*provedMap, error) {
 
 // collectProvedLinks returns the proved links in the order of State.Histories, and the number
 // of candidate links between listed peers that were never shown absent.
-func (e *Engine) collectProvedLinks() (links []provedLink, candidateCount int) {
-	links = make([]provedLink, 0, e.state.GetTable().GetCandidateCount())
-	isListed := e.state.GetRoster().Listed
+func (e *Engine) collectProvedLinks() ([]provedLink, int) {
+	links := make([]provedLink, 0, e.state.GetTable().GetCandidateCount())
 	for history := range e.state.Histories() {
-		if !history.IsOpen() || !e.state.IsPeer(history.A) || !e.state.IsPeer(history.B) {
-			continue
-		}
-		if links = append(links, provedLink{History: history}); !history.IsReopened() && isListed[history.A] && isListed[history.B] {
-			candidateCount++
+		if history.IsOpen() {
+			links = append(links, provedLink{History: history})
 		}
 	}
+	var candidateCount atomic.Int64
+	peers, listed := e.state.SelectPeers(e.state.IsPeer), e.state.SelectPeers(e.isListedPeer)
 	parallel.ProcessRanges(len(links), linksPerTask, func(start, end int) {
 		var proofs []infer.Proof
+		var count int64
 		for index := start; index < end; index++ {
-			proofs = e.state.AppendConfirmedProofs(proofs[:0], links[index].History)
-			e.citeProofs(&links[index], proofs)
+			link := &links[index]
+			if !link.IsReopened() && listed.Contains(link.A) && listed.Contains(link.B) {
+				count++
+			}
+			if peers.Contains(link.A) && peers.Contains(link.B) {
+				proofs = e.state.AppendConfirmedProofs(proofs[:0], link.History)
+				e.citeProofs(link, proofs)
+			}
 		}
+		candidateCount.Add(count)
 	})
-	return slices.DeleteFunc(links, func(link provedLink) bool { return link.evidence == nil }), candidateCount
+	return slices.DeleteFunc(links, func(link provedLink) bool { return link.evidence == nil }), int(candidateCount.Load())
 }
 
 // citeProofs sets the evidence and the transits of link, if two of proofs are independent.

@@ -2,6 +2,7 @@ package sweep
 
 import (
 	"math"
+	"time"
 
 	"gossipmap/internal/measurement"
 )
@@ -14,10 +15,12 @@ const (
 	linkOddsSampleCount = 2000
 )
 
-// estimateReopenedLinks returns the expected number of links that closed after their first
-// proof and before the instant, and reopened between the instant and their second proof. It
-// takes no credit for the transit test, because a new connection can have the old one's delay.
-func (e *Engine) estimateReopenedLinks(links []provedLink) (count float64) {
+// churnRates holds the chance, for each second, that a link closes, and that its pair is then linked again.
+type churnRates struct {
+	closureRate, returnRate float64
+}
+
+func (e *Engine) estimateChurnRates(links []provedLink) churnRates {
 	churn := e.state.MeasureChurn()
 	closureRate := max(minClosureRate, float64(churn.ClosureCount)/max(churn.LinkSeconds, 1))
 	// In a steady state, each kind of pair gains as many links as it loses.
@@ -26,10 +29,16 @@ func (e *Engine) estimateReopenedLinks(links []provedLink) (count float64) {
 	if expectedCount := returnRate * churn.ClosedSeconds; float64(churn.ReturnCount) > 2+expectedCount+3*math.Sqrt(expectedCount) {
 		returnRate = float64(churn.ReturnCount) / max(churn.ClosedSeconds, 1)
 	}
-	instant := e.state.GetInstant()
+	return churnRates{closureRate, returnRate}
+}
+
+// estimateReopenedLinks returns the expected number of links that closed after their first
+// proof and before the instant, and reopened between the instant and their second proof. It
+// takes no credit for the transit test, because a new connection can have the old one's delay.
+func (r churnRates) estimateReopenedLinks(links []provedLink, instant time.Time) (count float64) {
 	for _, link := range links {
 		before, after := instant.Sub(link.evidence[0].ObservedAt.Time()), link.evidence[1].ObservedAt.Time().Sub(instant)
-		count += closureRate * before.Seconds() * min(1, returnRate*after.Seconds())
+		count += r.closureRate * before.Seconds() * min(1, r.returnRate*after.Seconds())
 	}
 	return count
 }

@@ -24,7 +24,7 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 		return nil, measurement.NewRefusal(measurement.RefusalEvidence,
 			"only %d of %d candidate links have two independent proofs and a delay", len(proved.links), proved.candidateCount)
 	}
-	coverage, err := e.estimateRisk(proved.links)
+	coverage, err := e.estimateRisk(proved)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +65,7 @@ func (e *Engine) buildPeers() []snapshot.Peer {
 	peers := make([]snapshot.Peer, len(entries))
 	for index, entry := range entries {
 		peer := &peers[index]
-		peer.ID, peer.Region = entry.ID, entry.Region
+		peer.ID, peer.Region, peer.Attributes = entry.ID, entry.Region, entry.Attributes
 		switch tested := e.state.GetCalibration(measurement.PeerIndex(index)); {
 		case tested == nil:
 		case tested.AliasOf == nil:

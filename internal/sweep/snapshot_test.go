@@ -2,6 +2,7 @@ package sweep_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep"
 	"gossipmap/internal/sweep/sweeptest"
+	"gossipmap/internal/verify"
 	"gossipmap/snapshot"
 )
 
@@ -47,6 +50,54 @@ func TestDeadEntriesAndAliasesAreUnknownAndDoNotDegradeTheMap(t *testing.T) {
 		assert.Equal(t, index >= peerCount, peer.Status == snapshot.StatusUnknown, peer.ID)
 		assert.Equal(t, index >= peerCount, peer.Rules == snapshot.PeerRules{}, peer.ID)
 	}
+}
+
+// buildSnapshot returns the map of the given events, which must verify.
+func buildSnapshot(t *testing.T, events []measurement.Event) *snapshot.Snapshot {
+	t.Helper()
+	engine, err := sweep.New(sweeptest.NewCalibratedRecord(), nil, 1)
+	require.NoError(t, err)
+	for _, event := range events {
+		engine.Apply(event)
+	}
+	result, err := engine.BuildSnapshot(time.Time{})
+	require.NoError(t, err)
+	require.NoError(t, verify.CheckSnapshot(result, sweeptest.ListEvents(events)))
+	return result
+}
+
+func TestWhatRestsOnUnconfirmedAbsencesIsUndecided(t *testing.T) {
+	t.Parallel()
+	run := startCalibratedRun(t, sweeptest.NewRandomNetwork(40, 160, 1), 1)
+	complete := finishRun(t, run)
+	for _, event := range run.Events {
+		if event.Result != nil {
+			event.Result.Batch.HorizonBatches = nil
+		}
+	}
+	assert.Zero(t, complete.Coverage.UndecidedPairCount)
+	assert.Zero(t, buildSnapshot(t, run.Events).Coverage.AbsentPairCount)
+}
+
+func TestHubIsMappedWithRecheckedStarsThatVerify(t *testing.T) {
+	t.Parallel()
+	network := sweeptest.NewRandomNetwork(200, 400, 1)
+	network.AddPeer(sweeptest.Peer{}, 20*time.Millisecond, rand.New(rand.NewPCG(1, 1)).Perm(200)[:180]...)
+	run := startCalibratedRun(t, network, 1)
+	finishRun(t, run)
+	result := buildSnapshot(t, run.Events)
+
+	assert.InDelta(t, 1, checkMap(t, network, result), 0)
+	assert.True(t, slices.ContainsFunc(result.Links, func(link snapshot.Link) bool { return link.Evidence[1].Kind == snapshot.ProofRecheckedStar }))
+}
+
+func TestLinkThatClosedAtTheInstantIsUndecided(t *testing.T) {
+	t.Parallel()
+	network := sweeptest.NewRandomNetwork(40, 160, 1)
+	run := startCalibratedRun(t, network, 1)
+	advanceToInstant(t, run)
+	network.Links[0].Closed = sweeptest.Interval{Start: run.Elapsed, End: sweeptest.Forever}
+	assert.Equal(t, [][2]string{{"0", "1"}}, finishRun(t, run).UndecidedPairs)
 }
 
 // The peer has two links, so its path passes every probe in which it is not accounted for.

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"fmt"
+	"maps"
 	"time"
 
 	"gossipmap/internal/measurement"
@@ -33,6 +34,9 @@ func (c *checker) applyRosterChange(change *measurement.RosterChange) error {
 		}
 		if peer := c.published.Peers[index]; peer.ID != entry.ID || peer.Region != entry.Region {
 			return fmt.Errorf("peer %d is %q in region %q, but the snapshot has %q in %q", index, entry.ID, entry.Region, peer.ID, peer.Region)
+		}
+		if stated := c.published.Peers[index].Attributes; !maps.Equal(stated, entry.Attributes) {
+			return fmt.Errorf("peer %q has the attributes %q, but the snapshot has %q", entry.ID, entry.Attributes, stated)
 		}
 		c.peers = append(c.peers, peerState{})
 	}

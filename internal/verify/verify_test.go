@@ -28,6 +28,7 @@ type archive struct {
 func newArchive(t *testing.T) archive {
 	t.Helper()
 	network := sweeptest.NewRandomNetwork(50, 200, 1)
+	network.Peers[0].Attributes = map[string]string{"client": "alpha"}
 	network.Peers[3].Offline = sweeptest.Interval{End: 10 * time.Second}
 	network.Peers[13].Offline = sweeptest.Interval{Start: 20 * time.Second, End: sweeptest.Forever}
 	network.Peers[23].Silent, network.Peers[33].Hidden = true, true
@@ -62,13 +63,7 @@ func cloneArchive(t *testing.T, original archive) *archive {
 }
 
 func (a *archive) listEvents() iter.Seq2[measurement.Event, error] {
-	return func(yield func(measurement.Event, error) bool) {
-		for _, event := range a.events {
-			if !yield(event, nil) {
-				return
-			}
-		}
-	}
+	return sweeptest.ListEvents(a.events)
 }
 
 // findCitedResult returns the result behind the first evidence entry of the first link.
@@ -101,6 +96,7 @@ func TestCheckSnapshot(t *testing.T) {
 		"do not contain the batch":              func(a *archive) { a.Links[0].Evidence[1].BatchID += 1000 },
 		"has status unknown":                    func(a *archive) { a.Peers[0].Status = snapshot.StatusUnknown },
 		`has "0" in "forged"`:                   func(a *archive) { a.Peers[0].Region = "forged" },
+		"has the attributes":                    func(a *archive) { a.Peers[0].Attributes = nil },
 		"coverage counts":                       func(a *archive) { a.Coverage.UndecidedPairCount-- },
 		"but the window's is":                   func(a *archive) { a.Window.Instant++ },
 		"both sides of the instant":             func(a *archive) { a.Window.Instant = a.Window.End },

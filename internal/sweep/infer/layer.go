@@ -90,7 +90,7 @@ func newLayerOutcome(applied *layer, roles *measurement.Layer, peerCount int, hi
 		holdingIndexes: make([]int32, peerCount),
 		holdings:       make([]holding, 1, 1+len(roles.Sinks)),
 	}
-	markers := make(map[measurement.PeerIndex]*marker, len(roles.Sources))
+	markers := make(map[measurement.PeerIndex]*marker, min(len(roles.Sources), len(roles.Sinks)))
 	for _, echo := range hits {
 		if !outcome.sources.Contains(echo.source) {
 			continue

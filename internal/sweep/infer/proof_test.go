@@ -94,6 +94,16 @@ func TestUnaccountedPeerVoidsProofEvenAfterItsLinkCloses(t *testing.T) {
 	assert.Equal(t, infer.Unproved, f.getStatus(0, 1))
 }
 
+func TestUnaccountedPeerBetweenTwoHoldersVoidsStar(t *testing.T) {
+	f := newFixture(t, 4)
+	f.showAbsent(1, 2)
+	f.showAbsent(0, 3)
+	f.runLayer(peers{0}, peers{1, 2}, holders{1: 0, 2: 0}, dropAnswers(3))
+	assert.Equal(t, infer.Unproved, f.getStatus(0, 1))
+	f.showAbsent(2, 3)
+	assert.Equal(t, infer.ProvedOnce, f.getStatus(0, 1))
+}
+
 func TestUnstagedHolderVoidsStar(t *testing.T) {
 	f := newFixture(t, 3)
 	f.showAbsent(1, 2)

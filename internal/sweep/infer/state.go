@@ -88,6 +88,9 @@ func (s *State) AddHint(a, b measurement.PeerIndex) {
 // Hints iterates over the hints that have had neither a trial nor an absence verdict.
 func (s *State) Hints() iter.Seq[measurement.Probe] {
 	return func(yield func(measurement.Probe) bool) {
+		if s.openPairCount == s.table.GetCandidateCount() {
+			return
+		}
 		for peer := range measurement.PeerIndex(len(s.peers)) {
 			for _, neighbor := range s.table.GetNeighbors(peer) {
 				if neighbor > peer && !s.isOpen(peer, neighbor) && !yield(measurement.Probe{Source: peer, Sink: neighbor}) {

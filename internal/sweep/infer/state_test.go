@@ -44,6 +44,12 @@ func TestAbsenceRequiresEchoedMarkerAndHeldDecoy(t *testing.T) {
 	}
 }
 
+func TestHitAfterTheCheckPreventsAbsence(t *testing.T) {
+	f := newFixture(t, 2)
+	f.passProbe(0, 1, changeRecords(1, func(record *measurement.PeerRecord) { record.Held = 1 }))
+	assert.False(t, f.GetHistory(0, 1).IsReopened())
+}
+
 func TestIntermittenceExcludesOneOpeningOrClosing(t *testing.T) {
 	// P is a pass, A an absence, and U a pass that an unaccounted peer could have carried.
 	for verdicts, expected := range map[string]bool{"PPA": false, "AAP": false, "PAP": true, "APA": true, "PAAAAAP": false, "UAU": false, "AUA": false} {

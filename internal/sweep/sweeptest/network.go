@@ -21,7 +21,8 @@ func (i Interval) contains(elapsed time.Duration) bool { return i.Start <= elaps
 
 // Peer describes one peer. Its ID is its position in Network.Peers, in decimal.
 type Peer struct {
-	Region string
+	Region     string
+	Attributes map[string]string
 	// Hidden peers relay and are never listed. Silent peers relay nothing.
 	Hidden, Silent bool
 	// Offline is when the peer does not exist, and Disconnected when it relays without

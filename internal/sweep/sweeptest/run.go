@@ -2,6 +2,7 @@ package sweeptest
 
 import (
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -115,6 +116,13 @@ func (r *Run) AdvanceUntil(elapsed time.Duration) bool {
 	return false
 }
 
+// ListEvents yields events as a stored log does.
+func ListEvents(events []measurement.Event) iter.Seq2[measurement.Event, error] {
+	return func(yield func(measurement.Event, error) bool) {
+		slices.Values(events)(func(event measurement.Event) bool { return yield(event, nil) })
+	}
+}
+
 func (r *Run) getTime() time.Time { return r.record.StartedAt.Add(r.Elapsed) }
 
 func (r *Run) applyEvent(event measurement.Event) {
@@ -126,7 +134,7 @@ func (r *Run) readDirectory() {
 	var directory gossip.Directory
 	for position, peer := range r.network.Peers {
 		if crawledAt := max(0, r.Elapsed-directoryLag); !peer.Hidden && !peer.Offline.contains(crawledAt) && !peer.Delisted.contains(crawledAt) {
-			directory.Peers = append(directory.Peers, gossip.DirectoryEntry{ID: strconv.Itoa(position), Region: peer.Region})
+			directory.Peers = append(directory.Peers, gossip.DirectoryEntry{ID: strconv.Itoa(position), Region: peer.Region, Attributes: peer.Attributes})
 		}
 	}
 	change := r.roster.Compare(directory, r.getTime())
