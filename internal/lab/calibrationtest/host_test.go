@@ -115,6 +115,9 @@ func (h *host) CountUsedCredits(peer measurement.PeerIndex) (count int) {
 }
 
 func (h *host) SendExchange(peer measurement.PeerIndex, messages, query []gossip.Message, token calibrate.Token) bool {
+	if len(messages) > 0 && h.CountUsedCredits(peer)+len(messages) > h.calibrator.GetBudget() {
+		return false
+	}
 	sentAt, returnTime, calibrator := h.network.GetTime(), h.network.GetTime()+time.Hour, h.calibrator
 	for range messages {
 		h.creditReturnTimes[peer] = append(h.creditReturnTimes[peer], &returnTime)

@@ -40,7 +40,6 @@ func (c *Calibrator) chooseBump(e *entry) int {
 }
 
 func (c *Calibrator) newLadder(e *entry, guess int) []gossip.Message {
-	e.bump.ladderCount++
 	threshold := uint32(baseRank / 100 * (100 + guess))
 	ladder := make([]gossip.Message, rungAbove+1)
 	for index, rank := range []uint32{baseRank, threshold - rungDistance, threshold, threshold + rungDistance} {
@@ -55,13 +54,13 @@ func (c *Calibrator) stepBump(e *entry) {
 	if hasResult := e.bump.low > 1 || e.bump.high < maxBumpPercent; !hasResult {
 		rungCount = min(rungAbove+1, c.GetBudget())
 	}
-	if !c.canSend(e, rungCount) {
+	if !c.canSend(e) {
 		return
 	}
 	guess := c.chooseBump(e)
 	ladder := c.newLadder(e, guess)[:rungCount]
 	c.sendExchange(e, ladder, ladder, func(answer Answer) {
-		if answer.IsAnswered {
+		if e.bump.ladderCount++; answer.IsAnswered {
 			c.recordLadder(e, guess, answer.Held)
 		}
 	})

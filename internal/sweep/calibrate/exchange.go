@@ -14,6 +14,7 @@ const ChannelCount = 1 << 12
 // The offsets of the test channels from Config.FirstChannel.
 const (
 	expiryChannel = iota
+	floodChannel
 	bumpChannel
 	firstIdentityChannel
 )
@@ -24,12 +25,12 @@ const (
 	// baseRank is a multiple of 100, which makes every threshold exact.
 	baseRank = 1_000_000
 	// exchangeTimeout is the time after which the fate of an exchange counts as unknown.
-	exchangeTimeout = 5 * time.Second
+	exchangeTimeout = 8 * time.Second
 	// exchangeSpacing uses at most half of a connection's query limit.
 	exchangeSpacing = 2 * gossip.FloodWindow / gossip.QueryFrameLimit
 )
 
-// Host is the Calibrator's access to the peers. No method calls the Calibrator.
+// Host is the Calibrator's access to the peers. Its methods may call only GetBudget.
 type Host interface {
 	// IsAvailable reports whether a prober has a working connection to peer.
 	IsAvailable(peer measurement.PeerIndex) bool
@@ -38,7 +39,7 @@ type Host interface {
 	// CountUsedCredits returns the number of messages to peer that can share a flood window with a new one.
 	CountUsedCredits(peer measurement.PeerIndex) int
 	// SendExchange sends one frame of messages, if any, and then Has for query, or Ping. It
-	// returns false if no prober can send now. Neither slice is modified afterwards.
+	// returns false if no prober can send within GetBudget. Neither slice is modified afterwards.
 	SendExchange(peer measurement.PeerIndex, messages, query []gossip.Message, token Token) bool
 	// SaveState saves state before any exchange of this step is sent.
 	SaveState(state State)
@@ -80,9 +81,8 @@ func (c *Calibrator) HandleAnswer(answer Answer) {
 	}
 }
 
-func (c *Calibrator) canSend(e *entry, messageCount int) bool {
-	return e.exchange == nil && c.now >= e.nextExchangeAt &&
-		(messageCount == 0 || c.host.CountUsedCredits(e.Peer)+messageCount <= c.GetBudget())
+func (c *Calibrator) canSend(e *entry) bool {
+	return e.exchange == nil && c.now >= e.nextExchangeAt
 }
 
 // sendExchange requires canSend. If it returns true, handleAnswer will be called exactly once.

@@ -7,8 +7,8 @@ import (
 	"gossipmap/gossip"
 )
 
-// The messages of the flood frame stay on a channel that is never renewed. A sample of the
-// peers, the sentinels, is polled for them. The others are queried once, at the survey age,
+// The claim of the first generation stays on a channel that is never renewed. A sample of the
+// peers, the sentinels, is polled for it. The others are queried once, at the survey age,
 // and those that still hold the channel then become the next sentinels.
 
 const (
@@ -63,9 +63,9 @@ func (c *Calibrator) trackExpiryTest(e *entry, storedAt time.Duration) {
 	}
 }
 
-// newExpiryQuery returns one message of a plain flood frame and one of a combined one.
-func (c *Calibrator) newExpiryQuery() []gossip.Message {
-	return []gossip.Message{c.newMessage(expiryChannel, 1, 0), c.newMessage(expiryChannel, rungAbove, 0)}
+// newExpiryQuery returns the first claim, and the message that restartExpiryTest stores instead.
+func (c *Calibrator) newExpiryQuery(e *entry) []gossip.Message {
+	return []gossip.Message{c.newMessage(firstIdentityChannel+claimKey, 0, int(e.Peer)), c.newMessage(expiryChannel, 0, 0)}
 }
 
 func (c *Calibrator) stepExpiry(e *entry) {
@@ -94,17 +94,17 @@ func (c *Calibrator) stepExpiry(e *entry) {
 			dueAge = next
 		}
 	}
-	if age := c.now - own.storedAt; age >= dueAge && c.canSend(e, 0) {
-		c.sendExchange(e, nil, c.newExpiryQuery(), func(answer Answer) { c.recordExpiryAnswer(e, age, age-dueAge, answer) })
+	if age := c.now - own.storedAt; age >= dueAge && c.canSend(e) {
+		c.sendExchange(e, nil, c.newExpiryQuery(e), func(answer Answer) { c.recordExpiryAnswer(e, age, age-dueAge, answer) })
 	}
 }
 
 // restartExpiryTest stores a message of an unused key, which restarts the channel's idle time.
 func (c *Calibrator) restartExpiryTest(e *entry) {
-	if c.expiry.longest != 0 || e.expiry.attemptCount == keysPerEpoch || !c.canSend(e, 2) {
+	if e.expiry.attemptCount == keysPerEpoch || !c.canSend(e) {
 		return
 	}
-	messages := []gossip.Message{c.newExpiryQuery()[0], c.newMessage(expiryChannel, c.state.getUnusedKey(e.expiry.attemptCount), 0)}
+	messages := []gossip.Message{c.newMessage(expiryChannel, 0, 0), c.newMessage(expiryChannel, c.state.getUnusedKey(e.expiry.attemptCount), 0)}
 	if c.sendExchange(e, messages, messages, func(answer Answer) {
 		if answer.isHeld(0) && answer.isHeld(1) {
 			c.startExpiryTest(e, answer)

@@ -31,7 +31,7 @@ func (c *Calibrator) GetBudget() int {
 
 func (c *Calibrator) stepFlood(e *entry) {
 	switch {
-	case !c.canSend(e, 0):
+	case !c.canSend(e):
 	case e.identity.claimed != c.state.Generation:
 		e.stage = stageIdentity
 	case e.mayHaveFloodFrame:
@@ -40,16 +40,16 @@ func (c *Calibrator) stepFlood(e *entry) {
 		c.refuseSweep(RefusalFloodLimit, "a peer accepted only %d messages in one second, and a sweep needs %d", c.GetBudget(), c.config.MinBudget)
 	case c.identity.openClaimCount > 0, c.now < c.identity.occupiedUntil, c.getTime().Before(c.state.CooldownUntil):
 	case c.flood.resultCount < slowStartCount/2 && c.flood.openCount >= slowStartCount:
-	case c.canSend(e, c.GetBudget()):
+	case c.host.CountUsedCredits(e.Peer) == 0:
 		c.sendFloodFrame(e)
 	}
 }
 
-// newFloodFrame returns messages of distinct keys. They stay behind for the expiry test.
+// newFloodFrame returns messages of distinct keys.
 func (c *Calibrator) newFloodFrame() []gossip.Message {
 	frame := make([]gossip.Message, c.GetBudget())
 	for index := range frame {
-		frame[index] = c.newMessage(expiryChannel, index, 0)
+		frame[index] = c.newMessage(floodChannel, index, 0)
 	}
 	return frame
 }
@@ -70,6 +70,7 @@ func (c *Calibrator) sendFloodFrame(e *entry) {
 	}
 	frame[bucketIndex] = c.identity.buckets[e.Peer%bucketCount]
 	if !c.sendExchange(e, frame, frame, func(answer Answer) {
+		e.bump.ladderCount++
 		if c.flood.openCount--; !answer.IsAnswered {
 			return
 		}
@@ -78,9 +79,6 @@ func (c *Calibrator) sendFloodFrame(e *entry) {
 		}
 		if answer.isHeld(bucketIndex) {
 			e.identity.stored = generation
-		}
-		if !isCombined || answer.isHeld(rungAbove) {
-			c.startExpiryTest(e, answer)
 		}
 		if isCombined && answer.isHeld(len(frame)-1) {
 			c.recordLadder(e, guess, answer.Held&(1<<rungAbove-1)|answer.Held>>lastRungIndex&1<<rungAbove)

@@ -13,12 +13,13 @@ import (
 // bucket key for its index modulo bucketCount. Any other entry can then find the claim's
 // owner with queries alone, and takes nothing from a budget that batches are using.
 //
-// Both keys expire. If an entry needs them later, all peers get them again on the channel
-// of a new generation.
+// Each key has its own channel, which expires. If an entry needs the keys later, all peers
+// get them again on the channels of a new generation.
 
 const (
 	claimKey = iota
 	bucketKey
+	identityKeyCount
 )
 
 const (
@@ -42,6 +43,7 @@ type entryIdentity struct {
 	// These are the generations of the latest successful claim, failed claim and stored bucket key.
 	claimed, rejected, stored int
 	failureCount              int
+	hasUnknownClaim bool
 	// candidates are the possible owners of the claim that have not been queried.
 	candidates []measurement.PeerIndex
 	// unclaimedIn is the state in which a lookup found no bucket key.
@@ -52,7 +54,8 @@ type entryIdentity struct {
 type lookupContext struct{ generation, floodFrameCount int }
 
 func (c *Calibrator) newIdentityMessage(keyIndex, versionIndex int) gossip.Message {
-	return c.newMessage(firstIdentityChannel+c.state.Generation%(ChannelCount-firstIdentityChannel), keyIndex, versionIndex)
+	offset := (c.state.Generation-1)*identityKeyCount + keyIndex
+	return c.newMessage(firstIdentityChannel+offset%(ChannelCount-firstIdentityChannel), 0, versionIndex)
 }
 
 func (c *Calibrator) startGeneration() {
@@ -67,7 +70,7 @@ func (c *Calibrator) startGeneration() {
 }
 
 func (c *Calibrator) stepIdentity(e *entry) {
-	if !c.canSend(e, 0) {
+	if !c.canSend(e) {
 		return
 	}
 	if c.now >= c.identity.validUntil {
@@ -77,7 +80,7 @@ func (c *Calibrator) stepIdentity(e *entry) {
 	case len(e.identity.candidates) > 0:
 		c.queryCandidates(e)
 	case !c.state.HasSentFloodFrame || e.identity.unclaimedIn == context:
-		if e.identity.rejected != c.state.Generation && c.canSend(e, 1) {
+		if e.identity.rejected != c.state.Generation {
 			c.sendClaim(e)
 		}
 	case c.flood.openCount == 0 && c.previous.missingIdentityCount == 0 && !c.host.IsConnecting():
@@ -90,10 +93,13 @@ func (c *Calibrator) sendClaim(e *entry) {
 	if c.sendExchange(e, claim, claim, func(answer Answer) {
 		c.identity.openClaimCount--
 		if answer.isHeld(0) {
+			if generation == 1 && !e.identity.hasUnknownClaim {
+				c.startExpiryTest(e, answer)
+			}
 			e.stage, e.identity = stageFlood, entryIdentity{claimed: generation}
 			return
 		}
-		e.identity.unclaimedIn = lookupContext{}
+		e.identity.unclaimedIn, e.identity.hasUnknownClaim = lookupContext{}, !answer.IsAnswered
 		c.identity.occupiedUntil = max(c.identity.occupiedUntil, max(c.now, answer.LatestAt.Sub(c.config.Sweep.StartedAt))+gossip.FloodWindow)
 		if answer.IsAnswered {
 			e.identity.rejected = generation
@@ -161,7 +167,7 @@ func (c *Calibrator) rewriteIdentity(e *entry) {
 	if e.identity.stored == generation || c.now >= c.identity.validUntil {
 		return
 	}
-	if c.current.missingIdentityCount++; !c.canSend(e, 2) {
+	if c.current.missingIdentityCount++; !c.canSend(e) {
 		return
 	}
 	keys := []gossip.Message{c.newIdentityMessage(claimKey, int(e.Peer)), c.identity.buckets[e.Peer%bucketCount]}

@@ -40,7 +40,7 @@ func (c *Calibrator) stepJitter() {
 		case e.stage == stageIdentity || e.stage == stageAlias || !c.host.IsAvailable(e.Peer):
 			target.offset++
 		case e.stage != stageTested && c.jitter.hasEstimate(): // a ping would delay its next test
-		case c.canSend(e, 0):
+		case c.canSend(e):
 			if c.events.latest.Ready {
 				target.nextPingAt = c.now + pingInterval + time.Duration(index)*time.Millisecond // the offset spreads the phases
 			}
