@@ -85,10 +85,10 @@ func (e *Engine) collectProvedLinks() ([]provedLink, int) {
 		var count int64
 		for index := start; index < end; index++ {
 			link := &links[index]
-			if !link.IsReopened() && listed.Contains(link.A) && listed.Contains(link.B) {
+			if !link.IsReopened() && listed.Contains(link.A) && listed.Contains(link.B) && !e.receipts.IsRejected(link.A, link.B) {
 				count++
 			}
-			if peers.Contains(link.A) && peers.Contains(link.B) {
+			if peers.Contains(link.A) && peers.Contains(link.B) && e.receipts.IsConfirmed(link.A, link.B) {
 				proofs = e.state.AppendConfirmedProofs(proofs[:0], link.History)
 				e.citeProofs(link, proofs)
 			}

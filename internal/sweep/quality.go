@@ -52,6 +52,9 @@ func (e *Engine) gradeSnapshot(result *snapshot.Snapshot, proved *provedMap) sna
 	for _, reason := range proved.delayReasons {
 		addReason("%s", reason)
 	}
+	if count := len(e.receipts.ListFailedPeers()); count > 0 {
+		addReason("%d peers failed the receipt test, so their links are undecided", count)
+	}
 	if e.isDefenseWaived() {
 		addReason("the defense against hidden relays was waived, so a path through one can appear as a link")
 	}

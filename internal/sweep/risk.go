@@ -8,14 +8,16 @@ import (
 // minFalseLinksPerRelay is what a hidden relay with two links leaves if the defense is waived.
 const minFalseLinksPerRelay = 1.0
 
-func (e *Engine) isDefenseWaived() bool { return !e.record.Settings.ExclusiveChannels }
+func (e *Engine) isDefenseWaived() bool {
+	return !e.record.Settings.ExclusiveChannels && !e.record.Settings.Receipts
+}
 
 // estimateRisk returns the estimates of proved, or an error if they exceed max_false_links.
 func (e *Engine) estimateRisk(proved *provedMap) (snapshot.Coverage, error) {
 	relayCount := e.state.EstimateRelayCount(e.state.SelectPeers(func(peer measurement.PeerIndex) bool {
 		return e.state.IsMeasurable(peer) && e.state.HasEchoed(peer)
 	}))
-	relayedCount, reopenedCount := 0.0, proved.churn.estimateReopenedLinks(proved.links, e.state.GetInstant())
+	relayedCount, reopenedCount := e.receipts.EstimateFalseLinks(), proved.churn.estimateReopenedLinks(proved.links, e.state.GetInstant())
 	if e.isDefenseWaived() {
 		// A relay that always copies one neighbor links it to each of the others.
 		relayedCount = relayCount * max(minFalseLinksPerRelay, e.getMeanDegree())

@@ -52,6 +52,15 @@ func TestDeadEntriesAndAliasesAreUnknownAndDoNotDegradeTheMap(t *testing.T) {
 	}
 }
 
+func TestLinkSlowerThanTheCheckIsUndecided(t *testing.T) {
+	t.Parallel()
+	network := sweeptest.NewRandomNetwork(20, 50, 1)
+	network.Links[0].Delay = 8 * time.Second
+	result := finishRun(t, startCalibratedRun(t, network, 1))
+	assert.Equal(t, [][2]string{{"0", "1"}}, result.UndecidedPairs)
+	assert.InDelta(t, 10000, result.Coverage.AbsenceHorizonMs, 0)
+}
+
 // buildSnapshot returns the map of the given events, which must verify.
 func buildSnapshot(t *testing.T, events []measurement.Event) *snapshot.Snapshot {
 	t.Helper()

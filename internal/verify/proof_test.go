@@ -105,6 +105,7 @@ func TestProofDefinitions(t *testing.T) {
 	removeSourceEcho := func(f *linkFixture) { f.middle.Observations[0].Peers[source].Echoed = 0 }
 	runRuleTests(t, ruleTests{
 		"two strict proofs":            {},
+		"no receipts":                  {[]modification{func(f *linkFixture) { f.Settings.Receipts = true }}, "has 0 receipts"},
 		"echo after the check":         {[]modification{delayEcho}, "has no echo"},
 		"strict with two holders":      {[]modification{addSink, addHolder, showAbsent(sink, peerX)}, "not strict"},
 		"star of absent sinks":         {[]modification{addSink, addHolder, claimStar, showAbsent(sink, peerX)}, ""},

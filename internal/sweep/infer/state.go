@@ -18,9 +18,6 @@ import (
 // State is what a sweep has learned. A query updates the caches of the History that it is
 // given, so queries may be concurrent only if their histories differ.
 type State struct {
-	// RequiresExclusiveProof is Settings.ExclusiveChannels.
-	RequiresExclusiveProof bool
-
 	settings measurement.Settings
 	roster   measurement.Roster
 	peers    []peerState
@@ -50,7 +47,7 @@ type State struct {
 
 // NewState returns the state of a sweep before its first event.
 func NewState(settings measurement.Settings) *State {
-	return &State{RequiresExclusiveProof: settings.ExclusiveChannels, settings: settings, failedPairs: make(map[*History]struct{})}
+	return &State{settings: settings, failedPairs: make(map[*History]struct{})}
 }
 
 // Apply adds the next event. It rejects a malformed event and then changes nothing. A
