@@ -26,6 +26,15 @@ func NewTag(data []byte) (Tag, error) {
 // Bytes returns the content of the tag. The caller must not modify it.
 func (t *Tag) Bytes() []byte { return t.data[:t.length] }
 
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (t *Tag) MarshalBinary() ([]byte, error) { return t.Bytes(), nil }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (t *Tag) UnmarshalBinary(data []byte) (err error) {
+	*t, err = NewTag(data)
+	return err
+}
+
 // Message is a marked message. Messages with equal Channel and Sequence are
 // conflicting versions, and a peer holds at most one of them.
 type Message struct {

@@ -10,13 +10,12 @@
 package control
 
 import (
-	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
 	"gossipmap/gossip"
-	"gossipmap/internal/leader/budget"
 	"gossipmap/internal/measurement"
 )
 
@@ -27,9 +26,12 @@ type Command struct {
 	// SentAt is a reading of the leader's monotonic clock, which heartbeats return.
 	SentAt time.Duration
 	// Rejection explains why the coordinator refuses the connection.
-	Rejection    string                      `cbor:",omitempty"`
-	Scope        *Scope                      `cbor:",omitempty"`
-	Shard        *Shard                      `cbor:",omitempty"`
+	Rejection string `cbor:",omitempty"`
+	Scope     *Scope `cbor:",omitempty"`
+	// Assignments describes the peers that are new in the next Shard.
+	Assignments []Assignment `cbor:",omitempty"`
+	// Shard holds all peers to which the prober keeps a connection.
+	Shard        *bitset.BitSet              `cbor:",omitempty"`
 	Watches      []*Watch                    `cbor:",omitempty"`
 	Grants       []*Grant                    `cbor:",omitempty"`
 	Checks       []Check                     `cbor:",omitempty"`
@@ -39,97 +41,70 @@ type Command struct {
 // Scope names the running sweep, or 0, and its active batches. The prober
 // discards its state of all others.
 type Scope struct {
-	Sweep   measurement.SweepID
-	Rules   gossip.Rules
-	Batches []measurement.BatchID
+	Sweep measurement.SweepID
+	// ClusterID is the upper half of the number of each channel of this cluster.
+	ClusterID uint32
+	// Parameters is protocol.Preparation.Parameters.
+	Parameters []byte
+	Batches    []measurement.BatchID
 	// ClockOrigin is the cluster time at which the prober's clock read zero.
 	ClockOrigin time.Time
 }
 
-// Shard lists all peers to which the prober keeps a connection.
-type Shard struct {
-	Peers map[measurement.PeerIndex]gossip.DirectoryEntry
+// Assignment is the directory entry of one peer.
+type Assignment struct {
+	_     struct{} `cbor:",toarray"`
+	Peer  measurement.PeerIndex
+	Entry gossip.DirectoryEntry
 }
 
-// Watch makes the prober record the echoes of a batch on all its connections.
+// Watch makes the prober record the echoes of a batch on all its connections. A further
+// Watch of the same batch adds peers.
 type Watch struct {
 	measurement.Slot
-	Batch  measurement.BatchID
-	Layers []LayerRoles
+	Batch      measurement.BatchID
+	LayerCount int
+	// Ranks holds LayerCount ranks for each of Peers.
+	Peers    []measurement.PeerIndex
+	Ranks    []uint32
+	Receipts *measurement.ReceiptPlan `cbor:",omitempty"`
 }
 
-// LayerRoles holds the roles of one layer as sets of peer indexes.
-type LayerRoles struct {
-	Sources, Sinks *bitset.BitSet
-	// Levels is indexed by peer.
-	Levels []uint8
-}
+// GrantID identifies a grant. IDs increase over all sweeps.
+type GrantID uint64
 
-// NewWatch encodes the roles of batch.
-func NewWatch(batch *measurement.Batch, slot measurement.Slot) *Watch {
-	watch := &Watch{Batch: batch.ID, Slot: slot}
-	for _, layer := range batch.Layers {
-		watch.Layers = append(watch.Layers, LayerRoles{
-			Sources: newPeerSet(layer.Sources), Sinks: newPeerSet(layer.Sinks), Levels: layer.GetLevels(batch.PeerCount),
-		})
-	}
-	return watch
-}
-
-func newPeerSet(peers []measurement.PeerIndex) *bitset.BitSet {
-	set := bitset.New(0)
-	for _, peer := range peers {
-		set.Set(uint(peer))
-	}
-	return set
-}
-
-// GetRole returns the role of peer in one layer.
-func (w *Watch) GetRole(layerIndex int, peer measurement.PeerIndex) measurement.Role {
-	switch roles := w.Layers[layerIndex]; {
-	case roles.Sources.Test(uint(peer)):
-		return measurement.RoleSource
-	case roles.Sinks.Test(uint(peer)):
-		return measurement.RoleSink
-	default:
-		return measurement.RoleBlocker
-	}
-}
-
-// GetLevel returns the level of peer in one layer.
-func (w *Watch) GetLevel(layerIndex int, peer measurement.PeerIndex) uint8 {
-	if levels := w.Layers[layerIndex].Levels; int(peer) < len(levels) {
-		return levels[peer]
-	}
-	return 0
-}
-
-// Grant permits one write to each of some peers. A prober sends no marked
-// message without a grant, and uses a grant at most once.
+// Grant permits some writes. A prober sends no marked message without a grant, and uses
+// a grant at most once.
 type Grant struct {
-	ID    budget.GrantID
-	Batch measurement.BatchID
-	// Deadline is the end of the lease. The prober checks it before each write.
-	Deadline time.Duration
-	Writes   []Write
+	ID GrantID
+	// Batch is 0 if the writes are exchanges, which take their content from Payloads.
+	Batch    measurement.BatchID
+	Payloads []*Payload `cbor:",omitempty"`
+	// No frame is sent before NotBefore, or after the lease ends at Deadline.
+	NotBefore, Deadline time.Duration
+	Writes              []Write
 }
 
-// Write is the part of a Grant for one peer. A query for the release and for all
-// of the peer's versions follows its messages. It may have no messages.
+// Payload is the content of an exchange: marked messages, then a query of at most
+// gossip.MaxVersionsPerQuery versions. Either may be empty.
+type Payload struct {
+	Messages, Query []gossip.Message
+}
+
+// Write is a part of a Grant for one peer. In a batch, a query for the release and for
+// all of the peer's versions follows its messages. It may have no messages.
 type Write struct {
 	_       struct{} `cbor:",toarray"`
 	Peer    measurement.PeerIndex
 	Layers  measurement.LayerMask
 	Release bool
-}
-
-// CountMessages returns the number of credits that the write needs.
-func (w Write) CountMessages() int {
-	count := bits.OnesCount32(uint32(w.Layers))
-	if w.Release {
-		count++
-	}
-	return count
+	// PayloadIndex is an index of Grant.Payloads.
+	PayloadIndex int
+	// A frame has at most FrameSize messages, and waits for the answer to the one before it.
+	FrameSize int
+	// A frame also waits until the prober's messages to the peer that are unanswered, or were
+	// answered in the last flood window, are at most Allowance with it.
+	Allowance int
 }
 
 // Check makes the prober query every peer for its own versions and then submit
@@ -139,6 +114,27 @@ type Check struct {
 	// Cutoff is the time of the latest heartbeat that the leader had received
 	// before it sent any prober this check. Earlier echoes precede all queries.
 	Cutoff time.Duration
-	// PeerCount is that of the batch. The observation omits peers that joined later.
-	PeerCount int
+	// PeerCount and HorizonBatches are those of the batch.
+	PeerCount      int
+	HorizonBatches []measurement.BatchID
+}
+
+// split returns commands that have the effect of c, each with one element of its lists.
+func (c *Command) split() []*Command {
+	parts := []*Command{{Scope: c.Scope}}
+	for assignments := range slices.Chunk(c.Assignments, 1) {
+		parts = append(parts, &Command{Assignments: assignments})
+	}
+	parts = append(parts, &Command{Shard: c.Shard})
+	for watches := range slices.Chunk(c.Watches, 1) {
+		parts = append(parts, &Command{Watches: watches})
+	}
+	for grants := range slices.Chunk(c.Grants, 1) {
+		parts = append(parts, &Command{Grants: grants})
+	}
+	parts = append(parts, &Command{Checks: c.Checks, Acknowledged: c.Acknowledged})
+	for _, part := range parts {
+		part.Term, part.SentAt = c.Term, c.SentAt
+	}
+	return parts
 }

@@ -75,7 +75,7 @@ func (c *Connection) readMessage(target any) error {
 		return err
 	}
 	if size > maxMessageSize {
-		return fmt.Errorf("control message size %d exceeds the limit of %d bytes", size, maxMessageSize)
+		return newSizeError(int(size))
 	}
 	data := make([]byte, size)
 	if _, err := io.ReadFull(c.reader, data); err != nil {
@@ -90,13 +90,34 @@ func (c *Connection) writeMessages(socket net.Conn) error {
 		case <-c.ctx.Done():
 			return c.ctx.Err()
 		case message := <-c.queue:
-			data, err := codec.Marshal(message)
-			if err != nil {
-				return err
-			}
-			if _, err := socket.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(data))), data...)); err != nil {
+			if err := writeMessage(socket, message, true); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+func writeMessage(socket net.Conn, message any, canSplit bool) error {
+	data, err := codec.Marshal(message)
+	if err != nil {
+		return err
+	}
+	if len(data) <= maxMessageSize {
+		_, err := socket.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(data))), data...))
+		return err
+	}
+	command, isCommand := message.(*Command)
+	if !isCommand || !canSplit {
+		return newSizeError(len(data))
+	}
+	for _, part := range command.split() {
+		if err := writeMessage(socket, part, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func newSizeError(size int) error {
+	return fmt.Errorf("control message size %d exceeds the limit of %d bytes", size, maxMessageSize)
 }

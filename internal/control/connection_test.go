@@ -2,24 +2,29 @@ package control
 
 import (
 	"net"
+	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
 )
 
-func TestWatchKeepsRolesAcrossAConnection(t *testing.T) {
+func TestCommandAboveTheSizeLimitArrivesInParts(t *testing.T) {
 	near, far := net.Pipe()
-	layer := measurement.Layer{Sources: []measurement.PeerIndex{70}, Sinks: []measurement.PeerIndex{3}, SinkLevels: []uint8{9}}
-	batch := &measurement.Batch{Plan: measurement.Plan{Layers: []measurement.Layer{layer}}, PeerCount: 80}
-	NewConnection(t.Context(), near).Send(Command{Watches: []*Watch{NewWatch(batch, measurement.Slot{Channel: 2, ReleaseSequence: 7})}})
-	var command Command
-	require.NoError(t, NewConnection(t.Context(), far).Receive(&command))
-	require.Equal(t, measurement.RoleSource, command.Watches[0].GetRole(0, 70))
-	require.Equal(t, measurement.RoleSink, command.Watches[0].GetRole(0, 3))
-	require.Equal(t, measurement.RoleBlocker, command.Watches[0].GetRole(0, 9000))
-	require.EqualValues(t, 9, command.Watches[0].GetLevel(0, 3))
+	watch := &Watch{Ranks: slices.Repeat([]uint32{measurement.MarkerRank}, maxMessageSize/8)}
+	version := measurement.Slot{Channel: 2}.NewRankedVersion(1, 70, measurement.MarkerRank)
+	sent := &Command{Term: 7, Watches: []*Watch{watch, watch}, Grants: []*Grant{{Payloads: []*Payload{{Messages: []gossip.Message{version}}}}}, Checks: []Check{{Batch: 1}}}
+	NewConnection(t.Context(), near).Send(sent)
+	joined, receiver := &Command{}, NewConnection(t.Context(), far)
+	for len(joined.Checks) == 0 {
+		var part Command
+		require.NoError(t, receiver.Receive(&part))
+		joined = &Command{Term: part.Term, Watches: append(joined.Watches, part.Watches...), Grants: append(joined.Grants, part.Grants...), Checks: part.Checks}
+	}
+	require.True(t, reflect.DeepEqual(sent, joined))
 }
 
 func TestReceiveRefusesAnOversizedMessage(t *testing.T) {

@@ -7,12 +7,11 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
-	"gossipmap/internal/leader/budget"
 	"gossipmap/internal/measurement"
 )
 
 // ProtocolVersion is the version of the messages in this package.
-const ProtocolVersion = 2
+const ProtocolVersion = 3
 
 // namePattern keeps names usable in observation IDs, URLs and file names.
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
@@ -23,6 +22,8 @@ type Hello struct {
 	Name, Region string
 	// Incarnation is a random number that the process draws when it starts.
 	Incarnation uint64
+	// NeedsAllRanks is true if a Watch must also have the peers of other probers.
+	NeedsAllRanks bool
 }
 
 // Validate returns an error that names the first invalid field.
@@ -61,6 +62,10 @@ type Heartbeat struct {
 	// Usable, if it changed, is the set of peers whose connection answers queries.
 	Usable  *bitset.BitSet `cbor:",omitempty"`
 	Updates []*Update      `cbor:",omitempty"`
+	// DialErrors, if it changed, counts the unconnected peers by their last error.
+	DialErrors *map[string]int `cbor:",omitempty"`
+	// ForeignChannel, unless 0, is a channel of another cluster on which a peer has relayed.
+	ForeignChannel uint64 `cbor:",omitempty"`
 }
 
 // UpdateKind is the type of event that an Update reports.
@@ -80,14 +85,34 @@ const (
 	UpdateFailed
 )
 
-// Update reports events of one kind in one batch. None happened later than At.
+// Update reports events of one kind in one batch, or 0, between FirstAt and At.
 type Update struct {
 	_     struct{} `cbor:",toarray"`
 	Kind  UpdateKind
 	Batch measurement.BatchID
 	// Grant is set for UpdateAnswered and UpdateFailed.
-	Grant budget.GrantID
+	Grant GrantID
 	Peers []measurement.PeerIndex
-	Hits  []measurement.Probe
-	At    time.Duration
+	// Answers is parallel to Peers in an UpdateAnswered of exchanges.
+	Answers     []Answer
+	Hits        []Hit
+	FirstAt, At time.Duration
+}
+
+// Answer is the result of an exchange. Bit i of Held is version i of the query.
+type Answer struct {
+	_         struct{} `cbor:",toarray"`
+	Held      uint64
+	RoundTrip time.Duration
+	// IsUpperBound is true if the round trip may have been much shorter.
+	IsUpperBound bool
+}
+
+// Hit is the echo of a marker.
+type Hit struct {
+	_     struct{} `cbor:",toarray"`
+	Probe measurement.Probe
+	Layer uint8
+	// WasStalled is true if the connection, rather than a link, may have delayed it.
+	WasStalled bool
 }

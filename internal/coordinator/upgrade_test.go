@@ -186,10 +186,10 @@ func (r release) requireStoreOpens(t *testing.T, install func(dataDirectory stri
 
 	c := startCoordinator(t, newConfig(t), member)
 	r.requireSpoolSaved(t, c)
-	replicatest.WaitUntil(t, "sweep 2 is resumed or has ended, and p3 is drained", func() bool {
+	replicatest.WaitUntil(t, "sweep 2 has ended with a reason, and p3 is drained", func() bool {
 		cluster, err := c.GetCluster(t.Context())
 		sweep, sweepErr := store.GetSweep(t.Context(), 2)
-		isHandled := cluster.Sweep != nil && cluster.Sweep.ID == 2 || sweep.Outcome != measurement.OutcomeRunning
+		isHandled := sweep.Outcome != measurement.OutcomeRunning && sweep.Reason != ""
 		isDrained := func(p status.Prober) bool { return p.Name == "p3" && p.State == status.ProberDrained }
 		return err == nil && sweepErr == nil && isHandled && slices.ContainsFunc(cluster.Probers, isDrained)
 	})

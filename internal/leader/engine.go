@@ -69,8 +69,8 @@ func (r *sweepRun) saveOutcomes() {
 			}, func(time.Time) { r.runtime.Logger.Warn("batch abandoned", "batch", outcome.Batch) })
 			continue
 		}
-		r.saveEvent(measurement.Event{Result: outcome.Result}, func(time.Time) {
-			r.executor.MarkSaved(outcome.Batch)
+		r.saveEvent(measurement.Event{Result: outcome.Result}, func(now time.Time) {
+			r.executor.MarkSaved(outcome.Result.Batch, now)
 			countResult(&r.record, outcome.Result)
 			batch := outcome.Result.Batch
 			r.runtime.Logger.Info("batch saved", "batch", batch.ID, "released_at", batch.ReleasedAt, "checked_at", batch.CheckedAt,
@@ -124,8 +124,8 @@ func (r *sweepRun) advanceEngine(now time.Time) {
 }
 
 func (r *sweepRun) planBatch(startedAt time.Time) {
-	request, isDue := r.executor.GetPlanRequest(r.view.needsExclusiveBatches, startedAt)
-	if !isDue {
+	request := r.executor.GetPlanRequest(r.view.needsExclusiveBatches, startedAt)
+	if request == nil {
 		return
 	}
 	var plan measurement.Plan
@@ -135,13 +135,17 @@ func (r *sweepRun) planBatch(startedAt time.Time) {
 			r.engine.AddEarlyHits(batch, hits)
 		}
 		plan, hasWork = r.engine.PlanBatch(request.Constraints)
-		return nil
+		return request.SetPlan(plan)
 	}, func(now time.Time) {
 		if !hasWork {
 			r.nextPlanAt = startedAt.Add(timing.ReplanInterval)
 			return
 		}
-		r.executor.AddPlan(request, plan, now)
+		if refusal := r.executor.AddPlan(request, now); refusal != nil {
+			r.refuseSweep(refusal, now)
+			return
+		}
+		r.record.Cost, r.record.CostUnit = r.executor.GetCost()
 		r.runtime.Logger.Info("batch planned", "batch", request.Batch, "layer_count", len(plan.Layers), "exclusive", request.IsExclusive,
 			"unavailable_count", len(request.Unavailable), "planning_ms", now.Sub(startedAt).Milliseconds())
 	})

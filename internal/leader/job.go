@@ -3,7 +3,11 @@ package leader
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/codec"
 )
 
 // JobKind is the resource that a job uses.
@@ -40,9 +44,18 @@ func (l *Leader) startJob(queue *jobQueue, kind JobKind, run func(context.Contex
 	}
 }
 
-// FinishJob reports the result of job.Run. An error ends the leadership.
+// FinishJob reports the result of job.Run. An error ends the leadership, after the
+// refusal of a sweep that would meet it again.
 func (l *Leader) FinishJob(job *Job, err error, now time.Time) {
-	if l.err = cmp.Or(l.err, err); l.err != nil {
+	if errors.Is(err, codec.ErrTooLarge) && l.run != nil && l.run.state > sweepCreating && !l.isFailing {
+		record := l.run.record
+		record.Outcome, record.ReasonCode, record.Reason, record.EndedAt = measurement.OutcomeRefused, measurement.RefusalSize, err.Error(), l.readClusterTime(now)
+		l.isFailing = true
+		l.reportOutcome(record)
+		l.startJob(nil, JobStore, func(ctx context.Context) error { return errors.Join(err, l.runtime.Store.UpdateSweep(ctx, record)) }, nil)
+		return
+	}
+	if l.err = cmp.Or(l.err, err); l.err != nil || l.isFailing {
 		return
 	}
 	(*job.queue)[0] = nil

@@ -15,18 +15,14 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"strings"
 	"time"
 
 	"gossipmap/internal/control"
-	"gossipmap/internal/leader/execute"
+	"gossipmap/internal/leader/fleet"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
 	"gossipmap/snapshot"
 )
-
-// drainedKeyPrefix precedes the name of a drained prober in the saved state.
-const drainedKeyPrefix = "coordinator/v1/drained/"
 
 // Runtime is what a core needs from its event loop. No function blocks or calls the core.
 type Runtime struct {
@@ -54,12 +50,15 @@ type Leader struct {
 	startedAt time.Time
 	// err ends the leadership. A failed write may still take effect, so the next core
 	// starts from the store.
-	err      error
-	isLoaded bool
+	err error
+	// isFailing is true while the refusal that precedes err is being saved.
+	isLoaded, isFailing bool
 
 	anchor   clock.Anchor
-	fleet    *execute.Fleet
+	fleet    *fleet.Fleet
 	sessions map[string]control.Sender
+	// savedProbers holds the names under state.ProberPrefix.
+	savedProbers map[string]bool
 	// stateJobs saves the working state, and recordJobs the records of sweeps.
 	stateJobs, recordJobs jobQueue
 	schedule              schedule
@@ -76,24 +75,27 @@ type Leader struct {
 func New(config Config, runtime Runtime, now time.Time) *Leader {
 	l := &Leader{
 		config: config, runtime: runtime, startedAt: now, executorStoppedAt: now,
-		fleet: execute.NewFleet(runtime.Term, now), sessions: map[string]control.Sender{},
+		fleet: fleet.NewFleet(runtime.Term, now), sessions: map[string]control.Sender{}, savedProbers: map[string]bool{},
 	}
-	var state map[string][]byte
+	var isPaused bool
+	var saved map[string][]byte
 	var latest measurement.Sweep
 	l.startJob(nil, JobStore, func(ctx context.Context) (err error) {
-		if state, err = runtime.Store.LoadState(ctx); err == nil {
-			latest, err = runtime.Store.GetLatestSweep(ctx)
+		if saved, err = runtime.Store.LoadState(ctx); err != nil {
+			return err
 		}
+		if latest, err = runtime.Store.GetLatestSweep(ctx); err != nil {
+			return err
+		}
+		isPaused, err = runtime.Store.IsSchedulePaused(ctx)
 		return err
 	}, func(now time.Time) {
-		for key := range state {
-			if name, found := strings.CutPrefix(key, drainedKeyPrefix); found {
-				l.fleet.Drained[name] = true
-			}
-		}
+		l.restoreFleet(saved)
 		if l.isLoaded = true; latest.Outcome == measurement.OutcomeRunning {
 			l.run = &sweepRun{Leader: l, record: latest, isResumed: true, state: sweepCreating}
-			l.run.loadSweep(now)
+			if l.run.loadSweep(now); isPaused { // the cluster of the backup may still be running it
+				l.run.endSweep(measurement.OutcomeCancelled, &measurement.RefusalError{Reason: "the store was restored from a backup"}, nil, now)
+			}
 		}
 	})
 	return l
@@ -107,9 +109,10 @@ func (l *Leader) IsLoaded() bool { return l.isLoaded }
 
 // Step runs the timers and sends the commands that are due.
 func (l *Leader) Step(now time.Time) {
-	if !l.isLoaded || l.err != nil {
+	if !l.isLoaded || l.isFailing || l.err != nil {
 		return
 	}
+	l.saveNewProbers()
 	l.stepSchedule(now)
 	l.stepRequests(now)
 	if l.run != nil {
@@ -125,7 +128,7 @@ func (l *Leader) stepExecutor(now time.Time) {
 	var changes map[string][]byte
 	if l.run == nil {
 		l.fleet.StepIdle()
-	} else if executor := l.run.executor; executor != nil {
+	} else if executor := l.run.executor; executor != nil && l.run.state != sweepOver {
 		isOver := l.run.state == sweepSettling && l.run.isSettled(now)
 		executor.Step(now)
 		if changes, l.err = executor.TakeStateChanges(); l.err != nil {
@@ -149,5 +152,9 @@ func (l *Leader) stepExecutor(now time.Time) {
 		sendCommands(now)
 		return
 	}
-	l.startJob(&l.stateJobs, JobStore, func(ctx context.Context) error { return l.runtime.Store.SaveState(ctx, changes) }, sendCommands)
+	l.saveState(changes, sendCommands)
+}
+
+func (l *Leader) saveState(changes map[string][]byte, finish func(now time.Time)) {
+	l.startJob(&l.stateJobs, JobStore, func(ctx context.Context) error { return l.runtime.Store.SaveState(ctx, changes) }, finish)
 }

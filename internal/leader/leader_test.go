@@ -2,6 +2,7 @@ package leader
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -39,6 +40,30 @@ func TestObservationIsAcknowledgedOnlyOnceSaved(t *testing.T) {
 		require.Equal(t, saveError == nil, s.probers[0].hasAcknowledgement())
 		require.Equal(t, saveError, s.Err())
 	}
+}
+
+// conflictingStore has other content under the ID of each observation of p0.
+type conflictingStore struct{ Store }
+
+func (s conflictingStore) SaveObservation(ctx context.Context, observation *measurement.Observation) (measurement.ObservationID, error) {
+	if observation.Prober == "p0" {
+		return observation.ID() + "~2", nil
+	}
+	return s.Store.SaveObservation(ctx, observation)
+}
+
+func TestConflictingObservationIsNotCited(t *testing.T) {
+	s := startScriptedSweep(t)
+	s.runtime.Store, s.config.MinProbers = conflictingStore{s.runtime.Store}, 3 // the run keeps what it would give an executor
+	s.changeLeader()
+	s.connectProbers(0, "p0", "p1")
+	s.advanceTime(time.Second)
+	for _, p := range s.probers {
+		require.NoError(t, s.HandleReport(p, p.name, &control.Report{Observation: &measurement.Observation{Sweep: 1, Prober: p.name}}, s.now))
+	}
+	s.advanceTime(time.Second)
+	require.True(t, s.probers[0].hasAcknowledgement())
+	require.Equal(t, []*measurement.Observation{{Sweep: 1, Prober: "p1"}}, s.run.observations)
 }
 
 func TestReportsOutsideTheirSessionAreRejected(t *testing.T) {

@@ -2,13 +2,16 @@ package leader
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"gossipmap/internal/leader/execute"
+	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
-	"gossipmap/internal/sweep"
+	"gossipmap/internal/sweep/infer"
 	"gossipmap/internal/timing"
+	"gossipmap/protocol"
 	"gossipmap/snapshot"
 )
 
@@ -24,13 +27,20 @@ type savedSweep struct {
 func (r *sweepRun) loadSweep(now time.Time) {
 	r.runtime.Logger.Info("sweep started", "sweep", r.record.ID, "resumed", r.isResumed)
 	r.enterState(sweepLoading, now)
+	if r.record.Settings.AbsenceHorizon == 0 { // its batches have other ranks
+		r.refuseSweep(measurement.NewRefusal(measurement.RefusalSettings, "an earlier release started the sweep"), now)
+		return
+	}
 	saved, seed := savedSweep{config: execute.Config{Sweep: r.record, RestoreCount: r.runtime.RestoreCount}}, r.runtime.Random.Uint64()
 	r.startEngineJob(JobStore, func(ctx context.Context) (err error) {
 		if r.engine, err = r.runtime.NewEngine(saved.config.Sweep, r.loadWarmStart(ctx, saved.config.Sweep.WarmStart), seed); err != nil {
 			saved.refusal = measurement.NewRefusal(measurement.RefusalSettings, "%v", err)
 			return nil
 		}
-		return saved.load(ctx, r.runtime.Store, r.engine)
+		if err := saved.load(ctx, r.runtime.Store, r.engine); err != nil {
+			return err
+		}
+		return saved.prepare(ctx, r.runtime.Store, r.config.Preparer)
 	}, func(now time.Time) {
 		if saved.refusal != nil {
 			r.refuseSweep(saved.refusal, now)
@@ -68,7 +78,10 @@ func (s *savedSweep) load(ctx context.Context, store Store, engine Engine) (err 
 			config.RosterChanges, latestTime = append(config.RosterChanges, *event.Roster), clock.GetLater(latestTime, event.Roster.At)
 		case event.Result != nil:
 			config.LastResult, latestTime = event.Result.Batch.ID, clock.GetLater(latestTime, event.Result.Batch.CheckedAt)
+			config.LastHorizonBatch = slices.Max(append([]measurement.BatchID{config.LastHorizonBatch}, event.Result.Batch.HorizonBatches...))
 			countResult(&config.Sweep, event.Result)
+		case event.Calibration != nil:
+			config.Calibrations, latestTime = append(config.Calibrations, event.Calibration), clock.GetLater(latestTime, event.Calibration.At)
 		case event.Instant != nil:
 			latestTime = clock.GetLater(latestTime, *event.Instant)
 		}
@@ -89,6 +102,29 @@ func (s *savedSweep) load(ctx context.Context, store Store, engine Engine) (err 
 	return nil
 }
 
+// prepare loads the peer protocol's preparation of the sweep, or makes and saves it.
+func (s *savedSweep) prepare(ctx context.Context, store Store, preparer protocol.Preparer) (err error) {
+	var saved struct {
+		Sweep measurement.SweepID
+		protocol.Preparation
+	}
+	if err := state.DecodeValue(s.config.State, state.PreparationKey, &saved); err != nil || preparer == nil {
+		return err
+	}
+	if saved.Sweep != s.config.Sweep.ID {
+		if saved.Preparation, err = preparer.PrepareSweep(ctx); err != nil {
+			s.refusal = measurement.NewRefusal(measurement.RefusalPreparation, "%v", err)
+			return ctx.Err()
+		}
+	}
+	saved.Sweep, s.config.Preparation = s.config.Sweep.ID, saved.Preparation
+	changes, err := state.Changes{state.PreparationKey: saved}.TakeEncoded()
+	if err != nil {
+		return err
+	}
+	return store.SaveState(ctx, changes)
+}
+
 func countResult(record *measurement.Sweep, result *measurement.Result) {
 	record.BatchCount++
 	record.LayerCount += len(result.Batch.Layers)
@@ -107,9 +143,10 @@ func (r *sweepRun) awaitProbers(now time.Time) {
 	if r.isResumed {
 		_, clusterTimes := r.fleet.ListTimes(r.record.ID, now)
 		clusterTime := clock.GetMedian(clusterTimes, r.estimateWallTime(now))
-		r.anchor = clock.Anchor{Local: now, Cluster: clock.GetLater(clusterTime, config.Anchor.Cluster.Add(sweep.GuardGap))}
+		r.anchor = clock.Anchor{Local: now, Cluster: clock.GetLater(clusterTime, config.Anchor.Cluster.Add(infer.InstantGuard))}
 	}
 	config.Fleet, config.Anchor, config.PredecessorStoppedAt = r.fleet, r.anchor, r.executorStoppedAt
+	config.Logger, config.NewClusterID = r.runtime.Logger, max(1, r.runtime.Random.Uint32())
 	if r.executor, r.err = execute.New(config, now); r.err != nil {
 		return
 	}

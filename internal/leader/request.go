@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/serve/status"
 	"gossipmap/internal/settings"
@@ -110,11 +111,12 @@ func (l *Leader) SetProberDrained(name string, isDrained bool, now time.Time, re
 		reply(fmt.Errorf("%w: %q", status.ErrUnknownProber, name))
 		return
 	}
-	changes := map[string][]byte{drainedKeyPrefix + name: nil}
+	changes := map[string][]byte{state.DrainedPrefix + name: nil}
 	if isDrained {
-		changes[drainedKeyPrefix+name] = []byte{1}
+		changes[state.DrainedPrefix+name], changes[state.ProberPrefix+name] = []byte{1}, nil
+		delete(l.savedProbers, name)
 	}
-	l.startJob(&l.stateJobs, JobStore, func(ctx context.Context) error { return l.runtime.Store.SaveState(ctx, changes) }, func(time.Time) {
+	l.saveState(changes, func(time.Time) {
 		l.fleet.Drained[name] = isDrained
 		reply(nil)
 	})

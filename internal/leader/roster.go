@@ -81,7 +81,7 @@ func (r *sweepRun) checkRosterChange(change measurement.RosterChange, readError 
 func (r *sweepRun) saveRosterChange(change measurement.RosterChange, now time.Time) {
 	// A peer that is still connected still relays, also on exclusive channels, so it keeps its roles.
 	unlistedCount := len(change.Left)
-	change.Left = slices.DeleteFunc(change.Left, func(peer measurement.PeerIndex) bool { return !r.executor.IsLost(peer, now) })
+	change.Left = slices.DeleteFunc(change.Left, func(peer measurement.PeerIndex) bool { return !r.executor.GetPlacement().IsLost(peer, now) })
 	if len(change.Left) == unlistedCount {
 		r.directory.unapplied = nil
 	}
@@ -92,6 +92,6 @@ func (r *sweepRun) saveRosterChange(change measurement.RosterChange, now time.Ti
 	r.saveEvent(measurement.Event{Roster: &change}, func(now time.Time) {
 		r.roster.Apply(change)
 		r.peerCount, r.directory.isBusy = r.roster.CountListed(), false
-		r.executor.ApplyRosterChange(change, now)
+		r.executor.ApplyRosterChange(change)
 	})
 }

@@ -123,6 +123,14 @@ func (r *sweepRun) endSweep(outcome measurement.Outcome, cause *measurement.Refu
 			r.enterState(sweepOver, now)
 		}
 		r.reportOutcome(record)
+		if preparer := r.config.Preparer; preparer != nil && r.executor != nil {
+			r.startJob(nil, JobNetwork, func(ctx context.Context) error {
+				if err := preparer.FinishSweep(ctx); err != nil {
+					r.runtime.Logger.Warn("the peer protocol could not finish the sweep", "sweep", record.ID, "error", err)
+				}
+				return nil
+			}, nil)
+		}
 		for _, reply := range r.outcomeWaiters {
 			reply(true)
 		}

@@ -76,11 +76,14 @@ func (l *Leader) stepSchedule(now time.Time) {
 		return
 	}
 	var history []measurement.Sweep
+	var isPaused bool
 	l.startJob(&l.recordJobs, JobStore, func(ctx context.Context) (err error) {
-		history, err = l.runtime.Store.ListSweeps(ctx)
+		if isPaused, err = l.runtime.Store.IsSchedulePaused(ctx); err == nil && !isPaused {
+			history, err = l.runtime.Store.ListSweeps(ctx)
+		}
 		return err
 	}, func(now time.Time) {
-		if l.run == nil && len(l.requests) == 0 {
+		if !isPaused && l.run == nil && len(l.requests) == 0 {
 			l.followSchedule(history, now)
 		}
 	})

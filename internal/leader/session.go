@@ -4,13 +4,41 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"gossipmap/internal/control"
+	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
 )
 
 var errSessionClosed = errors.New("the connection has no open session")
+
+// restoreFleet makes the probers of earlier terms known, so that the status lists a dead one.
+func (l *Leader) restoreFleet(saved map[string][]byte) {
+	for _, key := range slices.Sorted(maps.Keys(saved)) {
+		if name, found := strings.CutPrefix(key, state.DrainedPrefix); found {
+			l.fleet.Drained[name] = true
+		} else if name, found := strings.CutPrefix(key, state.ProberPrefix); found {
+			l.fleet.AddProber(control.Hello{Name: name, Region: string(saved[key])})
+			l.savedProbers[name] = true
+		}
+	}
+}
+
+func (l *Leader) saveNewProbers() {
+	changes := map[string][]byte{}
+	for _, prober := range l.fleet.Probers {
+		if !l.savedProbers[prober.Name] && !l.fleet.Drained[prober.Name] {
+			changes[state.ProberPrefix+prober.Name], l.savedProbers[prober.Name] = []byte(prober.Region), true
+		}
+	}
+	if len(changes) > 0 {
+		l.saveState(changes, nil)
+	}
+}
 
 // OpenSession registers a prober's connection, and closes any earlier one.
 func (l *Leader) OpenSession(session control.Sender, hello control.Hello, now time.Time) error {

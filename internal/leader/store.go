@@ -21,6 +21,8 @@ type Store interface {
 	ListSweeps(ctx context.Context) ([]measurement.Sweep, error)
 	// GetLatestSweep asks a quorum. It returns the zero value if there is no sweep.
 	GetLatestSweep(ctx context.Context) (measurement.Sweep, error)
+	// IsSchedulePaused reports whether no client has requested a sweep since a restore.
+	IsSchedulePaused(ctx context.Context) (bool, error)
 	Prune(ctx context.Context, before time.Time) error
 
 	AppendEvent(ctx context.Context, id measurement.SweepID, event measurement.Event) error

@@ -6,6 +6,7 @@
 package measurement
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -19,6 +20,9 @@ type LayerMask uint32
 
 // Contains reports whether the mask includes layerIndex.
 func (m LayerMask) Contains(layerIndex int) bool { return m>>layerIndex&1 != 0 }
+
+// Count returns the number of layers in the mask.
+func (m LayerMask) Count() int { return bits.OnesCount32(uint32(m)) }
 
 // Probe is a directed pair: Source's marker is expected to reach Sink.
 type Probe struct {
@@ -67,6 +71,8 @@ type Constraints struct {
 	// SinkRoleLimits, unless nil, replaces Shape.SinkRoleLimit for each peer. A plan with n
 	// layers fewer than Shape.LayerCount may give every peer n more sink roles.
 	SinkRoleLimits []uint8
+	// SinkRoleCap, unless 0, limits the sink roles of a peer whatever the number of layers.
+	SinkRoleCap int
 	// NonSinks lists the peers that may take any role but that of a sink.
 	NonSinks []PeerIndex
 	// ExclusiveIn estimates the time from this batch's release to the first exclusive release.

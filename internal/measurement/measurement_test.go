@@ -18,7 +18,7 @@ func TestOnlyAMarkerReplacesADecoyOfNoHigherLevel(t *testing.T) {
 	for _, level := range []uint8{0, 1, 2, 128, 254, 255} {
 		versions = append(versions, version{RoleBlocker, level}, version{RoleSource, level}, version{RoleSink, level})
 	}
-	for _, percent := range []int{1, 2, 3, 10, 15, 99, 100, 10_000} {
+	for _, percent := range []int{1, 2, 3, 10, 15, 99, 100, 1000} {
 		rules := gossip.Rules{ReplaceBumpPercent: percent}
 		for _, arriving := range versions {
 			for _, held := range versions {

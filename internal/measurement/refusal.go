@@ -13,6 +13,9 @@ const (
 	RefusalWindow         RefusalCode = "window_exceeded"
 	RefusalMissedSchedule RefusalCode = "missed_schedule"
 	RefusalSettings       RefusalCode = "invalid_settings"
+	RefusalCost           RefusalCode = "cost_limit"
+	RefusalSize           RefusalCode = "record_too_large"
+	RefusalPreparation    RefusalCode = "preparation_failed"
 	RefusalEvidence       RefusalCode = "insufficient_evidence"
 )
 

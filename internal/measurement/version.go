@@ -17,26 +17,27 @@ const (
 )
 
 const (
-	levelCount = 256
-	// baseRank is the rank of a decoy at level 0. All levels together span half of
-	// the replacement bump, and adjacent ones differ even at a bump of 1%.
-	baseRank = 2 * 100 * levelCount
+	// MarkerRank is the rank of a marker at level 0. All levels together span less than 1%
+	// of it, and adjacent decoys differ at any bump up to 1,000%.
+	MarkerRank = 1 << 20
+	levelStep  = 16
+	// BlockerRank is above that of every decoy, and replaces none.
+	BlockerRank = MarkerRank - levelStep
 	// tagLength holds the peer index, the channel and the sequence.
 	tagLength = 4 + 8 + 4
 )
 
-// Rank returns the rank of the role's version. A marker replaces a decoy of the
-// same or a lower level, and no other replacement is possible.
+// Rank returns the rank of the role's version at a peer with the given rules. A marker
+// replaces a decoy of the same or a lower level, and nothing else replaces a peer's own version.
 func (r Role) Rank(rules gossip.Rules, level uint8) uint32 {
-	bump := uint64(rules.ReplaceBumpPercent)
-	decoyRank := baseRank + uint64(level)*bump
+	markerRank := MarkerRank + levelStep*uint32(level)
 	switch r {
 	case RoleSource:
-		return uint32((decoyRank*(100+bump) + 99) / 100)
+		return markerRank
 	case RoleSink:
-		return uint32(decoyRank)
+		return markerRank * 100 / uint32(100+rules.ReplaceBumpPercent)
 	default:
-		return uint32(baseRank + levelCount*bump)
+		return BlockerRank
 	}
 }
 
@@ -49,18 +50,23 @@ type Slot struct {
 
 // NewRelease returns the message that makes peers relay what is staged in the slot.
 func (s Slot) NewRelease() gossip.Message {
-	return gossip.Message{Channel: s.Channel, Sequence: s.ReleaseSequence, Rank: baseRank}
+	return gossip.Message{Channel: s.Channel, Sequence: s.ReleaseSequence, Rank: BlockerRank}
 }
 
 // NewVersion returns the version that peer holds in one layer. No other version has its tag.
 func (s Slot) NewVersion(rules gossip.Rules, layerIndex int, peer PeerIndex, role Role, level uint8) gossip.Message {
+	return s.NewRankedVersion(layerIndex, peer, role.Rank(rules, level))
+}
+
+// NewRankedVersion is NewVersion for a known rank.
+func (s Slot) NewRankedVersion(layerIndex int, peer PeerIndex, rank uint32) gossip.Message {
 	sequence := s.ReleaseSequence + 1 + uint32(layerIndex)
 	var data [tagLength]byte
 	binary.BigEndian.PutUint32(data[:], uint32(peer))
 	binary.BigEndian.PutUint64(data[4:], s.Channel)
 	binary.BigEndian.PutUint32(data[4+8:], sequence)
 	tag, _ := gossip.NewTag(data[:]) // tagLength is within MaxTagLength
-	return gossip.Message{Channel: s.Channel, Sequence: sequence, Rank: role.Rank(rules, level), Tag: tag}
+	return gossip.Message{Channel: s.Channel, Sequence: sequence, Rank: rank, Tag: tag}
 }
 
 // ParseVersionOwner returns the peer for which NewVersion created message.

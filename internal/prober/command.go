@@ -3,25 +3,32 @@ package prober
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
+	"gossipmap/gossip"
 	"gossipmap/internal/control"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/timing"
 )
 
 func (p *Prober) applyCommand(command *control.Command) {
 	if command.Scope != nil {
 		p.applyScope(*command.Scope)
 	}
+	for _, assignment := range command.Assignments {
+		if p.peersByIndex[assignment.Peer] == nil {
+			peer := &peerConnection{prober: p, index: assignment.Peer, entry: assignment.Entry, isAssigned: true}
+			p.peers, p.peersByIndex[peer.index] = append(p.peers, peer), peer
+		}
+		p.peersByIndex[assignment.Peer].isAssigned = true
+	}
 	if command.Shard != nil {
 		p.applyShard(command.Shard)
 	}
 	for _, watch := range command.Watches {
-		if p.findBatch(watch.Batch) == nil {
-			p.batches = append(p.batches, newBatchRecorder(watch, p.scope.Rules, p.Runtime.ReadClock()))
-			p.indexVersions(p.findBatch(watch.Batch))
-		}
+		p.applyWatch(watch)
 	}
 	for _, grant := range command.Grants {
 		p.applyGrant(grant)
@@ -40,68 +47,57 @@ func (p *Prober) applyScope(scope control.Scope) {
 			peer.disconnect()
 		}
 		clear(p.peersByIndex)
-		p.peers, p.usable = nil, bitset.New(0)
+		clear(p.windows) // the leader waits for the credits of an earlier sweep
+		p.peers, p.writes, p.usable, p.updates = nil, nil, bitset.New(0), updateLog{}
+		if p.Configurer != nil && scope.Sweep != 0 {
+			p.logProtocolError(p.Configurer.ConfigureSweep(scope.Parameters))
+		}
 	}
+	now := p.Runtime.ReadClock()
 	p.scope = scope
-	p.batches = slices.DeleteFunc(p.batches, func(batch *batchRecorder) bool { return !slices.Contains(scope.Batches, batch.Batch) })
-	p.updates.retainBatches(scope.Batches)
+	p.batches = slices.DeleteFunc(p.batches, func(batch *batchRecorder) bool { return !slices.Contains(scope.Batches, batch.id) })
+	p.updates.discardInactive(scope.Batches, now)
+	maps.DeleteFunc(p.usedGrants, func(_ control.GrantID, deadline time.Duration) bool { return now-deadline > timing.GrantLifetime })
 }
 
-func (p *Prober) applyShard(shard *control.Shard) {
+func (p *Prober) applyShard(shard *bitset.BitSet) {
 	for _, peer := range p.peers {
-		if _, assigned := shard.Peers[peer.index]; !assigned && peer.assigned {
-			peer.assigned, peer.lastBatch = false, nil
-			if len(p.batches) > 0 {
+		if peer.isAssigned && !shard.Test(uint(peer.index)) {
+			if peer.isAssigned, peer.lastBatch = false, nil; len(p.batches) > 0 {
 				peer.lastBatch = p.batches[len(p.batches)-1]
 			}
 		}
 	}
-	for _, index := range slices.Sorted(maps.Keys(shard.Peers)) {
-		if p.peersByIndex[index] == nil {
-			p.peersByIndex[index] = &peerConnection{prober: p, index: index}
-			p.peers = append(p.peers, p.peersByIndex[index])
-		}
-		peer := p.peersByIndex[index]
-		peer.entry, peer.assigned = shard.Peers[index], true
-	}
 	p.maintainPeers(p.Runtime.ReadClock())
 }
 
-func (p *Prober) applyGrant(grant *control.Grant) {
-	batch := p.findBatch(grant.Batch)
-	if batch == nil || slices.Contains(batch.usedGrants, grant.ID) {
-		return
+func (p *Prober) applyWatch(watch *control.Watch) {
+	batch := p.findBatch(watch.Batch)
+	if batch == nil {
+		batch = newBatchRecorder(watch, p.Runtime.ReadClock())
+		p.batches = append(p.batches, batch)
 	}
-	batch.usedGrants = append(batch.usedGrants, grant.ID)
-	for _, write := range grant.Writes {
-		messages, query := batch.buildRequest(write)
-		peer := p.peersByIndex[write.Peer]
-		if peer != nil && p.Runtime.ReadClock() < grant.Deadline && peer.sendRequest(batch, grant.ID, messages, query) {
-			p.Statistics.MessageCount += len(messages)
-		} else {
-			p.updates.addEvent(control.UpdateFailed, grant.Batch, grant.ID, p.Runtime.ReadClock(), write.Peer)
+	for index, peer := range watch.Peers {
+		batch.ranks[peer] = watch.Ranks[index*watch.LayerCount:][:watch.LayerCount]
+	}
+	if p.Indexer != nil {
+		versions := []gossip.Message{batch.NewRelease()}
+		for _, peer := range watch.Peers {
+			versions = append(versions, batch.appendVersions(nil, peer)[1:]...)
 		}
+		p.logProtocolError(p.Indexer.IndexVersions(batch.Channel, versions))
 	}
 }
 
-func (p *Prober) applyCheck(check control.Check) {
-	batch := p.findBatch(check.Batch)
-	if batch == nil || batch.checkedAt != 0 {
-		return
-	}
-	batch.Check, batch.checkedAt = check, p.Runtime.ReadClock()
-	for _, peer := range p.peers {
-		if peer.sendRequest(batch, 0, nil, batch.listVersions(peer.index)) {
-			batch.unansweredCount++
-		}
+func (p *Prober) logProtocolError(err error) {
+	if err != nil {
+		p.Logger.Error("the peer protocol cannot represent the sweep's messages", "error", err)
 	}
 }
 
 func (p *Prober) findBatch(id measurement.BatchID) *batchRecorder {
-	for _, batch := range p.batches {
-		if batch.Batch == id {
-			return batch
-		}
+	if index := slices.IndexFunc(p.batches, func(batch *batchRecorder) bool { return batch.id == id }); index >= 0 {
+		return p.batches[index]
 	}
 	return nil
 }

@@ -34,6 +34,9 @@ type Runtime interface {
 	DialPeer(entry gossip.DirectoryEntry, stream *Stream)
 	// SpoolObservation starts to store observation. The runtime then passes it to SubmitObservation.
 	SpoolObservation(observation *measurement.Observation)
+	// QueryReceipts starts protocol.ReceiptQuerier.QueryReceipts. handleResult is a later
+	// event of the core, and gets nil after a failure.
+	QueryReceipts(connection protocol.Connection, own gossip.Message, others []gossip.Message, handleResult func([]bool))
 	// RemoveObservation starts to delete a spooled observation.
 	RemoveObservation(id measurement.ObservationID)
 }
@@ -42,9 +45,10 @@ type Runtime interface {
 type Config struct {
 	Hello   control.Hello
 	Runtime Runtime
-	// Indexer is nil unless the peer protocol needs one.
-	Indexer protocol.VersionIndexer
-	Logger  *slog.Logger
+	// Indexer and Configurer are nil unless the peer protocol needs them.
+	Configurer protocol.SweepConfigurer
+	Indexer    protocol.VersionIndexer
+	Logger     *slog.Logger
 }
 
 // Statistics are the values behind a prober's metrics.
@@ -70,17 +74,30 @@ type Prober struct {
 	// usable holds the peers that were usable at the last maintenance. It is immutable.
 	usable            *bitset.BitSet
 	nextMaintenanceAt time.Duration
-	// streamCount numbers the connections of this incarnation, of which dialCount are opening.
-	streamCount    uint32
-	dialCount      int
-	batches        []*batchRecorder
-	updates        updateLog
+	// streamCount numbers the connections of this incarnation.
+	streamCount uint32
+	batches     []*batchRecorder
+	updates     updateLog
+	// writes wait for their time or their credits. usedGrants holds the deadline of each grant.
+	writes     []*write
+	usedGrants map[control.GrantID]time.Duration
+	// windows outlast the connections, and even the shard membership, of their peers.
+	windows map[measurement.PeerIndex]*creditWindow
+	// dialErrors is immutable.
+	dialErrors     map[string]int
+	foreignChannel uint64
+	// queryBuffer is reused for each request.
+	queryBuffer    []gossip.Message
 	unacknowledged []*measurement.Observation
 }
 
 // New returns a prober without a session.
 func New(config Config) *Prober {
-	return &Prober{Config: config, peersByIndex: map[measurement.PeerIndex]*peerConnection{}}
+	config.Hello.NeedsAllRanks = config.Indexer != nil
+	return &Prober{
+		Config: config, peersByIndex: map[measurement.PeerIndex]*peerConnection{},
+		usedGrants: map[control.GrantID]time.Duration{}, windows: map[measurement.PeerIndex]*creditWindow{},
+	}
 }
 
 // HandleTick must be called every timing.ProberTick. lag is the lateness of the call.
@@ -90,6 +107,7 @@ func (p *Prober) HandleTick(lag time.Duration) {
 	if now >= p.nextMaintenanceAt {
 		p.maintainPeers(now)
 	}
+	p.advanceWrites(now)
 	for _, batch := range p.batches {
 		if batch.isComplete(now) {
 			p.Runtime.SpoolObservation(batch.buildObservation(p.Hello, p.scope))

@@ -7,145 +7,167 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/control"
-	"gossipmap/internal/leader/budget"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/timing"
 )
 
+type recorderState uint8
+
+const (
+	recorderWatching recorderState = iota
+	recorderChecking
+	// recorderSubmitted still reports late hits to the leader.
+	recorderSubmitted
+)
+
 // batchRecorder collects the observation of one batch.
 type batchRecorder struct {
-	*control.Watch
-	rules      gossip.Rules
+	measurement.Slot
+	id         measurement.BatchID
+	layerCount int
+	ranks      map[measurement.PeerIndex][]uint32
+	state      recorderState
 	epoch      time.Duration
-	usedGrants []budget.GrantID
 	traces     map[measurement.PeerIndex]*peerTrace
-	// checkedAt is when the check started, or 0.
+
+	check     control.Check
 	checkedAt time.Duration
-	Check     control.Check
 	// unansweredCount is the number of the check's queries that await an answer.
 	unansweredCount int
-	submitted       bool
+	horizons        []measurement.HorizonRecord
+
+	receipts       *measurement.ReceiptPlan
+	receiptPeers   []measurement.PeerIndex
+	receiptRecords []measurement.ReceiptRecord
 }
 
 // peerTrace is what one connection has shown.
 type peerTrace struct {
 	measurement.PeerRecord
-	hits      []measurement.Hit
-	hitLayers measurement.LayerMask
+	hits                              []measurement.Hit
+	hitLayers, inexactHitLayers       measurement.LayerMask
+	isEchoInexact, isRoundTripInexact bool
 }
 
-// newBatchRecorder starts to record the batch of watch at the clock reading now.
-func newBatchRecorder(watch *control.Watch, rules gossip.Rules, now time.Duration) *batchRecorder {
-	return &batchRecorder{Watch: watch, rules: rules, epoch: now, traces: map[measurement.PeerIndex]*peerTrace{}}
+func newBatchRecorder(watch *control.Watch, now time.Duration) *batchRecorder {
+	return &batchRecorder{
+		Slot: watch.Slot, id: watch.Batch, layerCount: watch.LayerCount, receipts: watch.Receipts, epoch: now,
+		ranks:  make(map[measurement.PeerIndex][]uint32, len(watch.Peers)),
+		traces: make(map[measurement.PeerIndex]*peerTrace, len(watch.Peers)),
+	}
 }
 
-// listVersions returns the release and then the version of peer in each layer.
-func (b *batchRecorder) listVersions(peer measurement.PeerIndex) []gossip.Message {
-	versions := append(make([]gossip.Message, 0, 1+len(b.Layers)), b.NewRelease())
-	for layerIndex := range b.Layers {
-		role, level := b.GetRole(layerIndex, peer), b.GetLevel(layerIndex, peer)
-		versions = append(versions, b.NewVersion(b.rules, layerIndex, peer, role, level))
+func (b *batchRecorder) hasPeer(peer measurement.PeerIndex) bool {
+	return len(b.ranks[peer]) == b.layerCount
+}
+
+// appendVersions appends the release and then the version of peer in each layer.
+func (b *batchRecorder) appendVersions(versions []gossip.Message, peer measurement.PeerIndex) []gossip.Message {
+	versions = append(versions, b.NewRelease())
+	for layerIndex, rank := range b.ranks[peer] {
+		versions = append(versions, b.NewRankedVersion(layerIndex, peer, rank))
 	}
 	return versions
 }
 
-// buildRequest returns the messages of write and the query that confirms them.
-func (b *batchRecorder) buildRequest(write control.Write) (messages, query []gossip.Message) {
-	messages, query = make([]gossip.Message, 0, write.CountMessages()), b.listVersions(write.Peer)
-	for layerIndex, version := range query[1:] {
-		if write.Layers.Contains(layerIndex) {
-			messages = append(messages, version)
+// listMessages returns the messages of write, its decoys after the other versions. A partly
+// staged peer copies decoys from a neighbor, and must not hold its own too.
+func (b *batchRecorder) listMessages(write control.Write) []gossip.Message {
+	messages := make([]gossip.Message, 0, write.Layers.Count())
+	for _, isDecoy := range []bool{false, true} {
+		for layerIndex, rank := range b.ranks[write.Peer] {
+			if write.Layers.Contains(layerIndex) && (rank < measurement.BlockerRank) == isDecoy {
+				messages = append(messages, b.NewRankedVersion(layerIndex, write.Peer, rank))
+			}
 		}
 	}
 	if write.Release {
-		messages = append(messages, query[0])
+		messages = append(messages, b.NewRelease())
 	}
-	return messages, query
+	return messages
 }
 
-// getTrace returns the trace of peer. An observation has the times of one
+// getTrace returns the trace of stream's peer. An observation has the times of one
 // connection per peer, so a later connection gets a trace that is discarded.
-func (b *batchRecorder) getTrace(peer measurement.PeerIndex, connection uint32) *peerTrace {
-	trace := b.traces[peer]
+func (b *batchRecorder) getTrace(stream *Stream) *peerTrace {
+	trace := b.traces[stream.peer.index]
 	if trace == nil {
-		trace = &peerTrace{PeerRecord: measurement.PeerRecord{Peer: peer, Connection: connection}}
-		b.traces[peer] = trace
+		trace = &peerTrace{PeerRecord: measurement.PeerRecord{Peer: stream.peer.index, Connection: stream.number}}
+		b.traces[trace.Peer] = trace
 	}
-	if trace.Connection != connection {
+	if trace.Connection != stream.number {
 		return &peerTrace{}
 	}
 	return trace
 }
 
-// recordEcho reports whether messages contain the peer's first relay of the
-// release, and returns their new hits. It ignores unplanned versions.
-func (b *batchRecorder) recordEcho(peer measurement.PeerIndex, connection uint32, messages []gossip.Message, at time.Duration) (released bool, hits []measurement.Probe) {
-	offset := max(1, measurement.Microseconds((at - b.epoch).Microseconds()))
-	for index := range messages {
-		message := &messages[index]
-		layerIndex := int(message.Sequence) - int(b.ReleaseSequence) - 1 // -1 is the release
-		if message.Channel != b.Channel || layerIndex < -1 || layerIndex >= len(b.Layers) {
-			continue
-		}
-		trace := b.getTrace(peer, connection)
-		if layerIndex >= 0 {
-			owner, ok := measurement.ParseVersionOwner(message)
-			if !ok {
-				continue
-			}
-			if owner != peer {
-				if b.GetRole(layerIndex, owner) == measurement.RoleSource && !trace.hitLayers.Contains(layerIndex) {
-					trace.hits = append(trace.hits, measurement.Hit{Peer: peer, Source: owner, Layer: uint8(layerIndex), At: offset})
-					trace.hitLayers |= 1 << layerIndex
-					hits = append(hits, measurement.Probe{Source: owner, Sink: peer})
-				}
-				continue
-			}
-			trace.Echoed |= 1 << layerIndex
-		}
-		if trace.EchoAt == 0 {
-			trace.EchoAt, released = offset, true
-		}
+// recordEcho records one relayed message of the batch's channel, and reports what is new in it.
+func (b *batchRecorder) recordEcho(stream *Stream, message *gossip.Message, received Timestamp) {
+	layerIndex := int(message.Sequence) - int(b.ReleaseSequence) - 1 // -1 is the release
+	if layerIndex < -1 || layerIndex >= b.layerCount {
+		return
 	}
-	return released, hits
-}
-
-// recordCheckAnswer records the answer to a query for listVersions. A version
-// counts only if the peer holds the release too, because a proof needs it to be
-// shown after the release.
-func (b *batchRecorder) recordCheckAnswer(peer measurement.PeerIndex, connection uint32, held []bool, roundTrip time.Duration) {
-	b.unansweredCount--
-	trace := b.getTrace(peer, connection)
-	trace.RoundTrip = max(1, measurement.Microseconds(roundTrip.Microseconds()))
-	for layerIndex, isHeld := range held[1:] {
-		if isHeld && held[0] {
-			trace.Held |= 1 << layerIndex
+	peer, updates, trace := stream.peer.index, &stream.peer.prober.updates, b.getTrace(stream)
+	offset := max(1, measurement.Microseconds((received.At - b.epoch).Microseconds()))
+	switch owner, hasOwner := measurement.ParseVersionOwner(message); {
+	case layerIndex < 0:
+	case hasOwner && owner == peer:
+		trace.Echoed |= 1 << layerIndex
+	case hasOwner && message.Rank >= measurement.MarkerRank && !trace.hitLayers.Contains(layerIndex):
+		trace.hits = append(trace.hits, measurement.Hit{Peer: peer, Source: owner, Layer: uint8(layerIndex), At: offset})
+		if trace.hitLayers |= 1 << layerIndex; received.IsUpperBound {
+			trace.inexactHitLayers |= 1 << layerIndex
 		}
+		update := updates.addEvent(control.UpdateHit, b.id, 0, received.At)
+		update.Hits = append(update.Hits, control.Hit{
+			Probe: measurement.Probe{Source: owner, Sink: peer}, Layer: uint8(layerIndex), WasStalled: stream.wasStalled(received.At),
+		})
+		return
+	default:
+		return
+	}
+	if trace.EchoAt == 0 {
+		trace.EchoAt, trace.isEchoInexact = offset, received.IsUpperBound
+		updates.addEvent(control.UpdateReleased, b.id, 0, received.At, peer)
 	}
 }
 
 // isComplete reports whether the observation is due.
 func (b *batchRecorder) isComplete(now time.Duration) bool {
-	return b.checkedAt != 0 && !b.submitted && (b.unansweredCount == 0 || now-b.checkedAt > timing.AnswerTimeout)
+	return b.state == recorderChecking && (b.unansweredCount == 0 || now-b.checkedAt > timing.AnswerTimeout)
 }
 
 // buildObservation returns what was recorded, and marks the batch as submitted.
 func (b *batchRecorder) buildObservation(hello control.Hello, scope control.Scope) *measurement.Observation {
-	b.submitted = true
-	observation := &measurement.Observation{
-		Sweep: scope.Sweep, Batch: b.Batch, Prober: hello.Name, Incarnation: hello.Incarnation,
-		Epoch: b.epoch, EpochTime: scope.ClockOrigin.Add(b.epoch),
+	b.state = recorderSubmitted
+	o := &measurement.Observation{
+		Sweep: scope.Sweep, Batch: b.id, Prober: hello.Name, Incarnation: hello.Incarnation,
+		Epoch: b.epoch, EpochTime: scope.ClockOrigin.Add(b.epoch), Horizons: b.horizons, Receipts: b.receiptRecords,
 	}
 	for _, peer := range slices.Sorted(maps.Keys(b.traces)) {
-		if int(peer) >= b.Check.PeerCount {
-			break
-		}
-		trace := b.traces[peer]
-		observation.Peers = append(observation.Peers, trace.PeerRecord)
-		for _, hit := range trace.hits {
-			hit.BeforeCheck = b.epoch+(hit.At+1).Duration() <= b.Check.Cutoff // At is rounded down
-			observation.Hits = append(observation.Hits, hit)
+		if int(peer) < b.check.PeerCount {
+			b.appendTrace(o, b.traces[peer])
 		}
 	}
-	return observation
+	return o
+}
+
+func (b *batchRecorder) appendTrace(o *measurement.Observation, trace *peerTrace) {
+	if trace.isEchoInexact {
+		o.InexactEchoes = append(o.InexactEchoes, int32(len(o.Peers)))
+	}
+	if trace.isRoundTripInexact {
+		o.InexactRoundTrips = append(o.InexactRoundTrips, int32(len(o.Peers)))
+	}
+	o.Peers = append(o.Peers, trace.PeerRecord)
+	for _, hit := range trace.hits {
+		if int(hit.Source) >= b.check.PeerCount { // peers choose what they echo
+			continue
+		}
+		if trace.inexactHitLayers.Contains(int(hit.Layer)) {
+			o.InexactHits = append(o.InexactHits, int32(len(o.Hits)))
+		}
+		hit.BeforeCheck = b.epoch+(hit.At+1).Duration() <= b.check.Cutoff // At is rounded down
+		o.Hits = append(o.Hits, hit)
+	}
 }

@@ -3,6 +3,7 @@ package prober
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -20,6 +21,7 @@ type session struct {
 	commandSentAt, commandReceivedAt time.Duration
 	nextHeartbeatAt                  time.Duration
 	reportedUsable                   *bitset.BitSet
+	reportedDialErrors               map[string]int
 }
 
 // HandleCommand applies a command that arrived on the connection of sender. After an
@@ -100,6 +102,10 @@ func (p *Prober) sendHeartbeat(now time.Duration) {
 	if !p.usable.Equal(s.reportedUsable) {
 		heartbeat.Usable, s.reportedUsable = p.usable, p.usable
 	}
+	if !maps.Equal(p.dialErrors, s.reportedDialErrors) {
+		heartbeat.DialErrors, s.reportedDialErrors = new(p.dialErrors), p.dialErrors
+	}
+	heartbeat.ForeignChannel, p.foreignChannel = p.foreignChannel, 0
 	s.nextHeartbeatAt = now + timing.HeartbeatInterval
 	s.sender.Send(&control.Report{Heartbeat: heartbeat})
 }

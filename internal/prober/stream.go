@@ -4,21 +4,38 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"gossipmap/gossip"
-	"gossipmap/internal/control"
-	"gossipmap/internal/leader/budget"
 	"gossipmap/protocol"
 )
 
-// request is an unanswered query: a keepalive if batch is nil, otherwise a
-// granted write, or the check if grant is 0.
-type request struct {
-	id     uint32
-	batch  *batchRecorder
-	grant  budget.GrantID
-	sentAt time.Duration
+// stallTime is the age of an unanswered query at which its connection counts as stalled.
+const stallTime = 1500 * time.Millisecond
+
+// Timestamp is a protocol.Timestamp on the prober's clock.
+type Timestamp struct {
+	At           time.Duration
+	IsUpperBound bool
+}
+
+// request is the purpose of a query. At most one of its methods is called for each query.
+type request interface {
+	handleAnswer(stream *Stream, held []bool, roundTrip time.Duration, received Timestamp)
+	handleLoss(isClosedByPeer bool)
+}
+
+type keepalive struct{}
+
+func (keepalive) handleAnswer(*Stream, []bool, time.Duration, Timestamp) {}
+func (keepalive) handleLoss(bool)                                        {}
+
+type pendingQuery struct {
+	request
+	id           uint32
+	versionCount int
+	sentAt       time.Duration
 }
 
 // Stream is one connection to a peer. It ignores events once it is no longer the peer's
@@ -29,89 +46,112 @@ type Stream struct {
 	// connection is nil during the dial.
 	connection   protocol.Connection
 	requestCount uint32
-	pending      []request
+	pending      []pendingQuery
 	answerTimes  []time.Duration
 	lastSentAt   time.Duration
 	// waitTime is how long requests have been pending without an answer.
 	waitTime time.Duration
-}
-
-func newStream(peer *peerConnection) *Stream {
-	p := peer.prober
-	p.streamCount++
-	p.dialCount++
-	return &Stream{peer: peer, number: p.streamCount, lastSentAt: p.Runtime.ReadClock()}
+	// backlogUntil covers the frames that arrive behind the answer to a stalled query.
+	backlogUntil time.Duration
 }
 
 func (s *Stream) isCurrent() bool { return s.peer.stream == s }
 
+// canQuery reports whether one more request stays within the peer's limit on queries.
+func (s *Stream) canQuery(now time.Duration) bool {
+	s.answerTimes = slices.DeleteFunc(s.answerTimes, func(at time.Duration) bool { return now-at > gossip.FloodWindow })
+	return len(s.pending)+len(s.answerTimes) < gossip.QueryFrameLimit-1
+}
+
+func (s *Stream) wasStalled(at time.Duration) bool {
+	return at < s.backlogUntil || len(s.pending) > 0 && at-s.pending[0].sentAt > stallTime
+}
+
+func (s *Stream) sendRequest(purpose request, messages, query []gossip.Message) {
+	s.requestCount++
+	s.lastSentAt = s.peer.prober.Runtime.ReadClock()
+	s.pending = append(s.pending, pendingQuery{purpose, s.requestCount, len(query), s.lastSentAt})
+	if err := s.connection.Send(protocol.Request{ID: s.requestCount, Messages: messages, Query: query}); err != nil {
+		s.HandleClose(err)
+	}
+}
+
 // HandleDial reports the result of Runtime.DialPeer, exactly once.
 func (s *Stream) HandleDial(connection protocol.Connection, err error) {
-	s.peer.prober.dialCount--
 	switch {
 	case err != nil:
+		s.peer.dialFailureCount++
+		s.peer.dialError = describeCause(err)
 		s.HandleClose(err)
 	case s.isCurrent():
-		s.connection = connection
+		s.connection, s.peer.hasConnected, s.peer.dialError = connection, true, ""
 	default:
 		_ = connection.Close()
 	}
 }
 
+// describeCause returns the innermost error, which names no peer.
+func describeCause(err error) string {
+	for errors.Unwrap(err) != nil {
+		err = errors.Unwrap(err)
+	}
+	return strings.ToValidUTF8(fmt.Sprintf("%.100s", err), "?")
+}
+
 // HandleEcho records the messages of one relayed frame.
-func (s *Stream) HandleEcho(messages []gossip.Message, at time.Duration) {
-	if p := s.peer.prober; s.isCurrent() {
-		p.updates.addEcho(p.batches, s.peer.index, s.number, messages, at)
-	}
-}
-
-// HandleAnswer records the answer to a request.
-func (s *Stream) HandleAnswer(requestID uint32, held []bool, at time.Duration) {
-	index := slices.IndexFunc(s.pending, func(r request) bool { return r.id == requestID })
-	if index < 0 || !s.isCurrent() {
-		return
-	}
-	answered := s.pending[index]
-	batch := answered.batch
-	if batch != nil && len(held) != 1+len(batch.Layers) {
-		s.HandleClose(fmt.Errorf("the answer has %d entries, expected %d", len(held), 1+len(batch.Layers)))
-		return
-	}
-	s.pending, s.answerTimes = slices.Delete(s.pending, index, index+1), append(s.answerTimes, at)
-	s.waitTime, s.peer.redialInterval = 0, 0
-	switch {
-	case answered.grant != 0:
-		s.peer.prober.updates.addAnswer(batch.Batch, answered.grant, at, s.peer.index, held)
-	case batch != nil:
-		batch.recordCheckAnswer(s.peer.index, s.number, held, at-answered.sentAt)
-	}
-}
-
-// HandleClose disconnects. Pending writes are reported as failed only if the
-// peer closed the connection. In any other case they can still arrive.
-func (s *Stream) HandleClose(err error) {
+func (s *Stream) HandleEcho(messages []gossip.Message, received Timestamp) {
 	if !s.isCurrent() {
 		return
 	}
 	p := s.peer.prober
-	p.Logger.Debug("peer connection failed", "peer", s.peer.entry.ID, "error", err)
-	if errors.Is(err, protocol.ErrClosedByPeer) {
-		for _, r := range s.pending {
-			if r.grant != 0 {
-				p.updates.addEvent(control.UpdateFailed, r.batch.Batch, r.grant, p.Runtime.ReadClock(), s.peer.index)
+	for index := range messages {
+		message := &messages[index]
+		if uint32(message.Channel>>32) != p.scope.ClusterID {
+			p.foreignChannel = max(1, message.Channel)
+		}
+		for _, batch := range p.batches {
+			if batch.Channel == message.Channel {
+				batch.recordEcho(s, message, received)
 			}
 		}
 	}
-	s.peer.disconnect()
 }
 
-func (s *Stream) close() {
+// HandleAnswer records the answer to a request.
+func (s *Stream) HandleAnswer(requestID uint32, held []bool, received Timestamp) {
+	index := slices.IndexFunc(s.pending, func(query pendingQuery) bool { return query.id == requestID })
+	if index < 0 {
+		return
+	}
+	answered := s.pending[index]
+	if len(held) != answered.versionCount {
+		s.HandleClose(fmt.Errorf("the answer has %d entries, expected %d", len(held), answered.versionCount))
+		return
+	}
+	if received.At-answered.sentAt > stallTime {
+		s.backlogUntil = received.At + stallTime
+	}
+	s.pending, s.answerTimes = slices.Delete(s.pending, index, index+1), append(s.answerTimes, received.At)
+	s.waitTime, s.peer.redialInterval = 0, 0
+	answered.handleAnswer(s, held, received.At-answered.sentAt, received)
+}
+
+// HandleClose disconnects.
+func (s *Stream) HandleClose(err error) {
+	if s.isCurrent() {
+		s.peer.prober.Logger.Debug("peer connection failed", "peer", s.peer.entry.ID, "error", err)
+		s.close(errors.Is(err, protocol.ErrClosedByPeer))
+		s.peer.disconnect()
+	}
+}
+
+// close is idempotent.
+func (s *Stream) close(isClosedByPeer bool) {
 	if s.connection != nil {
 		_ = s.connection.Close()
 	}
-	for _, r := range s.pending {
-		if r.batch != nil && r.grant == 0 {
-			r.batch.unansweredCount--
-		}
+	for _, lost := range s.pending {
+		lost.handleLoss(isClosedByPeer)
 	}
+	s.connection, s.pending = nil, nil
 }

@@ -4,10 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"gossipmap/gossip"
 	"gossipmap/internal/control"
-	"gossipmap/internal/leader/budget"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/timing"
 )
 
 // updateLog holds the updates of all active batches, so that a new leader can
@@ -18,40 +17,15 @@ type updateLog struct {
 }
 
 // addEvent merges an event into the unsent update of the same kind, batch and grant, and returns that update.
-func (l *updateLog) addEvent(kind control.UpdateKind, batch measurement.BatchID, grant budget.GrantID, at time.Duration, peers ...measurement.PeerIndex) *control.Update {
+func (l *updateLog) addEvent(kind control.UpdateKind, batch measurement.BatchID, grant control.GrantID, at time.Duration, peers ...measurement.PeerIndex) *control.Update {
 	index := slices.IndexFunc(l.unsent, func(u *control.Update) bool { return u.Kind == kind && u.Batch == batch && u.Grant == grant })
 	if index < 0 {
 		index = len(l.unsent)
-		l.unsent = append(l.unsent, &control.Update{Kind: kind, Batch: batch, Grant: grant})
+		l.unsent = append(l.unsent, &control.Update{Kind: kind, Batch: batch, Grant: grant, FirstAt: at})
 	}
 	update := l.unsent[index]
-	update.Peers, update.At = append(update.Peers, peers...), max(update.At, at)
+	update.Peers, update.FirstAt, update.At = append(update.Peers, peers...), min(update.FirstAt, at), max(update.At, at)
 	return update
-}
-
-// addAnswer reports the answer to the query of batchRecorder.buildRequest.
-func (l *updateLog) addAnswer(batch measurement.BatchID, grant budget.GrantID, at time.Duration, peer measurement.PeerIndex, held []bool) {
-	l.addEvent(control.UpdateAnswered, batch, grant, at, peer)
-	if !slices.Contains(held[1:], false) {
-		l.addEvent(control.UpdateStaged, batch, 0, at, peer)
-	}
-	if held[0] {
-		l.addEvent(control.UpdateReleased, batch, 0, at, peer)
-	}
-}
-
-// addEcho passes a relayed frame to the recorders, and reports what is new in it.
-func (l *updateLog) addEcho(batches []*batchRecorder, peer measurement.PeerIndex, connection uint32, messages []gossip.Message, at time.Duration) {
-	for _, batch := range batches {
-		released, hits := batch.recordEcho(peer, connection, messages, at)
-		if released {
-			l.addEvent(control.UpdateReleased, batch.Batch, 0, at, peer)
-		}
-		if len(hits) > 0 {
-			update := l.addEvent(control.UpdateHit, batch.Batch, 0, at)
-			update.Hits = append(update.Hits, hits...)
-		}
-	}
 }
 
 // hasUnsent reports whether an update was added since the last takeUnsent.
@@ -70,8 +44,9 @@ func (l *updateLog) takeUnsent() []*control.Update {
 	return updates
 }
 
-// retainBatches discards the updates of all other batches.
-func (l *updateLog) retainBatches(batches []measurement.BatchID) {
-	isInactive := func(update *control.Update) bool { return !slices.Contains(batches, update.Batch) }
-	l.history, l.unsent = slices.DeleteFunc(l.history, isInactive), slices.DeleteFunc(l.unsent, isInactive)
+// discardInactive keeps the updates of batches, and those of exchanges whose credits can still be reserved.
+func (l *updateLog) discardInactive(batches []measurement.BatchID, now time.Duration) {
+	l.history = slices.DeleteFunc(l.history, func(update *control.Update) bool {
+		return !slices.Contains(batches, update.Batch) && (update.Batch != 0 || now-update.At > timing.GrantLifetime)
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"gossipmap/internal/leader/budget"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep"
+	"gossipmap/internal/timing"
 	"gossipmap/protocol"
 )
 
@@ -29,7 +30,7 @@ func (b *binder) defineAll(s *measurement.Settings, capabilities protocol.Capabi
 		"the network's limit on marked messages per second and connection")
 	defineNumber(b, f.IntVar, &s.Budget, "budget", 0, budget.MinLimit, s.FloodLimit,
 		"marked messages per second that a peer may get (default: --flood-limit)")
-	defineNumber(b, f.IntVar, &s.ReplaceBumpPercent, "replace-bump-percent", 10, 1, 10_000,
+	defineNumber(b, f.IntVar, &s.ReplaceBumpPercent, "replace-bump-percent", 10, 1, 1000,
 		"the network's rank increase for a replacement")
 	defineNumber(b, f.DurationVar, &s.MaxLinkDelay, "max-link-delay", cmp.Or(capabilities.MaxLinkDelay, 3*time.Second), 1, 15*time.Second,
 		"longest link delay that is assumed until the delays are measured")
@@ -63,7 +64,7 @@ func AddFlags(flags *pflag.FlagSet, s *measurement.Settings, capabilities protoc
 // Resolve fills in the settings that follow from others, and returns an error that names
 // the first invalid one.
 func Resolve(s *measurement.Settings) error {
-	s.Budget = cmp.Or(s.Budget, s.FloodLimit)
+	s.Budget, s.AbsenceHorizon = cmp.Or(s.Budget, s.FloodLimit), max(timing.AbsenceHorizon, s.MaxLinkDelay)
 	var b binder
 	if b.defineAll(s, protocol.Capabilities{}); b.err != nil {
 		return b.err

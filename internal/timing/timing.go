@@ -56,11 +56,64 @@ const (
 	DialTimeout       = 10 * time.Second
 	MinRedialInterval = 250 * time.Millisecond
 	MaxRedialInterval = time.Second
-	KeepaliveInterval = gossip.IdleTimeout / 3
+	// DeadRedialInterval replaces MaxRedialInterval for an entry that has never accepted a connection.
+	DeadRedialInterval = 8 * time.Second
+	KeepaliveInterval  = gossip.IdleTimeout / 3
 	// AnswerTimeout is how long a query may stay unanswered before its connection is
 	// unusable. After CloseTimeout the connection is replaced.
 	AnswerTimeout = 3 * time.Second
 	CloseTimeout  = 20 * time.Second
+)
+
+// The message budget. docs/budget.md has the argument.
+const (
+	// CreditReturn is the flood window with an allowance for clock drift.
+	CreditReturn = gossip.FloodWindow + 5*time.Millisecond
+	// Lease is how long after its latest heartbeat a prober may use a grant. It has room to
+	// wait for CreditReturn, and is extended like the timeouts of failure detection.
+	Lease = 2500 * time.Millisecond
+	// GrantTimeout is the time from the end of a lease until an open write counts as stalled.
+	GrantTimeout = time.Second
+	// StalledWriteLifetime is how long after the lease a frame can still arrive. If it stalls
+	// for longer, the peer closes the idle connection. The margin is for the path's delay.
+	StalledWriteLifetime = gossip.IdleTimeout + 2*time.Second
+	// GrantLifetime bounds the time from a grant to the return of its last credit.
+	GrantLifetime = Lease + MaxTimeoutExtension + StalledWriteLifetime + CreditReturn
+	// MinBurstSlack is the least excess of the time between two bursts over the flood window.
+	MinBurstSlack = 40 * time.Millisecond
+	// MinHitReserve is the least time for which a sink role counts after its release has spread.
+	MinHitReserve = 1100 * time.Millisecond
+	// AbsenceHorizon is the link delay up to which every absence holds, unless the operator assumes more.
+	AbsenceHorizon = 10 * time.Second
+)
+
+// Batches.
+const (
+	// ConnectTimeout is how long the first batch waits after the latest new connection.
+	ConnectTimeout = 700 * time.Millisecond
+	// ReconnectTimeout is how long batches wait for peers that lost both probers.
+	ReconnectTimeout = 8 * time.Second
+	// StagingTime is the usual time from a plan to its release.
+	StagingTime = 1150 * time.Millisecond
+	// StagingTimeout is how long a release waits for unstaged peers after the last
+	// confirmation. It allows for one takeover and the end of a lease.
+	StagingTimeout = 5 * time.Second
+	// MaxStagedTime is the age at which an unreleased batch is abandoned.
+	MaxStagedTime = 40 * time.Second
+	// WaveTime is how long staging and checks stay away from the start of a release. Their
+	// traffic would delay the echoes from which link delays are measured.
+	WaveTime = 250 * time.Millisecond
+	// A release is injected at the peers that have not echoed it once it is MinSpreadTime old
+	// and no echo has been reported for StragglerTimeout, and at MaxSpreadTime in any case.
+	MinSpreadTime    = 600 * time.Millisecond
+	StragglerTimeout = 200 * time.Millisecond
+	MaxSpreadTime    = 5 * time.Second
+	// ReceiptSpreadTime replaces MinSpreadTime in a sweep with receipt tests.
+	ReceiptSpreadTime = 2 * time.Second
+	// MaxCheckDelay limits how long a check waits for the end of a wave.
+	MaxCheckDelay = time.Second
+	// ObservationTimeout is how long a batch waits for a responsive prober's observation.
+	ObservationTimeout = 6 * time.Second
 )
 
 // Sweeps.

@@ -121,7 +121,7 @@ func runSchedule(t *testing.T, seed uint64, exclusiveChannels bool) {
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
 	counters := network.meter.Counters
-	t.Logf("limit %d: %+v", limit, counters)
+	t.Logf("limit %d", limit)
 	assert.Zero(t, network.unlistedExclusiveRelayCount)
 	assert.Zero(t, counters.FloodDrops)
 	assert.LessOrEqual(t, counters.PeakConnectionRate, limit)

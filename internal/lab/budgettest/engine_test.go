@@ -2,6 +2,7 @@ package budgettest
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"gossipmap/internal/leader"
 	"gossipmap/internal/measurement"
@@ -27,9 +28,15 @@ func (randomEngine) GetProgress() measurement.Progress {
 // PlanBatch uses every permitted sink role, to cause as many relays as possible.
 func (e randomEngine) PlanBatch(constraints measurement.Constraints) (measurement.Plan, bool) {
 	shape := constraints.Shape
+	tradedCount := e.random.IntN(2) * e.random.IntN(shape.LayerCount)
+	shape.LayerCount -= tradedCount
 	plan := measurement.Plan{Layers: make([]measurement.Layer, shape.LayerCount)}
 	originFraction := e.random.Float64() * e.random.Float64()
 	for index := range measurement.PeerIndex(listedPeerCount) {
+		shape.SinkRoleLimit = int(constraints.SinkRoleLimits[index]) + tradedCount
+		if slices.Contains(constraints.NonSinks, index) {
+			shape.SinkRoleLimit = 0
+		}
 		for rank, layerIndex := range e.random.Perm(shape.LayerCount) {
 			if layer := &plan.Layers[layerIndex]; rank < shape.SinkRoleLimit {
 				layer.Sinks = append(layer.Sinks, index)

@@ -131,7 +131,7 @@ type testSession struct {
 func (s testSession) Send(message any) {
 	l := s.leader
 	for _, watch := range message.(*control.Command).Watches {
-		for key := watch.Slot; key.ReleaseSequence <= watch.ReleaseSequence+uint32(len(watch.Layers)); key.ReleaseSequence++ {
+		for key := watch.Slot; key.ReleaseSequence <= watch.ReleaseSequence+uint32(watch.LayerCount); key.ReleaseSequence++ {
 			require.Equal(l.t, watch.Batch, cmp.Or(l.batchesByKey[key], watch.Batch), "two batches use %+v", key)
 			l.batchesByKey[key] = watch.Batch
 		}

@@ -170,6 +170,7 @@ func (d peerDialer) Dial(_ context.Context, entry gossip.DirectoryEntry, handler
 }
 
 func (c *proberConnection) Send(request protocol.Request) error {
+	request.Messages, request.Query = slices.Clone(request.Messages), slices.Clone(request.Query)
 	c.send(func() {
 		n := c.network
 		n.mutex.Lock()

@@ -68,6 +68,11 @@ func (p *proberProcess) SpoolObservation(observation *measurement.Observation) {
 
 func (*proberProcess) RemoveObservation(measurement.ObservationID) {}
 
+// QueryReceipts fails, because emulated peers keep no receipts.
+func (p *proberProcess) QueryReceipts(_ protocol.Connection, _ gossip.Message, _ []gossip.Message, handleResult func([]bool)) {
+	p.scheduleEvent(0, func() { handleResult(nil) })
+}
+
 func (p *proberProcess) DialPeer(entry gossip.DirectoryEntry, stream *prober.Stream) {
 	c := &peerConnection{proberProcess: p, stream: stream, isDialing: true}
 	p.scheduleEvent(timing.DialTimeout, func() { c.finishDial(context.DeadlineExceeded) })
@@ -76,7 +81,7 @@ func (p *proberProcess) DialPeer(entry gossip.DirectoryEntry, stream *prober.Str
 			Name: p.core.Hello.Name, Region: p.region,
 			HandleOpen: func() { p.receiveEvent(func() { c.finishDial(nil) }) },
 			HandleEcho: func(messages []gossip.Message) {
-				p.receiveEvent(func() { stream.HandleEcho(messages, p.ReadClock()) })
+				p.receiveEvent(func() { stream.HandleEcho(messages, prober.Timestamp{At: p.ReadClock()}) })
 			},
 			HandleClose: func(err error) { p.receiveEvent(func() { c.handleClose(err) }) },
 		})
@@ -116,7 +121,7 @@ func (c *peerConnection) Send(request protocol.Request) error {
 			c.connection.SendMessages(messages)
 		}
 		c.connection.SendQuery(query, func(held []bool) {
-			c.receiveEvent(func() { c.stream.HandleAnswer(id, held, c.ReadClock()) })
+			c.receiveEvent(func() { c.stream.HandleAnswer(id, held, prober.Timestamp{At: c.ReadClock()}) })
 		})
 	})
 	return nil

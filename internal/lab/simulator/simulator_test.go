@@ -95,20 +95,6 @@ func TestLowestBudgetFindsAllLinks(t *testing.T) {
 	}
 }
 
-func TestExclusiveBatchesExcludeAControlPeerUntilTheFirstResult(t *testing.T) {
-	t.Parallel()
-	var excludedCounts []int
-	runScenario(t, Options{HandleEvent: func(event measurement.Event, _ *Sweep) {
-		if event.Result != nil && event.Result.Batch.Members != nil {
-			excludedCounts = append(excludedCounts, len(event.Result.Batch.Members.Excluded))
-		}
-	}})
-	require.Greater(t, len(excludedCounts), 3)
-	expected := make([]int, len(excludedCounts))
-	copy(expected, []int{1, 1, 1, 1}) // four batches are planned before the first one's result
-	assert.Equal(t, expected, excludedCounts)
-}
-
 // With exclusive channels, a small sweep fills its wait with further layers.
 func TestWarmStartNeedsFewerLayersThanColdStart(t *testing.T) {
 	t.Parallel()

@@ -1,100 +1,116 @@
+// Package budget has the safety checks of the marked-message budget. The Ledger bounds
+// what probers inject, and the Guard what peers relay to each other. docs/budget.md has the argument.
 package budget
 
 import (
 	"slices"
 	"time"
 
-	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/failpoint"
+	"gossipmap/internal/timing"
 )
 
-const (
-	// LeaseDuration is how long after its latest heartbeat a prober may use a grant.
-	LeaseDuration = 2 * time.Second
-	// ReservationLifetime is how long the credits of an unconfirmed write stay
-	// reserved. The write starts within the lease; if it stalls, the peer closes
-	// the idle connection. The last term is a margin for the path's delay.
-	ReservationLifetime = LeaseDuration + gossip.IdleTimeout + gossip.FloodWindow + 2*time.Second
-	// returnDelay is the flood window plus an allowance for clock drift.
-	returnDelay = gossip.FloodWindow + 5*time.Millisecond
-)
+// MinLimit is the smallest usable budget: a release, one layer and one replacement.
+const MinLimit = 3
 
-// GrantID identifies one permission to send marked messages.
-type GrantID uint64
-
-type reservation struct {
-	grant     GrantID
-	count     int
-	freeAt    time.Time
-	confirmed bool
+// Reservation holds the credits of one write.
+type Reservation struct {
+	// Holder is the incarnation of the prober.
+	Holder uint64
+	// FrameSize and Allowance are those of the control.Write.
+	MessageCount, FrameSize, Allowance int
+	// LeaseEnd is a time after which the prober sends no frame of the write.
+	LeaseEnd time.Time
+	// freeAt is zero until the write is confirmed.
+	freeAt time.Time
 }
 
-// Ledger holds the credits of every peer. One credit is one marked message from
-// any prober. It is in use from the grant until a flood window after the latest
-// time at which the message can have arrived.
+// Confirm records that no message of the write can arrive after at.
+func (r *Reservation) Confirm(at time.Time) { r.freeAt = at.Add(timing.CreditReturn) }
+
+// countInUse bounds the messages of the write that arrive in any window that ends at now or later.
+func (r *Reservation) countInUse(now time.Time) int {
+	if !r.freeAt.IsZero() {
+		if now.After(r.freeAt) {
+			return 0
+		}
+		return r.MessageCount
+	}
+	switch age := now.Sub(r.LeaseEnd) - timing.CreditReturn; {
+	case age > timing.StalledWriteLifetime || failpoint.IsActive("no-credit-reserve"):
+		return 0
+	case age > 0: // all frames but the last were answered within the lease
+		return r.FrameSize
+	default:
+		return r.MessageCount
+	}
+}
+
+// Ledger holds the credits of every peer. One credit is one marked message from any
+// prober. A prober holds as many as its writes have messages, or as the highest allowance
+// of those writes, whichever is less.
 type Ledger struct {
-	limit    int
-	accounts [][]reservation
+	Limit    int
+	accounts [][]*Reservation
+	// peakUse was reached at peakAt.
+	peakUse int
+	peakAt  time.Time
 }
 
-// NewLedger returns a ledger with limit credits for each peer.
-func NewLedger(limit int) *Ledger { return &Ledger{limit: limit} }
-
-// Balance is the state of one peer's credits.
-type Balance struct {
-	// Available credits can be reserved now.
-	Available int
-	// Unconfirmed credits belong to writes that can still arrive.
-	Unconfirmed int
-}
-
-// GetBalance returns the credits of peer at time now.
-func (l *Ledger) GetBalance(peer measurement.PeerIndex, now time.Time) Balance {
-	account := l.getAccount(peer)
-	*account = slices.DeleteFunc(*account, func(r reservation) bool { return now.After(r.freeAt) })
-	balance := Balance{Available: l.limit}
-	for _, r := range *account {
-		balance.Available -= r.count
-		if !r.confirmed {
-			balance.Unconfirmed += r.count
+// GetAllowance returns the credits of peer that no prober but holder has.
+func (l *Ledger) GetAllowance(peer measurement.PeerIndex, holder uint64, now time.Time) int {
+	if int(peer) >= len(l.accounts) {
+		l.accounts = append(l.accounts, make([][]*Reservation, int(peer)+1-len(l.accounts))...)
+	}
+	account := slices.DeleteFunc(l.accounts[peer], func(r *Reservation) bool { return r.countInUse(now) == 0 })
+	l.accounts[peer] = account
+	allowance := l.Limit
+	for index, r := range account {
+		if r.Holder != holder && !slices.ContainsFunc(account[:index], func(other *Reservation) bool { return other.Holder == r.Holder }) {
+			messageCount, highestAllowance := l.sumReservations(peer, r.Holder, now)
+			allowance -= min(messageCount, highestAllowance)
 		}
 	}
-	return balance
+	return allowance
 }
 
-// Reserve takes count credits of peer for grant. The caller has checked the balance.
-func (l *Ledger) Reserve(grant GrantID, peer measurement.PeerIndex, count int, now time.Time) {
-	lifetime := ReservationLifetime
-	if failpoint.IsActive("no-credit-reserve") {
-		lifetime = 0
-	}
-	account := l.getAccount(peer)
-	*account = append(*account, reservation{grant: grant, count: count, freeAt: now.Add(lifetime)})
-}
-
-// Confirm records that no message of grant can arrive at peer after time at.
-func (l *Ledger) Confirm(grant GrantID, peer measurement.PeerIndex, at time.Time) {
-	account := *l.getAccount(peer)
-	for index := range account {
-		if r := &account[index]; r.grant == grant && !r.confirmed {
-			r.freeAt, r.confirmed = at.Add(returnDelay), true
+func (l *Ledger) sumReservations(peer measurement.PeerIndex, holder uint64, now time.Time) (messageCount, highestAllowance int) {
+	for _, r := range l.accounts[peer] {
+		if r.Holder == holder {
+			messageCount, highestAllowance = messageCount+r.countInUse(now), max(highestAllowance, r.Allowance)
 		}
 	}
+	return messageCount, highestAllowance
 }
 
-// GetPeakUse returns the highest number of credits in use at any peer.
+// Reserve lowers r.Allowance to what peer has room for. It adds r, and returns true,
+// unless the write would then need more than one flood window.
+func (l *Ledger) Reserve(peer measurement.PeerIndex, r *Reservation, now time.Time) bool {
+	allowance := l.GetAllowance(peer, r.Holder, now)
+	messageCount, highestAllowance := l.sumReservations(peer, r.Holder, now)
+	messageCount += r.MessageCount
+	r.Allowance = min(r.Allowance, allowance, messageCount)
+	if r.Allowance < r.MessageCount || min(messageCount, highestAllowance) > allowance {
+		return false
+	}
+	l.accounts[peer] = append(l.accounts[peer], r)
+	if use := l.Limit - allowance + r.Allowance; use >= l.GetPeakUse(now) {
+		l.peakUse, l.peakAt = use, now
+	}
+	return true
+}
+
+// GetPeakUse returns the most credits of one peer that were in use within a lease before now.
 func (l *Ledger) GetPeakUse(now time.Time) int {
-	peak := 0
-	for peer := range l.accounts {
-		peak = max(peak, l.limit-l.GetBalance(measurement.PeerIndex(peer), now).Available)
+	if now.Sub(l.peakAt) > timing.Lease {
+		return 0
 	}
-	return peak
+	return l.peakUse
 }
 
-func (l *Ledger) getAccount(peer measurement.PeerIndex) *[]reservation {
-	for int(peer) >= len(l.accounts) {
-		l.accounts = append(l.accounts, nil)
-	}
-	return &l.accounts[peer]
+// Restore adds the reservation of an earlier leader, whether or not it fits.
+func (l *Ledger) Restore(peer measurement.PeerIndex, r *Reservation, now time.Time) {
+	l.GetAllowance(peer, r.Holder, now)
+	l.accounts[peer] = append(l.accounts[peer], r)
 }

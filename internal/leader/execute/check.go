@@ -2,108 +2,124 @@ package execute
 
 import (
 	"slices"
-	"strings"
 	"time"
 
+	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/platform/codec"
+	"gossipmap/internal/timing"
 )
 
-const (
-	// observationTimeout is how long a batch waits for a responsive prober's observation.
-	observationTimeout = 6 * time.Second
-	// A check stays releaseClearance away from the spread of any release, for at most
-	// maxCheckDelay. Its queries would delay the echoes from which link delays are measured.
-	releaseClearance = 200 * time.Millisecond
-	maxCheckDelay    = time.Second
-)
+// checker has the probers query the peers of each batch, and collects their observations.
+type checker struct{ *pipeline }
+
+func (c checker) startChecks(now time.Time) {
+	index := slices.IndexFunc(c.batches, func(b *batch) bool { return b.state < batchChecking })
+	if index < 0 || c.batches[index].state != batchAwaitingHits || !c.placement.IsStable(now) {
+		return
+	}
+	// A hit is a proof only if the leader has heard of it before it sends the check.
+	b, hitTime := c.batches[index], min(c.record.Tail.GetLateness(now)*11/10, c.sweep.Settings.AbsenceHorizon)
+	if c.sweep.Settings.Receipts {
+		hitTime = c.sweep.Settings.MaxLinkDelay
+	}
+	overdue := now.Sub(b.spreadEndAt) - hitTime - c.fleet.MaxRoundTrip/2 - timing.HeartbeatInterval
+	if overdue > timing.MaxCheckDelay || overdue >= 0 && !c.isNearWave(now) {
+		c.startCheck(b, now)
+	}
+}
+
+func (c checker) isNearWave(now time.Time) bool {
+	if queue := c.listUnreleased(); len(queue) > 0 && c.estimateNextStart(nil, now).Sub(now) < c.getReleaseLead()+timing.WaveTime {
+		return true
+	}
+	return now.Sub(c.guard.Releases[len(c.guard.Releases)-1].StartAt) < timing.WaveTime
+}
 
 // startCheck sends the check to all probers at one moment, so that every
 // heartbeat received so far causally precedes all of its queries.
-func (e *Executor) startCheck(f *flight, now time.Time) {
-	if f.isChecked() || f.checkAt.IsZero() || now.Before(f.checkAt) || !e.placement.isStable(now) {
-		return
+func (c checker) startCheck(b *batch, now time.Time) {
+	b.enterState(batchChecking, now)
+	b.Batch.CheckedAt, b.Checks = c.anchor.Convert(now), map[string]checkRecord{}
+	for _, earlier := range c.batches {
+		if earlier.Batch.ID <= c.record.LastHorizonBatch || earlier.state == batchFinished {
+			continue
+		}
+		if earlier == b || earlier.spreadEndAt.IsZero() || now.Sub(earlier.spreadEndAt) < c.sweep.Settings.AbsenceHorizon+c.fleet.MaxRoundTrip/2 {
+			break
+		}
+		b.Batch.HorizonBatches = append(b.Batch.HorizonBatches, earlier.Batch.ID)
+		c.recordHorizon(earlier)
 	}
-	if now.Sub(f.checkAt) < maxCheckDelay && e.isNearRelease(now) {
-		return
-	}
-	f.Batch.CheckedAt, f.checkAt, f.Checks = e.anchor.Convert(now), now, map[string]checkRecord{}
-	for _, m := range e.fleet.members {
-		if m.isHeardWithin(reassignTimeout, now) {
-			f.Checks[m.Name] = checkRecord{Incarnation: m.Incarnation, Cutoff: m.heartbeat.Time}
-			f.sendCheck(m)
+	for _, prober := range c.fleet.Probers {
+		if prober.IsHeardWithin(timing.ReassignTimeout, now) {
+			b.Checks[prober.Name] = checkRecord{Incarnation: prober.Incarnation, Cutoff: prober.Heartbeat.Time}
+			b.sendCheck(prober)
 		}
 	}
-	e.queryControlPeer(f, now)
-	e.saveFlight(f)
+	c.saveBatch(b)
 }
 
-func (e *Executor) isNearRelease(now time.Time) bool {
-	return slices.ContainsFunc(e.flights, func(f *flight) bool {
-		if f.release == nil {
-			return !f.finished && !f.IsRenewal && e.pacer.EstimateReleaseTime(f.shape).Sub(now) < releaseClearance
-		}
-		return f.checkAt.IsZero() || now.Sub(f.release.LastEchoAt) < releaseClearance
-	})
-}
-
-// ListExpectedObservations returns the IDs of the observations that batches without
-// a result have requested. A new leader passes the saved ones to AddObservation.
-func (c *Config) ListExpectedObservations() []measurement.ObservationID {
-	var ids []measurement.ObservationID
-	for key, data := range c.State {
-		var f flightRecord
-		if strings.HasPrefix(key, flightKeyPrefix) && codec.Unmarshal(data, &f) == nil && f.Batch.ID > c.LastResult { // New reports an error
-			for name := range f.Checks {
-				ids = append(ids, (&measurement.Observation{Sweep: c.Sweep.ID, Batch: f.Batch.ID, Prober: name}).ID())
-			}
+func (c checker) recordHorizon(b *batch) {
+	c.record.LastHorizonBatch, c.changes[state.SweepKey] = b.Batch.ID, &c.record
+	c.record.Tail.AgedBatchCount++
+	for peer, count := range b.roles.sinkCounts {
+		if b.hasPeer(measurement.PeerIndex(peer)) && b.peers[peer].isReleased {
+			c.record.Tail.AgedRoleCount += max(0, int(count)-b.peers[peer].hit.Count())
 		}
 	}
-	slices.Sort(ids)
-	return ids
 }
 
 // AddObservation adds a saved observation to its batch. It ignores one that is
 // late, repeated, or not a valid answer to the batch's check.
 func (e *Executor) AddObservation(observation *measurement.Observation) {
-	f := e.findFlight(observation.Batch)
-	if f == nil || f.closed || f.hasObservation(observation.Prober) {
+	b := e.findBatch(observation.Batch)
+	if b == nil || b.state != batchChecking || b.hasObservation(observation.Prober) {
 		return
 	}
-	if check, found := f.Checks[observation.Prober]; found && check.Incarnation == observation.Incarnation && observation.Validate(&f.Batch) == nil {
-		f.observations = append(f.observations, observation)
+	if check, found := b.Checks[observation.Prober]; found && check.Incarnation == observation.Incarnation && observation.Validate(&b.Batch) == nil {
+		b.observations = append(b.observations, observation)
 	}
 }
 
-// closeFlights emits the results of the oldest flights that wait for no observation.
-func (e *Executor) closeFlights(now time.Time) {
-	for _, f := range e.flights {
-		if f.closed || f.finished || f.IsRenewal {
+// closeBatches emits the results of the oldest batches that wait for no observation.
+func (c checker) closeBatches(now time.Time) {
+	for _, b := range c.batches {
+		if b.state > batchChecking {
 			continue
 		}
-		if !f.isChecked() || (now.Sub(f.checkAt) < observationTimeout && e.expectsObservation(f, now)) {
+		if b.state < batchChecking || now.Sub(b.enteredAt) < timing.ObservationTimeout && c.expectsObservation(b, now) {
 			return
 		}
-		batch := f.Batch
-		for _, observation := range f.observations {
-			batch.Observations = append(batch.Observations, observation.ID())
+		result := &measurement.Result{Batch: new(b.Batch), Observations: b.observations}
+		for _, observation := range b.observations {
+			result.Batch.Observations = append(result.Batch.Observations, observation.ID())
 		}
-		e.outcomes = append(e.outcomes, Outcome{Batch: batch.ID, Result: &measurement.Result{Batch: &batch, Observations: f.observations}})
-		e.recordEchoes(f, now)
-		f.closed, f.observations = true, nil
+		c.outcomes, b.observations = append(c.outcomes, Outcome{Batch: b.Batch.ID, Result: result}), nil
+		c.pool.RecordResult(b.Slot.Channel, result, now)
+		b.enterState(batchSaving, now)
 	}
 }
 
-func (e *Executor) expectsObservation(f *flight, now time.Time) bool {
-	for name, check := range f.Checks {
-		m := e.fleet.byName[name]
-		if m != nil && m.Incarnation == check.Incarnation && m.isHeardWithin(reassignTimeout, now) && !f.hasObservation(name) {
+func (c checker) expectsObservation(b *batch, now time.Time) bool {
+	for name, check := range b.Checks {
+		if prober := c.fleet.FindProber(name, check.Incarnation); prober != nil && prober.IsHeardWithin(timing.ReassignTimeout, now) && !b.hasObservation(name) {
 			return true
 		}
 	}
 	return false
 }
 
-func (f *flight) hasObservation(prober string) bool {
-	return slices.ContainsFunc(f.observations, func(o *measurement.Observation) bool { return o.Prober == prober })
+// MarkSaved records that the result of a batch is saved.
+func (e *Executor) MarkSaved(saved *measurement.Batch, now time.Time) {
+	for _, b := range e.batches {
+		if slices.Contains(saved.HorizonBatches, b.Batch.ID) {
+			b.enterState(batchFinished, now)
+		} else if b.Batch.ID == saved.ID && b.state == batchSaving {
+			b.enterState(batchAwaitingHorizon, now)
+		}
+	}
+}
+
+func (b *batch) hasObservation(prober string) bool {
+	return slices.ContainsFunc(b.observations, func(o *measurement.Observation) bool { return o.Prober == prober })
 }

@@ -4,121 +4,154 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"gossipmap/internal/control"
+	"gossipmap/internal/leader/budget"
+	"gossipmap/internal/leader/fleet"
+	"gossipmap/internal/leader/grant"
+	"gossipmap/internal/leader/pacing"
+	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/timing"
 )
 
-const (
-	// A release is injected at the peers that have not echoed it once it is
-	// minSpreadTime old and no echo has been reported for stragglerTimeout, and at
-	// maxSpreadTime in any case.
-	maxSpreadTime    = 5 * time.Second
-	minSpreadTime    = 600 * time.Millisecond
-	stragglerTimeout = 200 * time.Millisecond
-	// permanentOriginCount is the number of consecutive such injections after which a
-	// peer is an origin of every release. It is silent, isolated or behind slow links.
-	permanentOriginCount = 2
-)
+// releaser injects each release when the guard allows it, and follows its spread.
+//
+// It schedules releases, and times echoes, by estimates of the probers' clocks. On asymmetric
+// paths those have constant errors, which matter only if they let a release reach some peer
+// before its start by the clock of that peer's prober. A clock test rules that out for the
+// current paths: it makes every peer an origin, and passes if no echo precedes the start.
+type releaser struct {
+	*pipeline
+	origins     pacing.Origins
+	nextGuardAt time.Time
+	// clockTest is the latest test, which started in the fleet.Fleet.PathEpoch clockTestEpoch.
+	clockTest          *batch
+	clockTestEpoch     int
+	hasClockTestPassed bool
+}
 
-// releaseIfDue injects the release at the origins once the pacer allows it.
-func (e *Executor) releaseIfDue(f *flight, now time.Time) {
-	if releaseTime, ok := e.pacer.GetReleaseTime(f.shape); !ok || now.Before(releaseTime) || now.Before(f.earliestReleaseAt) {
+// getClockMargin bounds the error of a comparison between the clocks of two probers.
+func (r *releaser) getClockMargin() time.Duration {
+	if r.hasClockTestPassed && r.clockTestEpoch == r.fleet.PathEpoch {
+		return 0
+	}
+	return r.fleet.MaxRoundTrip
+}
+
+// getReleaseLead returns the time in which a grant is saved and reaches every prober.
+func (p *pipeline) getReleaseLead() time.Duration {
+	return min(p.fleet.MaxRoundTrip/2+2*timing.LeaderTick, timing.Lease/4)
+}
+
+func (r *releaser) releaseIfDue(b *batch, now time.Time) {
+	startAt := now.Add(r.getReleaseLead())
+	earliest, isKnown := r.guard.GetBurstTime()
+	if !isKnown || startAt.Before(earliest) || now.Before(r.nextGuardAt) || b.channel != nil && r.pool.GetWait(b.channel, now) > 0 {
 		return
 	}
-	e.recordLapses(f, now)
-	origins, previous := slices.Clone(f.Batch.Origins), e.findLatestRelease(f.Slot.Channel)
-	for index := range f.peers {
-		// A peer that got this release before the previous one would relay both at once.
-		progress := &f.peers[index]
-		progress.staged = progress.staged && (previous == nil || previous.peers[index].released)
-		if !progress.staged {
-			f.Unstaged = append(f.Unstaged, measurement.PeerIndex(index))
-		} else if e.stragglerCounts[index] >= permanentOriginCount {
-			origins = append(origins, measurement.PeerIndex(index))
+	r.excludeLaggingPeers(b)
+	load := b.measureLoad(len(r.rules.bumps))
+	switch {
+	case r.guard.CanRelease(&load, startAt):
+		r.releaseBatch(b, &budget.Release{Load: load, StartAt: startAt, LastEchoAt: startAt}, now)
+	case (&budget.Guard{Limit: r.guard.Limit}).CanRelease(&load, startAt):
+		r.nextGuardAt = now.Add(backlogInterval)
+	default:
+		r.abandonBatch(b, now)
+	}
+}
+
+// excludeLaggingPeers unstages the peers that lack the previous release on the channel of b.
+// If they got this release first, they would relay both at once.
+func (r *releaser) excludeLaggingPeers(b *batch) {
+	for _, previous := range slices.Backward(r.batches) {
+		if previous.release != nil && previous.Slot.Channel == b.Slot.Channel {
+			for peer := range measurement.PeerIndex(len(b.peers)) {
+				b.peers[peer].isStaged = b.peers[peer].isStaged && previous.hasPeer(peer) && previous.peers[peer].isReleased
+			}
+			return
 		}
 	}
-	f.Batch.Origins, f.Batch.PeerCount, f.Batch.ReleasedAt = nil, len(f.peers), e.anchor.Convert(now)
-	f.release, f.progressAt = e.pacer.AddRelease(f.shape, now), now
-	grants := grantSet{}
+}
+
+func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time) {
+	var lapsed bitset.BitSet
+	for index, progress := range b.peers {
+		if !progress.isStaged {
+			b.Unstaged = append(b.Unstaged, measurement.PeerIndex(index))
+			lapsed.SetTo(uint(index), progress.delivered == b.getAllLayers())
+		}
+	}
+	r.pool.RecordLapses(b.Slot.Channel, &lapsed, now)
+	origins := b.Batch.Origins
+	b.Batch.Origins, b.Batch.PeerCount, b.Batch.ReleasedAt = nil, len(b.peers), r.anchor.Convert(now)
+	r.startSpreading(b, release, now)
+	if !r.sweep.Settings.Receipts { // a receipt test needs the planned origins
+		origins = r.chooseOrigins(b)
+	}
+	group := r.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now)
+	group.NotBefore = release.StartAt
 	for _, origin := range origins {
 		// A peer with stalled credits needs its remaining ones for staging.
-		if f.peers[origin].staged && e.placement.stalledCredits[origin] == 0 {
-			e.injectRelease(grants, f, origin, now)
+		if b.peers[origin].isStaged && r.issuer.GetCapacity(origin) > len(b.Batch.Layers) {
+			r.injectRelease(b, group, origin)
 		}
 	}
-	e.saveFlight(f)
+	r.saveBatch(b)
 }
 
-// findLatestRelease returns the latest released flight on the given channel, or nil.
-func (e *Executor) findLatestRelease(channelID uint64) *flight {
-	for _, f := range slices.Backward(e.flights) {
-		if f.release != nil && f.Slot.Channel == channelID {
-			return f
+func (p *pipeline) startSpreading(b *batch, release *budget.Release, now time.Time) {
+	b.enterState(batchSpreading, now)
+	b.release, b.progressAt, b.waiting, b.echoDelays = release, now, nil, make([]time.Duration, len(b.peers))
+	for peer := range measurement.PeerIndex(len(b.peers)) {
+		if b.peers[peer].isQueried = false; b.peers[peer].isStaged {
+			b.waiting = append(b.waiting, peer)
 		}
 	}
-	return nil
+	p.guard.Releases = append(p.guard.Releases, release)
 }
 
-// injectRelease reports whether a prober and a credit were available for peer.
-func (e *Executor) injectRelease(grants grantSet, f *flight, peer measurement.PeerIndex, now time.Time) bool {
-	sender := e.chooseSender(f, int(peer), now)
-	if sender == nil || e.ledger.GetBalance(peer, now).Available < 1 {
+func (r *releaser) chooseOrigins(b *batch) []measurement.PeerIndex {
+	if r.clockTestEpoch != r.fleet.PathEpoch && !b.isSeed() {
+		r.clockTest, r.clockTestEpoch, r.hasClockTestPassed = b, r.fleet.PathEpoch, false
+		return b.waiting
+	}
+	return slices.DeleteFunc(slices.Clone(b.waiting), func(peer measurement.PeerIndex) bool { return !r.origins.Contains(&b.Batch, peer) })
+}
+
+// injectRelease prefers the witness. The peer echoes nothing to the prober that has sent it
+// everything, and the owner's credits are taken by the next staging.
+func (r *releaser) injectRelease(b *batch, group *grant.Group, peer measurement.PeerIndex) bool {
+	senders := r.placement.ListSenders(peer)
+	write := control.Write{Peer: peer, Release: true, Allowance: 1}
+	isGranted := len(senders) > 1 && b.grantWrite(group, senders[1:], write)
+	if write.Allowance = r.guard.Limit; !isGranted && !b.grantWrite(group, senders, write) {
 		return false
 	}
-	e.addWrite(grants, f, sender, control.Write{Peer: peer, Release: true}, now)
-	if !f.isChecked() {
-		f.Batch.Origins = append(f.Batch.Origins, peer)
+	if b.state < batchChecking {
+		b.Batch.Origins = append(b.Batch.Origins, peer)
 	}
 	return true
 }
 
-// completeRelease makes every staged peer that is available confirm the release.
-// That includes peers that become available later: until they confirm it, a
-// stalled injection could make them relay two batches at once.
-func (e *Executor) completeRelease(f *flight, now time.Time) {
-	hasSpreadBefore, age := f.restored || !f.checkAt.IsZero(), now.Sub(f.release.ReleasedAt)
-	isOverdue := age > maxSpreadTime || (age > minSpreadTime && (hasSpreadBefore || f.finished || now.Sub(f.progressAt) > stragglerTimeout))
-	grants, isComplete, canInject := grantSet{}, true, e.pacer.CanExtendRelease(f.release, now)
-	for index := range f.peers {
-		progress, peer := &f.peers[index], measurement.PeerIndex(index)
-		if progress.released || !progress.staged || !e.placement.isAvailable(index) {
+func (r *releaser) recordHits(b *batch, prober *fleet.Prober, update fleet.Update, now time.Time) {
+	at, isTimely := prober.EstimateTime(update.At), false
+	for _, hit := range update.Hits {
+		sink := hit.Probe.Sink
+		if !b.hasPeer(sink) || !b.hasPeer(hit.Probe.Source) || b.peers[sink].hit.Contains(int(hit.Layer)) {
 			continue
 		}
-		isComplete = false
-		switch {
-		case !isOverdue:
-		case hasSpreadBefore && !progress.queried:
-			if sender := e.chooseSender(f, index, now); sender != nil {
-				e.addWrite(grants, f, sender, control.Write{Peer: peer}, now)
-			}
-		case canInject && e.injectRelease(grants, f, peer, now):
-			progress.straggled = true
+		if b.peers[sink].hit |= 1 << hit.Layer; b.peers[sink].hit.Count() <= int(b.release.Replacements[sink]) {
+			b.release.Hits = append(b.release.Hits, budget.Hit{Peer: sink, At: at})
+		}
+		if isTimely = isTimely || !hit.WasStalled; b.state < batchSaving {
+			b.earlyHits = append(b.earlyHits, hit.Probe)
 		}
 	}
-	f.release.Spread = isComplete && (!f.checkAt.IsZero() || e.placement.isStable(now))
-	if f.release.Spread && f.checkAt.IsZero() {
-		e.scheduleCheck(f, now)
+	if isTimely && b.state > batchSpreading && prober.OutageEndAt.Before(b.release.StartAt) &&
+		r.record.Tail.RecordHit(b.Batch.ID, at.Sub(b.spreadEndAt), now) {
+		r.changes[state.SweepKey] = &r.record
 	}
-}
-
-// scheduleCheck runs once, when the release has spread.
-func (e *Executor) scheduleCheck(f *flight, now time.Time) {
-	f.checkAt = f.release.LastEchoAt.Add(e.sweep.Settings.MaxLinkDelay)
-	unconfirmed := slices.Clone(f.Unstaged)
-	for index, progress := range f.peers[:f.Batch.PeerCount] {
-		switch {
-		case !progress.released:
-			unconfirmed = append(unconfirmed, measurement.PeerIndex(index))
-		case progress.straggled:
-			e.stragglerCounts[index]++
-		case e.stragglerCounts[index] < permanentOriginCount:
-			e.stragglerCounts[index] = 0
-		}
-	}
-	releasedCount := f.Batch.PeerCount - (len(unconfirmed) - len(f.Unstaged))
-	if c := e.findChannel(f.Slot.Channel); c != nil && !c.isMajority(releasedCount) {
-		e.removeChannel(f.Slot.Channel, now) // most members may have a gap
-	}
-	slices.Sort(unconfirmed)
-	f.Batch.Unconfirmed = slices.Compact(unconfirmed)
 }

@@ -1,79 +1,123 @@
 package execute
 
 import (
-	"math/bits"
+	"slices"
 	"time"
 
-	"gossipmap/gossip"
 	"gossipmap/internal/control"
+	"gossipmap/internal/leader/grant"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/timing"
 )
 
-const (
-	preparationMargin = 50 * time.Millisecond
-	// stagingTimeout is how long a release waits for unstaged peers after the
-	// last confirmation. It allows for one takeover and one return of credits.
-	stagingTimeout = 4 * time.Second
-	// maxStagedTime is the age at which an unreleased batch is abandoned, well
-	// before peers expire its channel.
-	maxStagedTime = gossip.ChannelExpiry * 2 / 3
-)
+// stager writes the versions of the first batch of the staging queue.
+type stager struct{ *pipeline }
 
-// stageAndRelease advances the unreleased flight.
-func (e *Executor) stageAndRelease(f *flight, now time.Time) {
-	if now.Sub(f.plannedAt) > maxStagedTime {
-		f.finished = true
-		e.removeChannel(f.Slot.Channel, now) // its release leaves a gap
-		e.outcomes = append(e.outcomes, Outcome{Batch: f.Batch.ID})
-		return
+// stageNextBatch returns the batch once its release need not wait for more peers, or nil.
+func (s stager) stageNextBatch(now time.Time) *batch {
+	queue := s.listUnreleased()
+	if len(queue) == 0 {
+		return nil
 	}
-	isStaged := e.stagePeers(f, now)
-	if isStaged && !f.requestedAt.IsZero() {
-		sample := now.Sub(f.requestedAt) + preparationMargin
-		e.preparationTime, f.requestedAt = max(sample, (3*e.preparationTime+sample)/4), time.Time{}
+	b := queue[0]
+	if b.state == batchQueued {
+		s.startStaging(b, now)
 	}
-	if !e.placement.isStable(now) {
-		f.progressAt = now
-		return
+	if now.Sub(b.enteredAt) > min(timing.MaxStagedTime, s.rules.expiry.Shortest*2/3) {
+		s.abandonBatch(b, now)
+		return nil
 	}
-	if isStaged || now.Sub(f.progressAt) > stagingTimeout {
-		e.releaseIfDue(f, now)
+	isStaged := s.stagePeers(b, now)
+	if !s.placement.IsStable(now) {
+		b.progressAt = now
+	} else if isStaged || now.Sub(b.progressAt) > timing.StagingTimeout {
+		return b
+	}
+	return nil
+}
+
+func (s stager) startStaging(b *batch, now time.Time) {
+	b.enterState(batchStaging, now)
+	b.peers, b.stagingStartAt, b.progressAt = make([]peerProgress, len(s.rules.bumps)), now, now
+	for peer := range measurement.PeerIndex(len(b.peers)) {
+		if b.isSeed() {
+			b.peers[peer].isStaged = s.placement.Roster.Listed[peer]
+		} else if s.rules.tested.Test(uint(peer)) && b.Batch.Members.Contains(peer) {
+			b.waiting = append(b.waiting, peer)
+		}
+	}
+	for _, prober := range s.fleet.Probers {
+		if prober.IsActive() {
+			b.sendWatch(prober, s.listWatchedPeers(prober))
+		}
+	}
+	s.hasScopeChanged = true
+}
+
+// abandonBatch ends an unreleased batch. Its release leaves a gap, which ends its channel too.
+func (p *pipeline) abandonBatch(abandoned *batch, now time.Time) {
+	p.pool.RemoveChannel(abandoned.Slot.Channel, now)
+	for _, b := range p.listUnreleased() {
+		if b.Slot.Channel == abandoned.Slot.Channel {
+			b.enterState(batchFinished, now)
+			b.providesChannel, p.outcomes = false, append(p.outcomes, Outcome{Batch: b.Batch.ID})
+		}
 	}
 }
 
-// stagePeers grants the versions that peers lack, and reports whether none does.
-func (e *Executor) stagePeers(f *flight, now time.Time) bool {
-	layerCount, allLayers := len(f.Batch.Layers), f.getAllLayers()
-	grants, isStaged := grantSet{}, true
-	for index := range f.peers {
-		peer, missing := measurement.PeerIndex(index), allLayers&^f.peers[index].delivered
-		if f.peers[index].staged || missing == 0 || !e.placement.isAvailable(index) || !f.Batch.Members.Contains(peer) {
-			continue
-		}
-		isStaged = isStaged && !e.placement.canStage(index, layerCount)
-		sender := e.chooseSender(f, index, now)
-		if sender == nil {
-			continue
-		}
-		// The versions go in one write, unless unconfirmed credits leave too few.
-		balance := e.ledger.GetBalance(peer, now)
-		count := min(bits.OnesCount32(uint32(missing)), e.sweep.Settings.Budget-balance.Unconfirmed)
-		if count > 0 && count <= balance.Available {
-			e.addWrite(grants, f, sender, control.Write{Peer: peer, Layers: f.selectLayers(peer, missing, count)}, now)
-		}
+// stagePeers grants the versions that peers lack, and reports whether no awaited peer does.
+func (s stager) stagePeers(b *batch, now time.Time) bool {
+	if len(b.waiting) == 0 {
+		return true
 	}
+	group, isStaged := s.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now), true
+	if count := len(s.guard.Releases); count > 0 {
+		group.NotBefore = s.guard.Releases[count-1].StartAt.Add(timing.WaveTime)
+	}
+	awaitedCapacity := min(len(b.Batch.Layers), s.issuer.GetCommonCapacity(s.placement))
+	b.waiting = slices.DeleteFunc(b.waiting, func(peer measurement.PeerIndex) bool {
+		progress := &b.peers[peer]
+		if progress.isStaged || progress.delivered == b.getAllLayers() {
+			return true
+		}
+		if s.placement.IsAvailable(peer) {
+			isStaged = isStaged && s.issuer.GetCapacity(peer) < awaitedCapacity
+			if progress.pending == nil || progress.pending.IsStalled {
+				s.stagePeer(b, group, peer)
+			}
+		}
+		return false
+	})
 	return isStaged
+}
+
+func (s stager) stagePeer(b *batch, group *grant.Group, peer measurement.PeerIndex) {
+	progress, senders := &b.peers[peer], s.placement.ListSenders(peer)
+	if progress.openWriteCount > 0 && !progress.isQueried { // the stalled write has usually arrived
+		b.grantWrite(group, senders, control.Write{Peer: peer})
+		return
+	}
+	// The witness needs a credit for the release, if the peer can spare one.
+	missing, capacity := b.getAllLayers()&^progress.delivered, s.issuer.GetCapacity(peer)
+	if count := min(missing.Count(), capacity); count > 0 {
+		if progress.pending == nil {
+			senders = senders[:min(1, len(senders))]
+		}
+		b.grantWrite(group, senders, control.Write{Peer: peer, Layers: b.selectLayers(peer, missing, count), Allowance: max(count, capacity-1)})
+	}
 }
 
 // selectLayers returns count of the missing layers of peer, its decoys last. A
 // partly staged peer copies decoys from a neighbor, and must not hold its own too.
-func (f *flight) selectLayers(peer measurement.PeerIndex, missing measurement.LayerMask, count int) measurement.LayerMask {
+func (b *batch) selectLayers(peer measurement.PeerIndex, missing measurement.LayerMask, count int) measurement.LayerMask {
+	if count == missing.Count() {
+		return missing
+	}
 	var selected measurement.LayerMask
-	for _, selectSinks := range []bool{false, true} {
-		for layerIndex := range f.Batch.Layers {
-			if count > 0 && missing.Contains(layerIndex) && (f.watch.GetRole(layerIndex, peer) == measurement.RoleSink) == selectSinks {
+	for _, isDecoy := range []bool{false, true} {
+		for layerIndex, rank := range b.roles.listRanks([]measurement.PeerIndex{peer}) {
+			if selected.Count() < count && missing.Contains(layerIndex) && (rank < measurement.BlockerRank) == isDecoy {
 				selected |= 1 << layerIndex
-				count--
 			}
 		}
 	}

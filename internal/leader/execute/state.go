@@ -1,44 +1,51 @@
 package execute
 
 import (
-	"fmt"
+	"cmp"
+	"errors"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"gossipmap/gossip"
+	"gossipmap/internal/control"
 	"gossipmap/internal/leader/budget"
+	"gossipmap/internal/leader/channel"
+	"gossipmap/internal/leader/fleet"
+	"gossipmap/internal/leader/grant"
+	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
-	"gossipmap/internal/platform/codec"
+	"gossipmap/internal/timing"
+	"gossipmap/protocol"
 )
 
-// Keys of the saved state. The prefix versions its format.
-const (
-	channelsKey     = "execute/v1/channels"
-	countersKey     = "execute/v1/counters"
-	flightKeyPrefix = "execute/v1/flight/"
-	grantKeyPrefix  = "execute/v1/grant/"
-)
-
-func getFlightKey(id measurement.BatchID) string { return fmt.Sprintf("%s%020d", flightKeyPrefix, id) }
-func getGrantKey(id budget.GrantID) string       { return fmt.Sprintf("%s%020d", grantKeyPrefix, id) }
-
-// counters increase over all sweeps and leaders.
+// counters outlast sweeps and leaders.
 type counters struct {
 	LastBatch    measurement.BatchID
-	LastRenewal  measurement.BatchID
-	LastGrant    budget.GrantID
+	LastGrant    control.GrantID
+	LastChannel  uint32
+	ClusterID    uint32
 	RestoreCount uint64
-	// ControlledSweep is the latest sweep whose control test has passed.
-	ControlledSweep measurement.SweepID
+}
+
+// sweepRecord is what an executor has learned of its sweep.
+type sweepRecord struct {
+	Sweep            measurement.SweepID
+	Tail             budget.Tail
+	LastHorizonBatch measurement.BatchID
+	BatchCount       int
+	Cost             uint64
 }
 
 // Config holds what an executor starts from.
 type Config struct {
-	Fleet *Fleet
-	Sweep measurement.Sweep
+	Fleet       *fleet.Fleet
+	Sweep       measurement.Sweep
+	Preparation protocol.Preparation
+	Logger      *slog.Logger
 	// Anchor estimates cluster time. New advances it past every saved time.
 	Anchor clock.Anchor
 	// State is the accumulated result of TakeStateChanges of all earlier executors.
@@ -47,47 +54,41 @@ type Config struct {
 	PredecessorStoppedAt time.Time
 	// RestoreCount changes when the store is restored from a backup.
 	RestoreCount uint64
-	// RosterChanges and LastResult describe the saved events of the sweep.
-	RosterChanges []measurement.RosterChange
-	LastResult    measurement.BatchID
+	// NewClusterID is a random number above 0, which a new or restored cluster takes as its ID.
+	NewClusterID uint32
+	// RosterChanges, Calibrations, LastResult and LastHorizonBatch describe the saved events of the sweep.
+	RosterChanges                []measurement.RosterChange
+	Calibrations                 []*measurement.Calibration
+	LastResult, LastHorizonBatch measurement.BatchID
 }
 
 // New returns an executor that starts config.Sweep, or resumes it.
 func New(config Config, now time.Time) (*Executor, error) {
-	settings := config.Sweep.Settings
+	p := &pipeline{
+		sweep: config.Sweep, preparation: config.Preparation, anchor: config.Anchor, logger: config.Logger, fleet: config.Fleet,
+		placement: config.Fleet.NewPlacement(config.Sweep.ID, config.RosterChanges, now),
+		rules:     newPeerRules(&config.Sweep.Settings), changes: state.Changes{},
+	}
+	p.issuer = &grant.Issuer{Fleet: p.fleet, Sweep: p.sweep.ID, Changes: p.changes, LastID: &p.counters.LastGrant}
+	p.pool = &channel.Pool{Issuer: p.issuer, Placement: p.placement, Tested: &p.rules.tested}
+	// Ended grants are not saved, and their credits are in use for one more window.
 	e := &Executor{
-		fleet: config.Fleet, sweep: config.Sweep, anchor: config.Anchor,
-		ledger: budget.NewLedger(settings.Budget), pacer: budget.NewPacer(settings.Budget, settings.MaxLinkDelay),
-		placement: placement{limit: settings.Budget, proberFailureAt: now}, stateChanges: map[string]any{}, preparationTime: time.Second,
+		pipeline: p, stager: stager{p}, releaser: releaser{pipeline: p, clockTestEpoch: -1}, checker: checker{p},
+		quietUntil: config.PredecessorStoppedAt.Add(timing.CreditReturn),
 	}
-	if len(config.RosterChanges) == 0 {
-		e.placement.connectDeadline = now.Add(initialConnectTime)
+	p.rules.addPeers(len(p.placement.Roster.Peers), &p.sweep.Settings)
+	for _, calibration := range config.Calibrations {
+		e.ApplyCalibration(calibration)
 	}
-	for _, change := range config.RosterChanges {
-		e.ApplyRosterChange(change, now)
+	if err := e.restoreRecords(config, now); err != nil {
+		return nil, err
 	}
-	e.placement.adoptConnections(e.fleet, e.sweep.ID)
-	for _, m := range e.fleet.members {
-		m.needsState = true
-	}
-	// Settled grants are not saved, and their credits are in use for one more window.
-	quietTime := gossip.FloodWindow
-	for _, key := range slices.Sorted(maps.Keys(config.State)) { // channels, then flights, then grants
-		remainingTime, err := e.restoreEntry(key, config, now)
-		if err != nil {
-			return nil, fmt.Errorf("restore executor state %q: %w", key, err)
+	for _, key := range slices.Sorted(maps.Keys(config.State)) { // batches precede their grants
+		if err := e.restoreEntry(key, config, now); err != nil {
+			return nil, err
 		}
-		quietTime = max(quietTime, remainingTime)
 	}
-	if e.counters.RestoreCount != config.RestoreCount {
-		// Probers can still hold observations of batches that the backup lacks. The time
-		// in the upper bits keeps new IDs distinct from those, also after a second restore.
-		restoredID := measurement.BatchID(e.anchor.Cluster.Unix())<<32 | measurement.BatchID(uint32(e.counters.LastBatch))
-		e.counters.LastBatch, e.counters.RestoreCount = max(e.counters.LastBatch, restoredID), config.RestoreCount
-		e.channels = nil // their next slots may have been used since the backup
-		e.saveChannels(now)
-	}
-	e.quietUntil = config.PredecessorStoppedAt.Add(quietTime)
+	e.updateLimits(now)
 	return e, nil
 }
 
@@ -96,91 +97,141 @@ func (e *Executor) GetAnchor() clock.Anchor { return e.anchor }
 
 // TakeStateChanges returns the entries to save, atomically. A nil value deletes its key.
 func (e *Executor) TakeStateChanges() (map[string][]byte, error) {
-	changes := make(map[string][]byte, len(e.stateChanges))
-	if len(e.stateChanges) > 0 {
-		e.stateChanges[countersKey] = e.counters
+	if len(e.changes) > 0 {
+		e.changes[state.CountersKey] = e.counters
 	}
-	for key, value := range e.stateChanges {
-		changes[key] = nil
-		if value != nil {
-			data, err := codec.Marshal(value)
-			if err != nil {
-				return nil, fmt.Errorf("encode executor state %q: %w", key, err)
-			}
-			changes[key] = data
-		}
-	}
-	clear(e.stateChanges)
-	return changes, nil
+	return e.changes.TakeEncoded()
 }
 
-func (e *Executor) saveFlight(f *flight) { e.stateChanges[getFlightKey(f.Batch.ID)] = &f.flightRecord }
-
-// restoreEntry applies one saved entry. For an entry of an earlier sweep, it
-// returns for how long that entry's messages can still count.
-func (e *Executor) restoreEntry(key string, config Config, now time.Time) (time.Duration, error) {
-	settleTime := e.sweep.Settings.MaxLinkDelay + gossip.FloodWindow
-	switch data := config.State[key]; {
-	case key == channelsKey:
-		var records []channelRecord
-		if err := codec.Unmarshal(data, &records); err != nil {
-			return 0, err
-		}
-		e.restoreChannels(records, config.PredecessorStoppedAt)
-	case key == countersKey:
-		return 0, codec.Unmarshal(data, &e.counters)
-	case strings.HasPrefix(key, flightKeyPrefix):
-		var record flightRecord
-		if err := codec.Unmarshal(data, &record); err != nil {
-			return 0, err
-		}
-		if record.Batch.Sweep != e.sweep.ID {
-			e.obsoleteKeys = append(e.obsoleteKeys, key)
-			if !record.Batch.ReleasedAt.IsZero() && record.Batch.CheckedAt.IsZero() { // it may still be spreading
-				settleTime += gossip.ChannelExpiry
-			}
-			return settleTime, nil
-		}
-		e.restoreFlight(record, config.LastResult, now)
-	case strings.HasPrefix(key, grantKeyPrefix):
-		var record grantRecord
-		if err := codec.Unmarshal(data, &record); err != nil {
-			return 0, err
-		}
-		f := e.findFlight(record.Batch)
-		if f == nil {
-			e.obsoleteKeys = append(e.obsoleteKeys, key)
-			return budget.ReservationLifetime + settleTime, nil
-		}
-		g := f.addGrant(record, now)
-		for _, write := range g.Writes {
-			e.openWrite(f, g, write, now)
-		}
-	}
-	return 0, nil
+func (p *pipeline) saveBatch(b *batch) {
+	record := b.batchRecord
+	record.Batch.Plan = measurement.Plan{Origins: b.Batch.Origins}
+	p.changes[state.MakeKey(state.BatchPrefix, b.Batch.ID)] = record
 }
 
-// restoreFlight resumes a released flight and abandons an unreleased one.
-func (e *Executor) restoreFlight(record flightRecord, lastResult measurement.BatchID, now time.Time) {
-	savedTime := clock.GetLater(record.Batch.ReleasedAt, record.Batch.CheckedAt)
+func (e *Executor) restoreRecords(config Config, now time.Time) error {
+	var channels []channel.Record
+	if err := errors.Join(state.DecodeValue(config.State, state.CountersKey, &e.counters),
+		state.DecodeValue(config.State, state.SweepKey, &e.record), state.DecodeValue(config.State, state.ChannelsKey, &channels)); err != nil {
+		return err
+	}
+	if e.record.Sweep != e.sweep.ID {
+		e.record, channels = sweepRecord{Sweep: e.sweep.ID}, nil
+	}
+	if e.counters.RestoreCount != config.RestoreCount {
+		// Probers can still hold observations of batches that the backup lacks. The time
+		// in the upper bits keeps new IDs distinct from those, also after a second restore.
+		restoredID := measurement.BatchID(e.anchor.Convert(now).Unix())<<32 | measurement.BatchID(uint32(e.counters.LastBatch))
+		e.counters.LastBatch, e.counters.RestoreCount = max(e.counters.LastBatch, restoredID), config.RestoreCount
+		// The next channels and slots may have been used since the backup.
+		e.counters.LastGrant, e.counters.ClusterID, channels = max(e.counters.LastGrant, control.GrantID(restoredID)), 0, nil
+	}
+	e.counters.ClusterID = cmp.Or(e.counters.ClusterID, config.NewClusterID)
+	e.changes[state.SweepKey], e.changes[state.ChannelsKey] = &e.record, channels
+	e.pool.Start(channels, config.PredecessorStoppedAt)
+	return nil
+}
+
+// restoreEntry applies one saved batch or grant. For one of an earlier sweep, it waits until
+// that entry's messages can no longer count.
+func (e *Executor) restoreEntry(key string, config Config, now time.Time) error {
+	discardAfter := func(duration time.Duration, keys ...string) {
+		settledAt := config.PredecessorStoppedAt.Add(duration + e.sweep.Settings.AbsenceHorizon + gossip.FloodWindow)
+		e.obsoleteKeys, e.quietUntil = append(e.obsoleteKeys, keys...), clock.GetLater(e.quietUntil, settledAt)
+	}
+	switch {
+	case strings.HasPrefix(key, state.BatchPrefix):
+		var record batchRecord
+		if err := state.DecodeValue(config.State, key, &record); err != nil {
+			return err
+		}
+		planKey := state.MakeKey(state.PlanPrefix, record.Batch.ID)
+		switch {
+		case record.Batch.Sweep == e.sweep.ID:
+			return e.restoreBatch(record, config, now)
+		case record.Batch.ReleasedAt.IsZero():
+			e.obsoleteKeys = append(e.obsoleteKeys, key, planKey)
+		case record.HasSpread:
+			discardAfter(0, key, planKey)
+		default:
+			discardAfter(gossip.ChannelExpiry, key, planKey)
+		}
+	case strings.HasPrefix(key, state.GrantPrefix):
+		var record grant.Record
+		if err := state.DecodeValue(config.State, key, &record); err != nil {
+			return err
+		}
+		if record.Sweep == e.sweep.ID {
+			e.restoreGrant(record, now)
+		} else {
+			discardAfter(timing.GrantLifetime, key)
+		}
+	case strings.HasPrefix(key, state.ObsoletePrefix+"flight/"), strings.HasPrefix(key, state.ObsoletePrefix+"grant/"):
+		discardAfter(gossip.ChannelExpiry, key)
+	}
+	return nil
+}
+
+// restoreBatch resumes a released batch and abandons an unreleased one.
+func (e *Executor) restoreBatch(record batchRecord, config Config, now time.Time) error {
+	var plan measurement.Plan
+	if err := state.DecodeValue(config.State, state.MakeKey(state.PlanPrefix, record.Batch.ID), &plan); err != nil {
+		return err
+	}
+	b := &batch{batchRecord: record, state: batchStaging, isRestored: true, roles: newRoleTable(plan.Layers, e.rules.bumps, e.rules.getLowestBump())}
+	plan.Origins = b.Batch.Origins
+	b.Batch.Plan, b.peers, e.batches = plan, make([]peerProgress, len(e.rules.bumps)), append(e.batches, b)
+	if b.Batch.ReleasedAt.IsZero() {
+		e.abandonBatch(b, now)
+		return nil
+	}
+	savedTime := clock.GetLater(b.Batch.ReleasedAt, b.Batch.CheckedAt)
 	e.anchor = clock.Anchor{Local: now, Cluster: clock.GetLater(e.anchor.Convert(now), savedTime)}
-	f := e.addFlight(record, now)
-	f.restored, f.closed = true, f.Batch.ID <= lastResult
-	if f.finished = f.closed || f.Batch.ReleasedAt.IsZero(); f.Batch.ReleasedAt.IsZero() {
-		if !f.IsRenewal {
-			e.removeChannel(f.Slot.Channel, now) // its release leaves a gap
-		}
-		return
+	for index := range b.Batch.PeerCount {
+		b.peers[index].isStaged = true
+	}
+	for _, peer := range b.Unstaged {
+		b.peers[peer].isStaged = false
 	}
 	// The times of the release are bounded again from what the probers report.
-	f.release = e.pacer.AddRelease(f.shape, e.anchor.ConvertToLocal(f.Batch.ReleasedAt))
-	for index := range f.Batch.PeerCount {
-		f.peers[index].staged = true
+	startAt := e.anchor.ConvertToLocal(b.Batch.ReleasedAt)
+	e.startSpreading(b, &budget.Release{Load: b.measureLoad(len(b.peers)), StartAt: startAt, LastEchoAt: startAt}, now)
+	switch {
+	case b.Batch.ID <= config.LastHorizonBatch:
+		b.state = batchFinished
+	case b.Batch.ID <= config.LastResult && !b.isSeed():
+		b.state = batchAwaitingHorizon
+	case !b.Batch.CheckedAt.IsZero():
+		b.state = batchChecking
 	}
-	for _, peer := range f.Unstaged {
-		f.peers[peer].staged = false
+	return nil
+}
+
+func (e *Executor) restoreGrant(record grant.Record, now time.Time) {
+	b := e.findBatch(record.Batch)
+	if b == nil {
+		e.issuer.Restore(record, func(grant.Result) {}, now)
+		return
 	}
-	if f.isChecked() {
-		f.checkAt = now
+	restored := e.issuer.Restore(record, b.applyWriteResult, now)
+	for _, write := range record.Writes {
+		b.recordWrite(restored, write)
+		b.peers[write.Peer].stagingCount += 2 // ended grants may have had the same versions
 	}
+}
+
+// ListExpectedObservations returns the IDs of the observations that batches without
+// a result have requested. A new leader passes the saved ones to AddObservation.
+func (c *Config) ListExpectedObservations() []measurement.ObservationID {
+	var ids []measurement.ObservationID
+	for key := range c.State {
+		var record batchRecord
+		if strings.HasPrefix(key, state.BatchPrefix) && state.DecodeValue(c.State, key, &record) == nil && record.Batch.ID > c.LastResult { // New reports an error
+			for name := range record.Checks {
+				ids = append(ids, (&measurement.Observation{Sweep: c.Sweep.ID, Batch: record.Batch.ID, Prober: name}).ID())
+			}
+		}
+	}
+	slices.Sort(ids)
+	return ids
 }

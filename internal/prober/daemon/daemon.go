@@ -62,7 +62,8 @@ func New(config Config) (*Daemon, error) {
 	}
 	d := &Daemon{config: config, start: clock.NewAnchor(), spool: spool}
 	indexer, _ := config.PeerDialer.(protocol.VersionIndexer)
-	d.core = prober.New(prober.Config{Hello: hello, Runtime: coreRuntime{d}, Indexer: indexer, Logger: config.Logger})
+	configurer, _ := config.PeerDialer.(protocol.SweepConfigurer)
+	d.core = prober.New(prober.Config{Hello: hello, Runtime: coreRuntime{d}, Indexer: indexer, Configurer: configurer, Logger: config.Logger})
 	for _, observation := range observations {
 		d.core.SubmitObservation(observation)
 	}

@@ -42,6 +42,26 @@ func (r coreRuntime) RemoveObservation(id measurement.ObservationID) {
 	r.background.Go(func() { r.spool.removeFile(id) })
 }
 
+func (r coreRuntime) QueryReceipts(connection protocol.Connection, own gossip.Message, others []gossip.Message, handleResult func([]bool)) {
+	r.background.Go(func() {
+		ctx, cancel := context.WithTimeout(r.ctx, timing.AnswerTimeout)
+		defer cancel()
+		var isReceived []bool
+		if querier, isQuerier := connection.(protocol.ReceiptQuerier); isQuerier {
+			var err error
+			if isReceived, err = querier.QueryReceipts(ctx, own, others); err != nil {
+				r.config.Logger.Warn("receipt query failed", "error", err)
+				isReceived = nil
+			}
+		}
+		r.runLocked(func() { handleResult(isReceived) })
+	})
+}
+
+func (d *Daemon) convertTimestamp(timestamp protocol.Timestamp) prober.Timestamp {
+	return prober.Timestamp{At: timestamp.At.Sub(d.start.Local), IsUpperBound: timestamp.IsUpperBound}
+}
+
 // peerHandler implements protocol.Handler.
 type peerHandler struct {
 	*Daemon
@@ -49,11 +69,11 @@ type peerHandler struct {
 }
 
 func (h peerHandler) HandleEcho(messages []gossip.Message, receivedAt protocol.Timestamp) {
-	h.runLocked(func() { h.stream.HandleEcho(messages, receivedAt.At.Sub(h.start.Local)) })
+	h.runLocked(func() { h.stream.HandleEcho(messages, h.convertTimestamp(receivedAt)) })
 }
 
 func (h peerHandler) HandleAnswer(requestID uint32, held []bool, receivedAt protocol.Timestamp) {
-	h.runLocked(func() { h.stream.HandleAnswer(requestID, held, receivedAt.At.Sub(h.start.Local)) })
+	h.runLocked(func() { h.stream.HandleAnswer(requestID, held, h.convertTimestamp(receivedAt)) })
 }
 
 func (h peerHandler) HandleClose(err error) { h.runLocked(func() { h.stream.HandleClose(err) }) }

@@ -332,7 +332,7 @@ components:
         compacted_index: {type: integer}
         members:
           type: array
-          items: {type: object, properties: {name: {type: string}, address: {type: string}, connected: {type: boolean}}}
+          items: {type: object, properties: {name: {type: string}, address: {type: string}, connected: {type: boolean}, disconnected_since: {$ref: "#/components/schemas/Time"}, fenced: {type: boolean}}}
     Cluster:
       type: object
       properties:
@@ -474,6 +474,7 @@ components:
         link_count: {type: integer}
         size: {type: integer, description: Bytes in the JSON document.}
         sha256: {type: string, description: Checksum of the JSON document.}
+        withdrawal: {type: object, properties: {reason: {type: string}, at: {$ref: "#/components/schemas/Time"}}}
         evidence_digest: {type: string, description: "Covers the document and every event of its sweep, as they were at publication."}
     Snapshot:
       type: object

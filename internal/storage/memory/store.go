@@ -63,6 +63,9 @@ func (s *store) GetLatestSweep(context.Context) (measurement.Sweep, error) {
 	return s.sweeps[len(s.sweeps)-1], nil
 }
 
+// IsSchedulePaused reports false, because the store has no backups.
+func (*store) IsSchedulePaused(context.Context) (bool, error) { return false, nil }
+
 // Prune has nothing to delete, because CreateSweep discards the data of earlier sweeps.
 func (*store) Prune(context.Context, time.Time) error { return nil }
 

@@ -3,6 +3,7 @@ package shard
 
 import (
 	"math"
+	"slices"
 
 	"gossipmap/internal/measurement"
 )
@@ -32,26 +33,30 @@ type Placement [2]int
 // previous as the probers' capacities allow, because a move costs a connection.
 func Assign(roster *measurement.Roster, probers []Prober, previous []Placement) []Placement {
 	a := newAssigner(roster, probers)
+	previous = append(slices.Clip(previous), slices.Repeat([]Placement{{None, None}}, len(roster.Peers)-len(previous))...)
 	isLocal := func(peer, prober int) bool { return probers[prober].Region == roster.Peers[peer].Region }
-	isPrevious := func(peer, prober int) bool {
-		return peer < len(previous) && (previous[peer][0] == prober || previous[peer][1] == prober)
+	hasCapacity := func(_, prober int) bool { return a.loads[prober] < a.networkQuotas[prober] }
+	all, byRegion := make([]int, len(probers)), map[string][]int{}
+	for index, prober := range probers {
+		all[index], byRegion[prober.Region] = index, append(byRegion[prober.Region], index)
 	}
-	hasCapacity := func(prober int) bool { return a.loads[prober] < a.networkQuotas[prober] }
+	listPrevious := func(peer int) []int { return previous[peer][:] }
 
-	a.fillSlots(func(peer, prober int) bool {
-		return isPrevious(peer, prober) && isLocal(peer, prober) && hasCapacity(prober) && a.loads[prober] < a.regionQuotas[prober]
+	a.fillSlots(listPrevious, func(peer, prober int) bool {
+		return isLocal(peer, prober) && hasCapacity(peer, prober) && a.loads[prober] < a.regionQuotas[prober]
 	})
-	a.fillSlots(func(peer, prober int) bool { return hasCapacity(prober) && isLocal(peer, prober) })
-	a.fillSlots(func(peer, prober int) bool { return hasCapacity(prober) && isPrevious(peer, prober) })
-	a.fillSlots(func(int, int) bool { return true })
+	a.fillSlots(func(peer int) []int { return byRegion[roster.Peers[peer].Region] }, hasCapacity)
+	a.fillSlots(listPrevious, hasCapacity)
+	a.fillSlots(func(int) []int { return all }, func(int, int) bool { return true })
 
-	// Slot 0 is at least as near as slot 1. Between equally near probers, the one
-	// with the lower relative number of owned peers becomes the owner.
+	// Slot 0 is at least as near as slot 1. Between equally near probers the owner stays,
+	// because it holds the peer's credits. Otherwise the one with the lower relative number
+	// of owned peers becomes the owner.
 	ownedCounts := make([]float64, len(probers))
 	for peer, placement := range a.placements {
 		owner, witness := placement[0], placement[1]
-		if witness != None && (isLocal(peer, witness) || !isLocal(peer, owner)) &&
-			(ownedCounts[witness]+1)/probers[witness].Capacity < (ownedCounts[owner]+1)/probers[owner].Capacity {
+		if witness != None && (isLocal(peer, witness) || !isLocal(peer, owner)) && owner != previous[peer][0] &&
+			(witness == previous[peer][0] || (ownedCounts[witness]+1)/probers[witness].Capacity < (ownedCounts[owner]+1)/probers[owner].Capacity) {
 			owner, witness = witness, owner
 		}
 		if owner != None {
@@ -93,8 +98,8 @@ func newAssigner(roster *measurement.Roster, probers []Prober) *assigner {
 	return a
 }
 
-// fillSlots gives each empty slot the least loaded prober that isEligible accepts.
-func (a *assigner) fillSlots(isEligible func(peer, prober int) bool) {
+// fillSlots gives each empty slot the least loaded candidate that isEligible accepts.
+func (a *assigner) fillSlots(listCandidates func(peer int) []int, isEligible func(peer, prober int) bool) {
 	for slot := range 2 {
 		for peer := range a.placements {
 			placement := &a.placements[peer]
@@ -102,11 +107,11 @@ func (a *assigner) fillSlots(isEligible func(peer, prober int) bool) {
 				continue
 			}
 			lowestLoad := math.Inf(1)
-			for index, prober := range a.probers {
-				if prober.Capacity == 0 || index == placement[1-slot] || !isEligible(peer, index) {
+			for _, index := range listCandidates(peer) {
+				if index == None || a.probers[index].Capacity == 0 || index == placement[1-slot] || !isEligible(peer, index) {
 					continue
 				}
-				if load := (a.loads[index] + 1) / prober.Capacity; load < lowestLoad {
+				if load := (a.loads[index] + 1) / a.probers[index].Capacity; load < lowestLoad {
 					placement[slot], lowestLoad = index, load
 				}
 			}

@@ -1,0 +1,114 @@
+package budget
+
+import (
+	"slices"
+	"time"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
+)
+
+// Load bounds what one batch makes each peer relay on a connection: a burst of
+// 1+LayerCount messages, and later its replacements.
+type Load struct {
+	LayerCount int
+	// Replacements is indexed by peer. UnlistedReplacements applies to all other peers.
+	Replacements         []uint8
+	UnlistedReplacements int
+}
+
+// Release is the guard's record of a released batch. Its owner keeps it current.
+type Release struct {
+	Load
+	// StartAt is when the origins get the release, and LastEchoAt when the last observed peer relayed it.
+	StartAt, LastEchoAt time.Time
+	// HasSpread is true while every observable peer has relayed the release.
+	HasSpread bool
+	// Hits holds the observed replacements, each once.
+	Hits []Hit
+}
+
+// Hit is a replacement that Peer relayed no later than At.
+type Hit struct {
+	Peer measurement.PeerIndex
+	At   time.Time
+}
+
+// Guard decides whether a batch may be released. It keeps bursts a flood window apart,
+// and each peer's burst with its unsettled replacements within the limit.
+type Guard struct {
+	Limit int
+	// Spacing separates two events that must not share a flood window.
+	Spacing time.Duration
+	// HitReserve is how long after the last echo of a release a marker can still arrive.
+	HitReserve time.Duration
+	// Releases is in release order. The owner removes those that have settled.
+	Releases []*Release
+}
+
+// Backlog holds the replacements that each peer can still relay. Its last element stands
+// for the peers outside the roster.
+type Backlog []int
+
+// AddLoad adds the replacements of load.
+func (b Backlog) AddLoad(load *Load) {
+	for peer := range b {
+		if peer < len(load.Replacements) {
+			b[peer] += int(load.Replacements[peer])
+		} else {
+			b[peer] += load.UnlistedReplacements
+		}
+	}
+}
+
+// CountBacklog returns the replacements that can share a flood window with a burst at startAt or later.
+func (g *Guard) CountBacklog(peerCount int, startAt time.Time) Backlog {
+	backlog, windowStart := make(Backlog, peerCount+1), startAt.Add(-g.Spacing)
+	for _, release := range g.Releases {
+		if g.IsSettled(release, startAt) {
+			continue
+		}
+		backlog.AddLoad(&release.Load)
+		for _, hit := range release.Hits {
+			if hit.At.Before(windowStart) {
+				backlog[hit.Peer]--
+			}
+		}
+	}
+	return backlog
+}
+
+// GetBurstTime returns the earliest start of the next burst, or false while a release is spreading.
+func (g *Guard) GetBurstTime() (earliest time.Time, isKnown bool) {
+	for _, release := range g.Releases {
+		earliest = clock.GetLater(earliest, release.LastEchoAt.Add(g.Spacing))
+	}
+	return earliest, !slices.ContainsFunc(g.Releases, func(release *Release) bool { return !release.HasSpread })
+}
+
+// CanRelease reports whether load may start at startAt. It must cover the whole roster.
+func (g *Guard) CanRelease(load *Load, startAt time.Time) bool {
+	if earliest, isKnown := g.GetBurstTime(); !isKnown || startAt.Before(earliest) {
+		return false
+	}
+	backlog := g.CountBacklog(len(load.Replacements), startAt)
+	backlog.AddLoad(load)
+	return 1+load.LayerCount+slices.Max(backlog) <= g.Limit
+}
+
+// CanExtendRelease reports whether extended may be injected at further peers now. Peers
+// that have missed several releases get them in order, a flood window apart.
+func (g *Guard) CanExtendRelease(extended *Release, now time.Time) bool {
+	index := slices.Index(g.Releases, extended)
+	for otherIndex, other := range g.Releases {
+		if otherIndex < index && !other.HasSpread || otherIndex != index && now.Before(other.LastEchoAt.Add(g.Spacing)) {
+			return false
+		}
+	}
+	return true
+}
+
+// IsSettled reports whether release cannot share a flood window with an event at the given time.
+func (g *Guard) IsSettled(release *Release, at time.Time) bool {
+	return release.HasSpread && at.After(release.LastEchoAt.Add(g.HitReserve+g.Spacing))
+}

@@ -1,0 +1,60 @@
+package budget
+
+import (
+	"time"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/timing"
+)
+
+// outlierLifetime is how long the lateness of a single batch counts. A slow link is probed
+// again within it, and a stalled connection does not slow the rest of the sweep.
+const outlierLifetime = 45 * time.Second
+
+// Tail measures the lateness of hits: how long after the last echo of a release a marker can arrive.
+type Tail struct {
+	// Repeated is the highest lateness that two batches have shown, and Outlier the highest of OutlierBatch.
+	Repeated, Outlier time.Duration
+	OutlierBatch      measurement.BatchID
+	// AgedBatchCount batches have reached the horizon, with AgedRoleCount sink roles that were not hit.
+	AgedBatchCount, AgedRoleCount int
+	outlierAt                     time.Time
+}
+
+// RecordHit reports whether lateness has changed the tail.
+func (t *Tail) RecordHit(batch measurement.BatchID, lateness time.Duration, now time.Time) bool {
+	if lateness <= t.Repeated {
+		return false
+	}
+	if batch != t.OutlierBatch {
+		t.Repeated = min(lateness, t.Outlier)
+	}
+	if lateness > t.GetLateness(now) {
+		t.Outlier, t.OutlierBatch, t.outlierAt = lateness, batch, now
+	}
+	return true
+}
+
+// GetLateness returns the highest lateness that is expected.
+func (t *Tail) GetLateness(now time.Time) time.Duration {
+	if t.outlierAt.IsZero() { // the tail was restored
+		t.outlierAt = now
+	}
+	if now.Sub(t.outlierAt) > outlierLifetime {
+		return t.Repeated
+	}
+	return t.Outlier
+}
+
+// GetReserve returns Guard.HitReserve. A slow link shows only at a sink that no faster marker
+// hits, so the measurement replaces the operator's assumption once there was such a role for each peer.
+func (t *Tail) GetReserve(settings *measurement.Settings, peerCount int, now time.Time) time.Duration {
+	reserve := max(timing.MinHitReserve, t.GetLateness(now)*3/2)
+	switch {
+	case t.AgedBatchCount == 0:
+		reserve = max(reserve, settings.AbsenceHorizon)
+	case t.AgedRoleCount < peerCount:
+		reserve = max(reserve, settings.MaxLinkDelay)
+	}
+	return min(reserve, 2*settings.AbsenceHorizon)
+}

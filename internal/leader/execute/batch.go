@@ -1,0 +1,198 @@
+package execute
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"gossipmap/internal/control"
+	"gossipmap/internal/leader/budget"
+	"gossipmap/internal/leader/channel"
+	"gossipmap/internal/leader/fleet"
+	"gossipmap/internal/leader/grant"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
+)
+
+// batchState is the stage of a batch. A batch passes through the states in order, except
+// that any state can skip to batchFinished. A seed, which has no layers, does so once it has spread.
+type batchState uint8
+
+const (
+	batchQueued          batchState = iota
+	batchStaging                    // the peers get their versions
+	batchSpreading                  // some peers have not confirmed the release
+	batchAwaitingHits               // markers are in flight
+	batchChecking                   // the probers' observations are due
+	batchSaving                     // the result is being saved
+	batchAwaitingHorizon            // the check of a later batch will confirm its absences
+	batchFinished                   // it is kept until its messages have settled
+)
+
+// batchRecord is the saved part of a batch. The plan is saved apart, because it never changes.
+type batchRecord struct {
+	Batch measurement.Batch
+	Slot  measurement.Slot
+	// Unstaged lists the peers that had not confirmed staging at the release, or the
+	// previous release on the channel. The release is never injected at them.
+	Unstaged  []measurement.PeerIndex
+	HasSpread bool
+	// Checks holds the check that each prober was sent, by prober name.
+	Checks map[string]checkRecord
+}
+
+type checkRecord struct {
+	Incarnation uint64
+	Cutoff      time.Duration
+}
+
+// batch is a batch in execution.
+type batch struct {
+	batchRecord
+	roles roleTable
+	state batchState
+	// expectedLoad is the load if every peer that the plan counts on gets staged.
+	expectedLoad budget.Load
+	// isRestored is true for the batch of an earlier leader.
+	isRestored bool
+	// progressAt is when a peer last confirmed a write or the release.
+	enteredAt, stagingStartAt, progressAt time.Time
+	// channel is that of an exclusive batch, until its release.
+	channel *channel.Channel
+	// providesChannel is true until the pool has the channel of this open batch.
+	providesChannel bool
+
+	peers []peerProgress
+	// waiting holds the peers that may still lack their versions or, later, the release.
+	waiting        []measurement.PeerIndex
+	openWriteCount int
+	// lastWriteEndAt is the latest time at which an ended write can have arrived.
+	lastWriteEndAt time.Time
+
+	// release is nil before the release. echoDelays is indexed by peer.
+	release    *budget.Release
+	echoDelays []time.Duration
+	// spreadEndAt is the last echo when the release had first spread, and zero before.
+	firstEchoAt, spreadEndAt time.Time
+	// earlyHits holds those that the planner has not got.
+	earlyHits    []measurement.Probe
+	observations []*measurement.Observation
+}
+
+// peerProgress is the state of one peer in one batch.
+type peerProgress struct {
+	// pending is the latest grant with an open write to the peer, and firstStaging the first that had versions.
+	pending, firstStaging *grant.Grant
+	// delivered holds the layers whose versions the peer has processed, and hit those whose marker it has relayed.
+	delivered, hit               measurement.LayerMask
+	openWriteCount, stagingCount int16
+	isStaged, isReleased         bool
+	// isQueried is true once the peer has answered a write without messages in the current state.
+	isQueried bool
+}
+
+// enterState is the only transition function of batchState.
+func (b *batch) enterState(next batchState, now time.Time) {
+	if next != b.state+1 && next != batchFinished {
+		panic(fmt.Sprintf("batch %d cannot go from state %d to state %d", b.Batch.ID, b.state, next))
+	}
+	b.state, b.enteredAt = next, now
+}
+
+func (b *batch) isSeed() bool { return len(b.Batch.Layers) == 0 }
+
+func (b *batch) getAllLayers() measurement.LayerMask {
+	return measurement.LayerMask(uint64(1)<<len(b.Batch.Layers) - 1)
+}
+
+func (b *batch) hasPeer(peer measurement.PeerIndex) bool {
+	return peer >= 0 && int(peer) < len(b.peers)
+}
+
+// grantWrite grants write to the first of senders that has the credits. It returns false if
+// there is none, or if an earlier write is still expected to be answered.
+func (b *batch) grantWrite(group *grant.Group, senders []*fleet.Prober, write control.Write) bool {
+	progress := &b.peers[write.Peer]
+	if progress.pending != nil && !progress.pending.IsStalled {
+		return false
+	}
+	for _, sender := range senders {
+		if progress.pending != nil && progress.pending.IsHeldBy(sender) {
+			continue
+		}
+		if granted := group.AddWrite(sender, write); granted != nil {
+			b.recordWrite(granted, write)
+			return true
+		}
+	}
+	return false
+}
+
+func (b *batch) recordWrite(granted *grant.Grant, write control.Write) {
+	progress := &b.peers[write.Peer]
+	b.openWriteCount++
+	progress.openWriteCount++
+	if progress.pending = granted; write.Layers != 0 {
+		progress.firstStaging = cmp.Or(progress.firstStaging, granted)
+		progress.stagingCount++
+	}
+}
+
+func (b *batch) applyWriteResult(result grant.Result) {
+	if result.Status == grant.Stalled {
+		return
+	}
+	progress := &b.peers[result.Peer]
+	b.openWriteCount--
+	if progress.openWriteCount--; progress.pending == result.Grant {
+		progress.pending = nil
+	}
+	if result.FrameSize > 0 && (!progress.isStaged || !progress.isReleased) { // otherwise it can have delivered only duplicates
+		b.lastWriteEndAt = clock.GetLater(b.lastWriteEndAt, result.LatestAt)
+	}
+	if result.Status != grant.Answered {
+		return
+	}
+	progress.delivered |= result.Layers
+	progress.isQueried, b.progressAt = progress.isQueried || result.FrameSize == 0, clock.GetLater(b.progressAt, result.LatestAt)
+	if result.Release { // also if the peer ignored it: the channel has expired there
+		b.recordRelease(result.Peer, result.EstimatedAt)
+	}
+}
+
+func (b *batch) recordStaged(update fleet.Update) {
+	for _, peer := range update.Peers {
+		if !b.hasPeer(peer) {
+			continue
+		}
+		progress := &b.peers[peer]
+		if progress.isStaged = progress.isStaged || b.release == nil; progress.stagingCount == 1 {
+			// Only that write had the versions, so it has arrived, even if its prober has failed.
+			progress.firstStaging.EndWrite(peer, grant.Result{Status: grant.Answered, LatestAt: update.LatestAt})
+		}
+	}
+}
+
+func (b *batch) recordEchoes(prober *fleet.Prober, update fleet.Update, now time.Time) {
+	if firstAt := prober.EstimateTime(update.FirstAt); b.firstEchoAt.IsZero() || firstAt.Before(b.firstEchoAt) {
+		b.firstEchoAt = firstAt
+	}
+	for _, peer := range update.Peers {
+		if b.hasPeer(peer) && b.recordRelease(peer, prober.EstimateTime(update.At)) {
+			b.progressAt = now
+		}
+	}
+}
+
+// recordRelease notes that peer has relayed the release by at, and reports whether that is new.
+// The earlier of the two probers' reports counts, because each is an upper bound.
+func (b *batch) recordRelease(peer measurement.PeerIndex, at time.Time) bool {
+	isNew, delay := !b.peers[peer].isReleased, at.Sub(b.release.StartAt)
+	if isNew {
+		b.peers[peer].isReleased, b.release.LastEchoAt = true, clock.GetLater(b.release.LastEchoAt, at)
+	}
+	if b.echoDelays != nil && (isNew || delay < b.echoDelays[peer]) {
+		b.echoDelays[peer] = delay
+	}
+	return isNew
+}

@@ -1,0 +1,214 @@
+package execute
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"gossipmap/internal/leader/channel"
+	"gossipmap/internal/leader/pacing"
+	"gossipmap/internal/leader/state"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
+	"gossipmap/internal/platform/codec"
+	"gossipmap/internal/timing"
+)
+
+const (
+	// maxQueueLength lets one batch be planned while the one before it is staged.
+	maxQueueLength = 2
+	// backlogInterval limits how often a waiting batch counts the backlog, which takes time for every peer.
+	backlogInterval = 50 * time.Millisecond
+	// bumpStride spreads the turns of each bump evenly over the batches.
+	bumpStride = 0.6180339887
+)
+
+// PlanRequest holds the constraints of the next batch.
+type PlanRequest struct {
+	measurement.Constraints
+	// EarlyHits holds the hits that batches without a result reported since the last request.
+	// They are not saved, so they may guide planning but are never evidence.
+	EarlyHits   map[measurement.BatchID][]measurement.Probe
+	requestedAt time.Time
+	// channel is nil for an open batch.
+	channel    *channel.Channel
+	bumps      []int
+	lowestBump int
+	// copiers is pacing.Demand.Copiers.
+	copiers []int
+
+	plan        measurement.Plan
+	encodedPlan []byte
+	roles       roleTable
+}
+
+// SetPlan answers the request. It takes time for every peer, and may run in a job.
+func (r *PlanRequest) SetPlan(plan measurement.Plan) (err error) {
+	r.plan, r.roles = plan, newRoleTable(plan.Layers, r.bumps, r.lowestBump)
+	r.encodedPlan, err = codec.Marshal(plan)
+	return err
+}
+
+// GetPlanRequest returns nil unless the next batch should be planned now. That is as late
+// as its release allows, because the plan gains from more early hits.
+func (e *Executor) GetPlanRequest(needsExclusive bool, now time.Time) *PlanRequest {
+	queue := e.listUnreleased()
+	if !e.rules.isReady || len(queue) >= maxQueueLength || !e.placement.IsStable(now) || now.Before(e.nextShapeAt) || now.Before(e.quietUntil) {
+		return nil
+	}
+	leadTime := e.policy.PlanningTime + timing.StagingTime
+	if e.estimateNextStart(queue, now).Sub(now) > leadTime {
+		return nil
+	}
+	e.nextShapeAt = now.Add(backlogInterval)
+	request := &PlanRequest{EarlyHits: map[measurement.BatchID][]measurement.Probe{}, requestedAt: now, bumps: e.rules.bumps}
+	request.Batch, request.lowestBump = e.counters.LastBatch+1, e.rules.getLowestBump()
+	if e.sweep.Settings.ExclusiveChannels {
+		e.chooseChannel(request, needsExclusive, leadTime, now)
+	}
+	if !e.chooseShape(request, queue, now.Add(leadTime)) {
+		return nil
+	}
+	for _, b := range e.batches {
+		if len(b.earlyHits) > 0 {
+			request.EarlyHits[b.Batch.ID], b.earlyHits = b.earlyHits, nil
+		}
+	}
+	return request
+}
+
+// estimateNextStart predicts the release of the batch that follows queue. It authorizes nothing.
+func (p *pipeline) estimateNextStart(queue []*batch, now time.Time) time.Time {
+	startAt, _ := p.guard.GetBurstTime()
+	period := p.policy.SpreadTime + p.guard.Spacing
+	for _, release := range p.guard.Releases {
+		if !release.HasSpread {
+			startAt = clock.GetLater(startAt, clock.GetLater(release.StartAt.Add(period), now.Add(period/2)))
+		}
+	}
+	for _, b := range queue {
+		earliest := clock.GetLater(now.Add(p.getReleaseLead()), b.enteredAt.Add(timing.StagingTime/2))
+		if b.channel != nil {
+			earliest = earliest.Add(max(0, p.pool.GetWait(b.channel, now)))
+		}
+		startAt = clock.GetLater(startAt, earliest).Add(period)
+	}
+	return startAt
+}
+
+// chooseChannel makes the batch exclusive unless the pool needs an open one, or many peers
+// could take no role. It prefers a short wait to an open batch that would cause a longer one.
+func (e *Executor) chooseChannel(request *PlanRequest, needsExclusive bool, leadTime time.Duration, now time.Time) {
+	request.channel, request.ExclusiveIn = e.pool.ChooseChannel(leadTime+e.guard.Spacing/2, now)
+	if request.channel == nil {
+		return
+	}
+	unusable := e.placement.Available.Intersection(&e.rules.tested).Difference(request.channel.ListUsable())
+	if e.needsChannel(now) || !needsExclusive && int(unusable.Count()) > e.placement.GetToleratedCount() {
+		request.channel = nil
+	}
+	request.IsExclusive = request.channel != nil
+}
+
+func (e *Executor) needsChannel(now time.Time) bool {
+	pending := slices.DeleteFunc(slices.Clone(e.batches), func(b *batch) bool { return !b.providesChannel })
+	return e.sweep.Settings.ExclusiveChannels && e.pool.NeedsChannel(len(pending), now)
+}
+
+func (e *Executor) chooseShape(request *PlanRequest, queue []*batch, startAt time.Time) bool {
+	peerCount, capacity := len(request.bumps), e.issuer.GetCommonCapacity(e.placement)
+	demand := pacing.Demand{Backlog: e.guard.CountBacklog(peerCount, startAt), MaxLayerCount: max(min(1, capacity), capacity-1)}
+	for _, b := range queue {
+		demand.Backlog.AddLoad(&b.expectedLoad)
+	}
+	usable := e.placement.Available.Intersection(&e.rules.tested)
+	if request.IsExclusive {
+		usable.InPlaceIntersection(request.channel.ListUsable())
+	} else {
+		demand.Copiers = []int{peerCount}
+	}
+	for peer := range measurement.PeerIndex(peerCount) {
+		if usable.Test(uint(peer)) && e.issuer.GetCapacity(peer) >= min(capacity, e.rules.budget-2) {
+			continue
+		}
+		if e.placement.Roster.Listed[peer] {
+			request.Unavailable = append(request.Unavailable, peer)
+		}
+		if !request.IsExclusive || request.channel.Members.Test(uint(peer)) {
+			demand.Copiers = append(demand.Copiers, int(peer))
+		}
+	}
+	demand.ChainLength, request.copiers = e.chooseSinkBumps(request, len(demand.Copiers) > 0), demand.Copiers
+	return pacing.ChooseShape(e.rules.budget, demand, &request.Constraints)
+}
+
+// chooseSinkBumps sets request.NonSinks and returns pacing.Demand.ChainLength. Where a chain
+// would cost too much, the bumps take turns in proportion to their peers.
+func (e *Executor) chooseSinkBumps(request *PlanRequest, hasCopiers bool) int {
+	chainLength, onlyBump := countChain(e.rules.listBumps(), request.lowestBump), 0
+	if chainLength > 1 && (hasCopiers || 2*chainLength > e.rules.budget-2) {
+		sorted := slices.DeleteFunc(slices.Sorted(slices.Values(request.bumps)), func(bump int) bool { return bump == 0 })
+		_, e.bumpTurn = math.Modf(e.bumpTurn + bumpStride)
+		chainLength, onlyBump = 1, sorted[int(e.bumpTurn*float64(len(sorted)))]
+	}
+	for peer, bump := range request.bumps {
+		if bump == 0 || onlyBump != 0 && bump != onlyBump {
+			request.NonSinks = append(request.NonSinks, measurement.PeerIndex(peer))
+		}
+	}
+	return chainLength
+}
+
+// AddPlan queues the batch of an answered request. It returns a refusal if the batch would cost too much.
+func (e *Executor) AddPlan(request *PlanRequest, now time.Time) *measurement.RefusalError {
+	e.policy.RecordPlanning(now.Sub(request.requestedAt))
+	if refusal := e.chargeBatch(len(request.plan.Layers)); refusal != nil {
+		return refusal
+	}
+	b := &batch{roles: request.roles, channel: request.channel, enteredAt: now}
+	b.Batch, b.expectedLoad = measurement.Batch{Plan: request.plan, ID: request.Batch, Sweep: e.sweep.ID}, request.roles.buildLoad(len(request.bumps), request.copiers)
+	if e.counters.LastBatch = request.Batch; b.channel == nil {
+		b.Slot.Channel, b.providesChannel = e.AllocateChannel(), e.needsChannel(now)
+	} else if slot, isInPool := e.pool.TakeSlot(b.channel, len(b.Batch.Layers), now); isInPool {
+		b.Slot, b.Batch.Members = slot, b.channel.BuildMembership(len(e.rules.bumps))
+	} else {
+		e.outcomes = append(e.outcomes, Outcome{Batch: request.Batch})
+		return nil
+	}
+	e.changes[state.MakeKey(state.PlanPrefix, b.Batch.ID)] = request.encodedPlan
+	e.batches = append(e.batches, b)
+	e.saveBatch(b)
+	return nil
+}
+
+// seedChannel fills the pool while calibration keeps batches from running. A seed is an
+// open batch without layers.
+func (e *Executor) seedChannel(now time.Time) {
+	if !e.rules.isReady && e.placement.IsStable(now) && len(e.listUnreleased()) == 0 && e.needsChannel(now) &&
+		e.estimateNextStart(nil, now).Sub(now) < e.getReleaseLead() {
+		request := &PlanRequest{Constraints: measurement.Constraints{Batch: e.counters.LastBatch + 1}, requestedAt: now}
+		_ = e.AddPlan(request, now) // the first real batch repeats a refusal
+	}
+}
+
+func (e *Executor) chargeBatch(layerCount int) *measurement.RefusalError {
+	limits, cost := &e.preparation, e.record.Cost+e.preparation.KeyCost*uint64(1+layerCount)
+	switch {
+	case limits.CostLimit > 0 && cost > limits.CostLimit:
+		return measurement.NewRefusal(measurement.RefusalCost, "the next batch would raise the cost to %d %s, above the limit of %d", cost, limits.CostUnit, limits.CostLimit)
+	case limits.ChannelLimit > 0 && e.record.BatchCount >= limits.ChannelLimit:
+		return measurement.NewRefusal(measurement.RefusalCost, "the sweep needs more than the %d channels that the peer protocol provides", limits.ChannelLimit)
+	}
+	e.record.Cost, e.changes[state.SweepKey] = cost, &e.record
+	e.record.BatchCount++
+	return nil
+}
+
+// GetCost returns the cost of the batches so far, and its unit.
+func (e *Executor) GetCost() (uint64, string) { return e.record.Cost, e.preparation.CostUnit }
+
+// AllocateChannel returns a channel that no cluster has used.
+func (p *pipeline) AllocateChannel() uint64 {
+	p.counters.LastChannel++
+	return uint64(p.counters.ClusterID)<<32 | uint64(p.counters.LastChannel)
+}

@@ -1,0 +1,93 @@
+package execute
+
+import (
+	"slices"
+	"time"
+
+	"gossipmap/internal/control"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
+	"gossipmap/internal/timing"
+)
+
+func (r *releaser) completeReleases(now time.Time) {
+	for _, b := range r.batches {
+		if b.release == nil {
+			continue
+		}
+		isComplete := r.completeRelease(b, now)
+		if b.release.HasSpread = isComplete && (!b.spreadEndAt.IsZero() || r.placement.IsStable(now)); !b.release.HasSpread {
+			continue
+		}
+		if b.spreadEndAt.IsZero() {
+			r.endSpreading(b, now)
+		}
+		r.provideChannel(b, now)
+	}
+}
+
+// completeRelease makes every staged peer that is available confirm the release, and reports
+// whether all have. That includes peers that become available later: until they confirm it,
+// a stalled injection could make them relay two batches at once.
+func (r *releaser) completeRelease(b *batch, now time.Time) bool {
+	b.waiting = slices.DeleteFunc(b.waiting, func(peer measurement.PeerIndex) bool { return b.peers[peer].isReleased })
+	if !slices.ContainsFunc(b.waiting, r.placement.IsAvailable) {
+		return true
+	}
+	// An echo is often missed after a reconnection, so such a peer is asked before it gets the release.
+	age, minAge, asksFirst := now.Sub(b.release.StartAt), timing.MinSpreadTime, b.isRestored || b.isSeed() || !b.spreadEndAt.IsZero()
+	if r.sweep.Settings.Receipts {
+		minAge = timing.ReceiptSpreadTime
+	}
+	if age < minAge || age < timing.MaxSpreadTime && !asksFirst && now.Sub(b.progressAt) < timing.StragglerTimeout {
+		return false
+	}
+	group, canInject := r.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now), r.guard.CanExtendRelease(b.release, now)
+	for _, peer := range b.waiting {
+		if asksFirst && !b.peers[peer].isQueried {
+			b.grantWrite(group, r.placement.ListSenders(peer), control.Write{Peer: peer})
+		} else if canInject && r.injectRelease(b, group, peer) && b.spreadEndAt.IsZero() && len(b.waiting) <= max(len(b.peers)/8, r.placement.GetToleratedCount()) {
+			r.origins.AddPermanent(peer) // it is silent, isolated or behind slow links
+		}
+	}
+	return false
+}
+
+// endSpreading runs once, when the release has first spread.
+func (r *releaser) endSpreading(b *batch, now time.Time) {
+	spreadTime := max(0, slices.Max(b.echoDelays))
+	b.release.LastEchoAt = b.release.StartAt.Add(spreadTime)
+	if b.spreadEndAt = b.release.LastEchoAt; !b.isRestored && !b.isSeed() {
+		r.policy.RecordSpread(b.release)
+		r.origins.RecordEchoes(b.echoDelays, spreadTime)
+	}
+	if isCausal := !b.firstEchoAt.Before(b.release.StartAt); b == r.clockTest || !isCausal && !b.isRestored {
+		r.hasClockTestPassed = isCausal
+	}
+	r.logger.Debug("release spread", "batch", b.Batch.ID, "layer_count", len(b.Batch.Layers), "start", r.anchor.Convert(b.release.StartAt).Sub(r.sweep.StartedAt),
+		"spread", spreadTime, "origin_count", len(b.Batch.Origins), "spacing", r.guard.Spacing, "hit_reserve", r.guard.HitReserve)
+	b.HasSpread, b.echoDelays = true, nil
+	if r.saveBatch(b); b.isSeed() {
+		b.enterState(batchFinished, now)
+	}
+	if b.state != batchSpreading {
+		return
+	}
+	b.enterState(batchAwaitingHits, now)
+	b.Batch.Unconfirmed = slices.Sorted(slices.Values(slices.Concat(b.Unstaged, b.waiting)))
+	if members := b.Batch.Members; members != nil && 2*(b.Batch.PeerCount-len(b.Batch.Unconfirmed)) <= members.PeerCount-len(members.Excluded) {
+		r.pool.RemoveChannel(b.Slot.Channel, now) // most members may have a gap
+	}
+}
+
+// provideChannel gives the pool the channel of b, once no write can make a peer store a message of it.
+func (r *releaser) provideChannel(b *batch, now time.Time) {
+	if !b.providesChannel || b.openWriteCount > 0 && slices.ContainsFunc(b.peers, func(progress peerProgress) bool {
+		return progress.openWriteCount > 0 && (!progress.isStaged || !progress.isReleased)
+	}) {
+		return
+	}
+	nextSlot := measurement.Slot{Channel: b.Slot.Channel, ReleaseSequence: 1 + uint32(len(b.Batch.Layers))}
+	r.pool.AddChannel(nextSlot, b.stagingStartAt, clock.GetLater(b.release.LastEchoAt.Add(r.fleet.MaxRoundTrip/2), b.lastWriteEndAt), now)
+	b.providesChannel = false
+}

@@ -1,0 +1,215 @@
+// Package fleet tracks the probers: their sessions, health and clocks, and the peers that each reaches.
+package fleet
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"gossipmap/internal/control"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/serve/status"
+	"gossipmap/internal/timing"
+)
+
+const maxProberCount = 1024
+
+// noPeers is immutable, like every set of a Prober.
+var noPeers = bitset.New(0)
+
+// Fleet is the leader's view of the probers during one term.
+type Fleet struct {
+	term      uint64
+	startedAt time.Time
+	Probers   []*Prober
+	byName    map[string]*Prober
+	// Drained holds the names of the probers that get no peers.
+	Drained map[string]bool
+	// PathEpoch changes when a clock estimate or the assignment of many peers does.
+	PathEpoch int
+	// MaxRoundTrip is the longest one to a responsive prober.
+	MaxRoundTrip time.Duration
+	// ForeignChannel is the latest control.Heartbeat.ForeignChannel that is not 0.
+	ForeignChannel uint64
+}
+
+// NewFleet returns an empty fleet for a term that starts at now.
+func NewFleet(term uint64, now time.Time) *Fleet {
+	return &Fleet{term: term, startedAt: now, byName: map[string]*Prober{}, Drained: map[string]bool{}}
+}
+
+// AddProber makes a prober known without a session.
+func (f *Fleet) AddProber(hello control.Hello) *Prober {
+	if f.byName[hello.Name] == nil {
+		f.byName[hello.Name] = &Prober{Hello: hello, usable: noPeers, appliedUsable: noPeers, shard: noPeers}
+		f.Probers = append(f.Probers, f.byName[hello.Name])
+	}
+	return f.byName[hello.Name]
+}
+
+// FindProber returns nil unless the given incarnation is the latest of the named prober.
+func (f *Fleet) FindProber(name string, incarnation uint64) *Prober {
+	if p := f.byName[name]; p != nil && p.Incarnation == incarnation {
+		return p
+	}
+	return nil
+}
+
+// CountDialErrors returns the number of missing peer connections for each error.
+func (f *Fleet) CountDialErrors() map[string]int {
+	counts := map[string]int{}
+	for _, p := range f.Probers {
+		for cause, count := range p.dialErrors {
+			counts[cause] += count
+		}
+	}
+	return counts
+}
+
+// OpenSession registers a prober's connection, which replaces any earlier one.
+func (f *Fleet) OpenSession(hello control.Hello, now time.Time) error {
+	p := f.byName[hello.Name]
+	switch {
+	case p == nil && len(f.Probers) == maxProberCount:
+		return fmt.Errorf("the limit of %d probers is reached", maxProberCount)
+	case p == nil:
+		p = f.AddProber(hello)
+	case p.Incarnation != hello.Incarnation && p.IsHeardWithin(timing.ReassignTimeout, now):
+		return fmt.Errorf("another prober is running with the name %q", hello.Name)
+	}
+	*p = Prober{Hello: hello, state: sessionNew, speed: 1, usable: noPeers, appliedUsable: p.appliedUsable, shard: noPeers}
+	return nil
+}
+
+// CloseSession marks a prober as disconnected.
+func (f *Fleet) CloseSession(name string) { f.byName[name].state = sessionClosed }
+
+// HandleHeartbeat applies a heartbeat that arrived at receivedAt in an open session.
+func (f *Fleet) HandleHeartbeat(name string, heartbeat *control.Heartbeat, receivedAt time.Time) {
+	f.ForeignChannel = cmp.Or(heartbeat.ForeignChannel, f.ForeignChannel)
+	p := f.byName[name]
+	if p.handleHeartbeat(heartbeat, f.startedAt.Add(heartbeat.CommandSentAt), receivedAt); p.clockOrigin.Sub(p.epochOrigin).Abs() > maxClockShift {
+		p.epochOrigin = p.clockOrigin
+		f.PathEpoch++
+	}
+}
+
+// Acknowledge accepts an observation that is saved, and tells its prober.
+func (f *Fleet) Acknowledge(observation *measurement.Observation) {
+	command := f.byName[observation.Prober].GetCommand()
+	command.Acknowledged = append(command.Acknowledged, observation.ID())
+}
+
+// StepIdle makes the probers close their peer connections. It takes the place
+// of Executor.Step while no sweep is running.
+func (f *Fleet) StepIdle() {
+	for _, p := range f.Probers {
+		if p.state == sessionNew || p.state == sessionActive {
+			p.GetCommand().Scope, p.state = &control.Scope{}, sessionIdle
+		}
+		p.Updates, p.shard, p.ownedCount = nil, noPeers, 0
+	}
+}
+
+// TakeCommands returns the commands to send, by prober name. The caller first
+// saves the result of Executor.TakeStateChanges.
+func (f *Fleet) TakeCommands(now time.Time) iter.Seq2[string, *control.Command] {
+	return func(yield func(string, *control.Command) bool) {
+		for _, p := range f.Probers {
+			if p.state != sessionClosed && (p.command != nil || now.Sub(p.commandSentAt) > timing.CommandInterval) {
+				command := p.GetCommand()
+				command.Term, command.SentAt = f.term, now.Sub(f.startedAt)
+				if p.commandSentAt = now; !yield(p.Name, command) {
+					return
+				}
+			}
+			p.command = nil
+		}
+	}
+}
+
+// CountWorking returns the number of probers that can take peers.
+func (f *Fleet) CountWorking(now time.Time) int {
+	count := 0
+	for _, p := range f.Probers {
+		if f.getCapacity(p, now) > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// ListTimes returns the responsive probers' estimates of now: two each by their
+// wall clocks, and one by the cluster time that an earlier leader of sweep gave them.
+func (f *Fleet) ListTimes(sweep measurement.SweepID, now time.Time) (wallTimes, clusterTimes []time.Time) {
+	for _, p := range f.Probers {
+		if !p.IsHeardWithin(timing.ReassignTimeout, now) {
+			continue
+		}
+		elapsed := now.Sub(p.clockOrigin)
+		for _, origin := range p.Heartbeat.WallOrigins {
+			wallTimes = append(wallTimes, origin.Add(elapsed))
+		}
+		if p.Heartbeat.Sweep == sweep {
+			clusterTimes = append(clusterTimes, p.Heartbeat.ClockOrigin.Add(elapsed))
+		}
+	}
+	return wallTimes, clusterTimes
+}
+
+// ListProbers returns the state of every known prober.
+func (f *Fleet) ListProbers(now time.Time) []status.Prober {
+	probers := []status.Prober{}
+	for _, p := range f.Probers {
+		state := status.ProberHealthy
+		switch {
+		case f.Drained[p.Name]:
+			state = status.ProberDrained
+		case !p.IsHeardWithin(timing.ReassignTimeout, now):
+			state = status.ProberUnresponsive
+		case p.speed < 1:
+			state = status.ProberOverloaded
+		}
+		probers = append(probers, status.Prober{
+			Name: p.Name, Region: p.Region, State: state, OwnedPeers: p.ownedCount, WitnessedPeers: int(p.shard.Count()) - p.ownedCount,
+			Connections: int(p.usable.Count()), LagMilliseconds: p.Heartbeat.Lag.Seconds() * 1000,
+		})
+	}
+	return probers
+}
+
+func (f *Fleet) getCapacity(p *Prober, now time.Time) float64 {
+	if f.Drained[p.Name] || !p.IsHeardWithin(timing.ReassignTimeout, now) {
+		return 0
+	}
+	return p.speed
+}
+
+// updateHealth compares each prober's lag and silence with the median, so that
+// peers move only when another prober would serve them better. Moving them
+// during a common overload adds connections to it, and can sustain it.
+func (f *Fleet) updateHealth(now time.Time) {
+	var lags, silences []time.Duration
+	for _, p := range f.Probers {
+		if silence := now.Sub(p.lastHeartbeatAt); p.state != sessionClosed && silence < timing.ReassignTimeout+timing.MaxTimeoutExtension {
+			lags, silences = append(lags, p.Heartbeat.Lag), append(silences, silence)
+		}
+	}
+	if len(lags) == 0 {
+		return
+	}
+	slices.Sort(lags)
+	slices.Sort(silences)
+	f.MaxRoundTrip = 0
+	medianLag, medianSilence := lags[(len(lags)-1)/2], silences[(len(silences)-1)/2]
+	for _, p := range f.Probers {
+		p.timeoutExtension = min(timing.MaxTimeoutExtension, overloadFactor*(2*medianLag+max(0, medianSilence-timing.SuspectTimeout)))
+		if p.updateSpeed(medianLag, now); p.speed == 1 && p.IsHeardWithin(timing.TakeoverTimeout, now) {
+			f.MaxRoundTrip = max(f.MaxRoundTrip, p.roundTrip)
+		}
+	}
+}

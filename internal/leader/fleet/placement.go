@@ -1,0 +1,244 @@
+package fleet
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"gossipmap/internal/control"
+	"gossipmap/internal/leader/fleet/shard"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/timing"
+)
+
+// A batch proceeds without minToleratedCount peers, or 1 in toleratedInverse.
+const (
+	minToleratedCount = 3
+	toleratedInverse  = 200
+)
+
+// Placement tracks which probers reach each peer of one sweep. Its work is proportional
+// to the connections that change.
+type Placement struct {
+	// Roster does not list the peers that ExcludePeer has named.
+	Roster measurement.Roster
+	// Available holds the peers that a prober can reach.
+	Available bitset.BitSet
+
+	fleet            *Fleet
+	sweep            measurement.SweepID
+	excluded         []measurement.PeerIndex
+	hasRosterChanged bool
+	probers          []shard.Prober
+	placements       []shard.Placement
+	// senders holds the probers that can write to each peer now, the preferred one first.
+	senders [][]*Prober
+	// lostAt holds the peers that became unavailable within timing.ReconnectTimeout.
+	lostAt map[measurement.PeerIndex]time.Time
+	// connectDeadline ends the wait for the first connections. It is zero afterwards.
+	connectDeadline time.Time
+	// unstableSince is when too many peers became unavailable, or zero.
+	unstableSince time.Time
+	// proberFailureAt is the latest time at which probers failed, returned or lacked many peers.
+	proberFailureAt time.Time
+}
+
+// NewPlacement starts from the connections that an earlier leader of sweep has left.
+func (f *Fleet) NewPlacement(sweep measurement.SweepID, changes []measurement.RosterChange, now time.Time) *Placement {
+	p := &Placement{
+		fleet: f, sweep: sweep, lostAt: map[measurement.PeerIndex]time.Time{},
+		connectDeadline: now.Add(timing.ReconnectTimeout), proberFailureAt: now,
+	}
+	for _, change := range changes {
+		p.ApplyRosterChange(change)
+	}
+	for index, prober := range f.Probers {
+		for peer := range prober.usable.EachSet() {
+			if prober.Heartbeat.Sweep == sweep && int(peer) < len(p.placements) {
+				p.placements[peer] = shard.Placement{index, p.placements[peer][0]}
+				if peer%2 == 0 { // balances the owners
+					slices.Reverse(p.placements[peer][:])
+				}
+			}
+		}
+		prober.state, prober.appliedUsable, prober.shard = min(prober.state, sessionNew), noPeers, noPeers
+	}
+	f.ForeignChannel = 0
+	return p
+}
+
+// ApplyRosterChange adds and removes peers.
+func (p *Placement) ApplyRosterChange(change measurement.RosterChange) {
+	p.Roster.Apply(change)
+	p.Roster.Apply(measurement.RosterChange{Left: p.excluded})
+	p.senders = append(p.senders, make([][]*Prober, len(change.Joined))...)
+	p.placements = append(p.placements, slices.Repeat([]shard.Placement{{shard.None, shard.None}}, len(change.Joined))...)
+	p.hasRosterChanged = true
+}
+
+// ExcludePeer closes the connections to peer for the rest of the sweep.
+func (p *Placement) ExcludePeer(peer measurement.PeerIndex) {
+	p.excluded, p.Roster.Listed[peer], p.hasRosterChanged = append(p.excluded, peer), false, true
+}
+
+// GetToleratedCount returns the number of peers without which a batch proceeds.
+func (p *Placement) GetToleratedCount() int {
+	return max(minToleratedCount, len(p.senders)/toleratedInverse)
+}
+
+// IsStable reports whether enough peers are available for batches to proceed.
+// An unstaged peer voids proofs, so a short wait costs less than a batch without it.
+func (p *Placement) IsStable(now time.Time) bool {
+	return p.connectDeadline.IsZero() && p.Available.Any() && (p.unstableSince.IsZero() || now.Sub(p.unstableSince) > timing.ReconnectTimeout)
+}
+
+// IsAvailable reports whether a prober can reach peer.
+func (p *Placement) IsAvailable(peer measurement.PeerIndex) bool { return len(p.senders[peer]) > 0 }
+
+// IsLost reports whether peer is unreachable, and no recent failure of probers explains that.
+func (p *Placement) IsLost(peer measurement.PeerIndex, now time.Time) bool {
+	return !p.IsAvailable(peer) && now.Sub(p.lostAt[peer]) > timing.ReconnectTimeout/2 && now.Sub(p.proberFailureAt) > timing.ReconnectTimeout
+}
+
+// ListSenders returns the probers that may get a write to peer, the preferred one first. A
+// silent witness may be cut off with the owner, and would stall the remaining credits.
+func (p *Placement) ListSenders(peer measurement.PeerIndex) []*Prober {
+	senders := p.senders[peer]
+	for len(senders) > 0 && senders[len(senders)-1].preference <= 1 {
+		senders = senders[:len(senders)-1]
+	}
+	return senders
+}
+
+// Update applies the probers' health and connections, and queues the shards that change.
+func (p *Placement) Update(now time.Time) {
+	p.fleet.updateHealth(now)
+	p.assignShards(now)
+	for _, prober := range p.fleet.Probers {
+		p.applyConnections(prober, now)
+	}
+	lostCount := 0
+	for peer, lostAt := range p.lostAt {
+		if now.Sub(lostAt) > timing.ReconnectTimeout {
+			delete(p.lostAt, peer)
+		} else if p.Roster.Listed[peer] {
+			lostCount++
+		}
+	}
+	if lostCount <= p.GetToleratedCount() {
+		p.unstableSince = time.Time{}
+	} else if p.unstableSince.IsZero() {
+		p.unstableSince = now
+	}
+	if !p.unstableSince.IsZero() || p.Available.None() {
+		p.proberFailureAt = now
+	}
+	if !p.connectDeadline.IsZero() && p.Available.Any() && (now.After(p.connectDeadline) || int(p.Available.Count()) >= p.Roster.CountListed()) {
+		p.connectDeadline = time.Time{}
+	}
+}
+
+func (p *Placement) assignShards(now time.Time) {
+	var probers []shard.Prober
+	for _, prober := range p.fleet.Probers {
+		probers = append(probers, shard.Prober{Region: prober.Region, Capacity: p.fleet.getCapacity(prober, now)})
+	}
+	hasNewSession := slices.ContainsFunc(p.fleet.Probers, (*Prober).NeedsState)
+	if hasNewSession || !slices.EqualFunc(probers, p.probers, func(a, b shard.Prober) bool { return (a.Capacity > 0) == (b.Capacity > 0) }) {
+		p.proberFailureAt = now
+	}
+	if hasNewSession || !slices.Equal(probers, p.probers) {
+		p.fleet.PathEpoch++
+	} else if !p.hasRosterChanged {
+		return
+	}
+	p.placements, p.probers, p.hasRosterChanged = shard.Assign(&p.Roster, probers, p.placements), probers, false
+
+	shards, ownedCounts := make([]bitset.BitSet, len(probers)), make([]int, len(probers))
+	for peer, placement := range slices.Backward(p.placements) { // each set is allocated once
+		for slot, index := range placement {
+			if index != shard.None {
+				shards[index].Set(uint(peer))
+				ownedCounts[index] += 1 - slot
+			}
+		}
+		p.sortSenders(measurement.PeerIndex(peer))
+	}
+	for index, prober := range p.fleet.Probers {
+		if prober.ownedCount = ownedCounts[index]; prober.NeedsState() || prober.IsActive() && !shards[index].Equal(prober.shard) {
+			p.sendShard(prober, &shards[index])
+		}
+	}
+}
+
+func (p *Placement) sendShard(prober *Prober, peers *bitset.BitSet) {
+	command := prober.GetCommand()
+	for peer := range peers.Difference(prober.shard).EachSet() {
+		added := control.Assignment{Peer: measurement.PeerIndex(peer), Entry: p.Roster.Peers[peer]}
+		added.Entry.Attributes = nil
+		command.Assignments, prober.AddedPeers = append(command.Assignments, added), append(prober.AddedPeers, added.Peer)
+	}
+	command.Shard, prober.shard = peers, peers
+}
+
+// applyConnections updates the senders of the peers whose connection to prober has changed.
+func (p *Placement) applyConnections(prober *Prober, now time.Time) {
+	usable, preference := prober.usable, prober.speed
+	switch {
+	case prober.Heartbeat.Sweep != p.sweep || !prober.IsHeardWithin(timing.TakeoverTimeout, now):
+		usable, preference = noPeers, 0
+	case prober.IsHeardWithin(timing.SuspectTimeout, now):
+		preference++
+	}
+	if usable == prober.appliedUsable && preference == prober.preference {
+		return
+	}
+	changed := usable.SymmetricDifference(prober.appliedUsable)
+	if preference != prober.preference {
+		changed.InPlaceUnion(usable)
+	}
+	prober.appliedUsable, prober.preference = usable, preference
+	for index := range changed.EachSet() {
+		if int(index) >= len(p.senders) {
+			break
+		}
+		peer := measurement.PeerIndex(index)
+		if p.senders[peer] = slices.DeleteFunc(p.senders[peer], func(other *Prober) bool { return other == prober }); usable.Test(index) {
+			p.senders[peer] = append(p.senders[peer], prober)
+			p.sortSenders(peer)
+		}
+		p.updateAvailability(peer, now.Add(timing.ConnectTimeout+prober.timeoutExtension), now)
+	}
+}
+
+func (p *Placement) updateAvailability(peer measurement.PeerIndex, connectDeadline, now time.Time) {
+	switch wasAvailable := p.Available.Test(uint(peer)); {
+	case wasAvailable == p.IsAvailable(peer):
+		return
+	case wasAvailable:
+		p.lostAt[peer] = now
+	case p.lostAt[peer].IsZero() && !p.connectDeadline.IsZero():
+		p.connectDeadline = connectDeadline
+	default:
+		delete(p.lostAt, peer)
+	}
+	p.Available.Flip(uint(peer))
+}
+
+// sortSenders puts the owner before the witness, and that before a prober from which the
+// peer is moving, unless their health differs.
+func (p *Placement) sortSenders(peer measurement.PeerIndex) {
+	getSlot := func(prober *Prober) int {
+		for slot, index := range p.placements[peer] {
+			if index != shard.None && p.fleet.Probers[index] == prober {
+				return slot
+			}
+		}
+		return len(p.placements[peer])
+	}
+	slices.SortStableFunc(p.senders[peer], func(a, b *Prober) int {
+		return cmp.Or(cmp.Compare(b.preference, a.preference), getSlot(a)-getSlot(b))
+	})
+}

@@ -1,0 +1,152 @@
+package fleet
+
+import (
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"gossipmap/internal/control"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/timing"
+)
+
+// A prober is overloaded while its lag exceeds both overloadLag and
+// overloadFactor times the median, and for recoveryTime afterwards.
+const (
+	overloadLag    = 25 * time.Millisecond
+	overloadFactor = 4
+	recoveryTime   = 5 * time.Second
+)
+
+// maxClockShift is the change of a clock estimate that starts a new Fleet.PathEpoch.
+const maxClockShift = 15 * time.Millisecond
+
+type sessionState uint8
+
+const (
+	sessionClosed sessionState = iota
+	sessionNew                 // the prober lacks the leader's state
+	sessionIdle                // it was told that no sweep is running
+	sessionActive
+)
+
+// Prober is the state of one prober's session.
+type Prober struct {
+	control.Hello
+	Heartbeat control.Heartbeat
+	// Updates and AddedPeers, the new peers of the shard, are for the executor to take.
+	Updates    []Update
+	AddedPeers []measurement.PeerIndex
+	// OutageEndAt is when the prober was last heard after a silence.
+	OutageEndAt time.Time
+
+	state           sessionState
+	lastHeartbeatAt time.Time
+	// timeoutExtension extends the timeouts on silence.
+	timeoutExtension time.Duration
+	// clockOrigin estimates the local time at which the prober's clock read zero. It comes from
+	// the exchange of roundTrip duration that ended at sampledAt. epochOrigin is its value
+	// at the start of the Fleet.PathEpoch.
+	clockOrigin, epochOrigin, sampledAt time.Time
+	roundTrip                           time.Duration
+	// speed is 1, or less while the prober is overloaded.
+	speed        float64
+	overloadedAt time.Time
+
+	// appliedUsable and preference are what the placement has last seen of the prober.
+	usable, appliedUsable *bitset.BitSet
+	preference            float64
+	shard                 *bitset.BitSet
+	ownedCount            int
+	dialErrors            map[string]int
+
+	command       *control.Command
+	commandSentAt time.Time
+}
+
+// Update is a prober's update with an upper bound of its time on the local clock.
+// The bound rests on causality alone, not on the estimate of the prober's clock.
+type Update struct {
+	*control.Update
+	LatestAt time.Time
+}
+
+func (p *Prober) handleHeartbeat(heartbeat *control.Heartbeat, commandSentAt, receivedAt time.Time) {
+	roundTrip := receivedAt.Sub(commandSentAt) - (heartbeat.Time - heartbeat.CommandReceivedAt)
+	if p.sampledAt.IsZero() || roundTrip <= p.roundTrip+receivedAt.Sub(p.sampledAt)/timing.MaxClockDriftInverse {
+		p.clockOrigin, p.sampledAt, p.roundTrip = receivedAt.Add(-roundTrip/2-heartbeat.Time), receivedAt, roundTrip
+	}
+	if heartbeat.Usable != nil {
+		p.usable = heartbeat.Usable
+	}
+	if heartbeat.DialErrors != nil {
+		p.dialErrors = *heartbeat.DialErrors
+	}
+	for _, update := range heartbeat.Updates {
+		if update != nil {
+			age := max(0, heartbeat.Time-update.At)
+			p.Updates = append(p.Updates, Update{update, receivedAt.Add(age/timing.MaxClockDriftInverse - age)})
+		}
+	}
+	if receivedAt.Sub(p.lastHeartbeatAt) > timing.TakeoverTimeout {
+		p.OutageEndAt = receivedAt
+	}
+	p.Heartbeat, p.lastHeartbeatAt = *heartbeat, receivedAt
+}
+
+// IsHeardWithin reports whether a heartbeat has arrived within timeout and its extension.
+func (p *Prober) IsHeardWithin(timeout time.Duration, now time.Time) bool {
+	return p.state != sessionClosed && now.Sub(p.lastHeartbeatAt) < timeout+p.timeoutExtension
+}
+
+// GetLease returns the duration of the prober's next lease.
+func (p *Prober) GetLease() time.Duration { return timing.Lease + p.timeoutExtension }
+
+// EstimateTime converts a reading of the prober's clock to local time. Its error is at
+// most half of the round trip, and constant within a Fleet.PathEpoch.
+func (p *Prober) EstimateTime(reading time.Duration) time.Time { return p.clockOrigin.Add(reading) }
+
+// EstimateReading is the inverse of EstimateTime.
+func (p *Prober) EstimateReading(at time.Time) time.Duration { return at.Sub(p.clockOrigin) }
+
+// NeedsState reports whether the prober is ready for the sweep's state and lacks it.
+func (p *Prober) NeedsState() bool {
+	return (p.state == sessionNew || p.state == sessionIdle) && !p.lastHeartbeatAt.IsZero()
+}
+
+// MarkActive records that the sweep's state is queued.
+func (p *Prober) MarkActive() { p.state = sessionActive }
+
+// IsActive reports whether the prober has the sweep's state, and so can take changes of it.
+func (p *Prober) IsActive() bool { return p.state == sessionActive }
+
+// ListPeers returns the peers of the shard, and those to which the prober is still connected.
+func (p *Prober) ListPeers() []measurement.PeerIndex {
+	var peers []measurement.PeerIndex
+	for peer := range p.shard.Union(p.appliedUsable).EachSet() {
+		peers = append(peers, measurement.PeerIndex(peer))
+	}
+	return peers
+}
+
+func (p *Prober) updateSpeed(medianLag time.Duration, now time.Time) {
+	threshold := max(overloadLag, overloadFactor*medianLag)
+	switch {
+	case p.Heartbeat.Lag > threshold:
+		p.overloadedAt = now
+		// Halving moves peers in a few steps instead of on every heartbeat.
+		for p.speed > threshold.Seconds()/overloadFactor/p.Heartbeat.Lag.Seconds() {
+			p.speed /= 2
+		}
+	case now.Sub(p.overloadedAt) > recoveryTime:
+		p.speed = 1
+	}
+}
+
+// GetCommand returns the command that the prober gets next.
+func (p *Prober) GetCommand() *control.Command {
+	if p.command == nil {
+		p.command = &control.Command{}
+	}
+	return p.command
+}

@@ -1,0 +1,218 @@
+// Package grant issues the permissions to write to peers, and follows each write until its
+// credits return.
+package grant
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"gossipmap/internal/control"
+	"gossipmap/internal/leader/budget"
+	"gossipmap/internal/leader/fleet"
+	"gossipmap/internal/leader/state"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/failpoint"
+	"gossipmap/internal/timing"
+)
+
+// Status is the state of a write.
+type Status uint8
+
+// The statuses that a Handler gets. Each write gets one of the first two, and before it Stalled at most once.
+const (
+	// Answered: the peer has processed all messages.
+	Answered Status = iota
+	// Failed: some messages may have arrived, and no more can.
+	Failed
+	// Stalled: no result is expected soon, and messages can still arrive.
+	Stalled
+)
+
+// Result is a change in the state of one write.
+type Result struct {
+	control.Write
+	Grant  *Grant
+	Status Status
+	// HadStalled is true in the result that follows Stalled.
+	HadStalled bool
+	// Answer is set for an answered exchange.
+	Answer control.Answer
+	// LatestAt is an upper bound of the time of the change, and EstimatedAt that time by fleet.Prober.EstimateTime.
+	LatestAt, EstimatedAt time.Time
+}
+
+// Handler receives the results of a group's writes.
+type Handler func(Result)
+
+// Record is the saved part of a grant. It has no payloads.
+type Record struct {
+	control.Grant
+	Sweep       measurement.SweepID
+	Prober      string
+	Incarnation uint64
+	// MessageCounts is parallel to Writes.
+	MessageCounts []uint8
+}
+
+// Grant is a control.Grant whose writes have not all ended.
+type Grant struct {
+	Record
+	// IsStalled is true while another prober should repeat the open writes.
+	IsStalled bool
+	payloads  []*control.Payload
+	leaseEnd  time.Time
+	open      map[measurement.PeerIndex]*openWrite
+	handler   Handler
+}
+
+type openWrite struct {
+	budget.Reservation
+	index      int
+	hasStalled bool
+}
+
+// IsHeldBy reports whether the grant was issued to the current incarnation of prober.
+func (g *Grant) IsHeldBy(prober *fleet.Prober) bool {
+	return g.Prober == prober.Name && g.Incarnation == prober.Incarnation
+}
+
+func (g *Grant) buildCommand() *control.Grant {
+	command := g.Grant
+	command.Payloads = g.payloads
+	return &command
+}
+
+// Issuer holds the open grants of one sweep.
+type Issuer struct {
+	Ledger  budget.Ledger
+	Fleet   *fleet.Fleet
+	Sweep   measurement.SweepID
+	Changes state.Changes
+	LastID  *control.GrantID
+
+	// grants is ordered by ID. unsent holds those of this step.
+	grants, unsent []*Grant
+	// stalledCredits holds the credits that stalled writes keep after their lease, by peer.
+	stalledCredits map[measurement.PeerIndex]int
+}
+
+// Restore adds the grant of an earlier leader.
+func (i *Issuer) Restore(record Record, handler Handler, now time.Time) *Grant {
+	g := &Grant{Record: record, leaseEnd: now.Add(timing.Lease + timing.MaxTimeoutExtension), open: map[measurement.PeerIndex]*openWrite{}, handler: handler}
+	for index, write := range g.Writes {
+		g.open[write.Peer] = g.newOpenWrite(write, int(g.MessageCounts[index]), index)
+		i.Ledger.Restore(write.Peer, &g.open[write.Peer].Reservation, now)
+	}
+	i.grants = append(i.grants, g)
+	return g
+}
+
+func (g *Grant) newOpenWrite(write control.Write, messageCount, index int) *openWrite {
+	return &openWrite{index: index, Reservation: budget.Reservation{
+		Holder: g.Incarnation, MessageCount: messageCount, FrameSize: write.FrameSize, Allowance: write.Allowance, LeaseEnd: g.leaseEnd,
+	}}
+}
+
+// ApplyUpdate ends the writes of an UpdateAnswered or an UpdateFailed.
+func (i *Issuer) ApplyUpdate(prober *fleet.Prober, update fleet.Update) {
+	position, isFound := slices.BinarySearchFunc(i.grants, update.Grant, func(g *Grant, id control.GrantID) int { return cmp.Compare(g.ID, id) })
+	if !isFound || !i.grants[position].IsHeldBy(prober) {
+		return
+	}
+	result := Result{Status: Failed, LatestAt: update.LatestAt, EstimatedAt: prober.EstimateTime(update.At)}
+	if update.Kind == control.UpdateAnswered {
+		result.Status = Answered
+	}
+	for index, peer := range update.Peers {
+		if index < len(update.Answers) {
+			result.Answer = update.Answers[index]
+		}
+		i.grants[position].EndWrite(peer, result)
+	}
+}
+
+// EndWrite returns the credits of the write to peer, if it is open, and calls its handler.
+func (g *Grant) EndWrite(peer measurement.PeerIndex, result Result) {
+	if write := g.open[peer]; write != nil {
+		delete(g.open, peer)
+		write.Confirm(result.LatestAt)
+		result.Write, result.Grant, result.HadStalled = g.Writes[write.index], g, write.hasStalled
+		g.handler(result)
+	}
+}
+
+// Update finds the stalled writes, and ends those that can no longer arrive.
+func (i *Issuer) Update(now time.Time) {
+	i.stalledCredits = map[measurement.PeerIndex]int{}
+	i.grants = slices.DeleteFunc(i.grants, func(g *Grant) bool {
+		holder := i.Fleet.FindProber(g.Prober, g.Incarnation)
+		g.IsStalled = holder == nil || !holder.IsHeardWithin(timing.TakeoverTimeout, now) || now.Sub(g.leaseEnd) > timing.GrantTimeout
+		for index := 0; g.IsStalled && index < len(g.Writes); index++ {
+			switch write := g.Writes[index]; {
+			case g.open[write.Peer] == nil:
+			case now.Sub(g.leaseEnd) > timing.StalledWriteLifetime || write.FrameSize == 0:
+				g.EndWrite(write.Peer, Result{Status: Failed, LatestAt: now})
+			default:
+				if i.stalledCredits[write.Peer] += write.FrameSize; !g.open[write.Peer].hasStalled {
+					g.open[write.Peer].hasStalled = true
+					g.handler(Result{Write: write, Grant: g, Status: Stalled, LatestAt: now})
+				}
+			}
+		}
+		if len(g.open) == 0 && g.hasMessages() {
+			i.Changes[state.MakeKey(state.GrantPrefix, g.ID)] = nil
+		}
+		return len(g.open) == 0
+	})
+}
+
+func (g *Grant) hasMessages() bool { return slices.Max(g.MessageCounts) > 0 }
+
+// GetCapacity returns the credits of peer that stalled writes do not keep.
+func (i *Issuer) GetCapacity(peer measurement.PeerIndex) int {
+	if failpoint.IsActive("no-credit-reserve") {
+		return i.Ledger.Limit
+	}
+	return i.Ledger.Limit - i.stalledCredits[peer]
+}
+
+// GetCommonCapacity returns the capacity that all but a tolerated number of the available peers have.
+func (i *Issuer) GetCommonCapacity(placement *fleet.Placement) int {
+	var capacities []int
+	for peer := range i.stalledCredits {
+		if placement.IsAvailable(peer) {
+			capacities = append(capacities, i.GetCapacity(peer))
+		}
+	}
+	if slices.Sort(capacities); len(capacities) > placement.GetToleratedCount() {
+		return capacities[placement.GetToleratedCount()]
+	}
+	return i.Ledger.Limit
+}
+
+// IsSettled reports whether every open write is stalled.
+func (i *Issuer) IsSettled() bool {
+	return !slices.ContainsFunc(i.grants, func(g *Grant) bool { return !g.IsStalled })
+}
+
+// RepeatGrants queues the open grants of a prober with a new session.
+func (i *Issuer) RepeatGrants(prober *fleet.Prober) {
+	for _, g := range i.grants {
+		if g.IsHeldBy(prober) {
+			prober.GetCommand().Grants = append(prober.GetCommand().Grants, g.buildCommand())
+		}
+	}
+}
+
+// SendGrants saves and queues the grants of this step. Their groups must not be used again.
+func (i *Issuer) SendGrants() {
+	for _, g := range i.unsent {
+		if g.hasMessages() {
+			i.Changes[state.MakeKey(state.GrantPrefix, g.ID)] = &g.Record
+		}
+		command := i.Fleet.FindProber(g.Prober, g.Incarnation).GetCommand()
+		command.Grants = append(command.Grants, g.buildCommand())
+	}
+	i.unsent = nil
+}

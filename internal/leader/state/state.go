@@ -1,0 +1,58 @@
+// Package state collects the changes of the leader's working state, which a successor
+// needs to keep the message budget.
+package state
+
+import (
+	"fmt"
+
+	"gossipmap/internal/platform/codec"
+)
+
+// The keys and key prefixes. Each contains the version of its format.
+const (
+	CountersKey = "execute/v1/counters"
+	// ObsoletePrefix precedes the other keys of earlier releases.
+	ObsoletePrefix = "execute/v1/"
+	DrainedPrefix  = "coordinator/v1/drained/"
+	ProberPrefix   = "leader/v1/prober/"
+	PreparationKey = "leader/v1/preparation"
+	SweepKey       = "execute/v2/sweep"
+	ChannelsKey    = "execute/v2/channels"
+	BatchPrefix    = "execute/v2/batch/"
+	PlanPrefix     = "execute/v2/plan/"
+	GrantPrefix    = "execute/v2/grant/"
+)
+
+// MakeKey returns a key that sorts by id.
+func MakeKey[T ~uint64](prefix string, id T) string { return fmt.Sprintf("%s%020d", prefix, id) }
+
+// Changes maps keys to the values to save. A nil value deletes its key, and a []byte is
+// saved as it is. Other values are encoded only by TakeEncoded.
+type Changes map[string]any
+
+// TakeEncoded returns the changes in the form of leader.Store.SaveState, and clears them.
+func (c Changes) TakeEncoded() (map[string][]byte, error) {
+	encoded := make(map[string][]byte, len(c))
+	for key, value := range c {
+		data, isEncoded := value.([]byte)
+		if value != nil && !isEncoded {
+			var err error
+			if data, err = codec.Marshal(value); err != nil {
+				return nil, fmt.Errorf("encode state %q: %w", key, err)
+			}
+		}
+		encoded[key] = data
+	}
+	clear(c)
+	return encoded, nil
+}
+
+// DecodeValue leaves target unchanged if saved lacks key.
+func DecodeValue(saved map[string][]byte, key string, target any) error {
+	if data := saved[key]; data != nil {
+		if err := codec.Unmarshal(data, target); err != nil {
+			return fmt.Errorf("decode state %q: %w", key, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package prober
+
+import (
+	"slices"
+	"time"
+
+	"gossipmap/gossip"
+	"gossipmap/internal/control"
+	"gossipmap/internal/measurement"
+)
+
+// checkQuery is the check of one peer. It implements request.
+type checkQuery struct {
+	batch *batchRecorder
+	// decoys describes the versions that follow those of batch in the query.
+	decoys []horizonDecoy
+}
+
+type horizonDecoy struct{ recordIndex, layerIndex int }
+
+func (p *Prober) applyCheck(check control.Check) {
+	batch := p.findBatch(check.Batch)
+	if batch == nil || batch.state != recorderWatching {
+		return
+	}
+	batch.state, batch.check, batch.checkedAt = recorderChecking, check, p.Runtime.ReadClock()
+	var earlier []*batchRecorder
+	for _, id := range check.HorizonBatches {
+		if found := p.findBatch(id); found != nil {
+			earlier, batch.horizons = append(earlier, found), append(batch.horizons, measurement.HorizonRecord{Batch: id})
+		}
+	}
+	for _, peer := range p.peers {
+		if peer.isUsable() && batch.hasPeer(peer.index) && peer.stream.canQuery(batch.checkedAt) {
+			p.sendCheck(batch, earlier, peer)
+		}
+	}
+	if batch.receipts != nil {
+		p.queryReceipts(batch)
+	}
+}
+
+func (p *Prober) sendCheck(batch *batchRecorder, earlier []*batchRecorder, peer *peerConnection) {
+	query := &checkQuery{batch: batch}
+	p.queryBuffer = batch.appendVersions(p.queryBuffer[:0], peer.index)
+	for recordIndex, other := range earlier {
+		for layerIndex, rank := range other.ranks[peer.index] {
+			if rank < measurement.BlockerRank && len(p.queryBuffer) < gossip.MaxVersionsPerQuery {
+				p.queryBuffer = append(p.queryBuffer, other.NewRankedVersion(layerIndex, peer.index, rank))
+				query.decoys = append(query.decoys, horizonDecoy{recordIndex, layerIndex})
+			}
+		}
+	}
+	batch.unansweredCount++
+	peer.stream.sendRequest(query, nil, p.queryBuffer)
+}
+
+func (q *checkQuery) handleAnswer(stream *Stream, held []bool, roundTrip time.Duration, received Timestamp) {
+	b, peer := q.batch, stream.peer.index
+	if b.unansweredCount--; b.state != recorderChecking {
+		return
+	}
+	trace := b.getTrace(stream)
+	trace.RoundTrip, trace.isRoundTripInexact = max(1, measurement.Microseconds(roundTrip.Microseconds())), received.IsUpperBound
+	if held[0] { // a proof needs each version to be shown after the release
+		trace.Held = measurement.LayerMask(packBits(held[1 : 1+b.layerCount]))
+	}
+	for index, decoy := range q.decoys {
+		if !held[1+b.layerCount+index] {
+			continue
+		}
+		record := &b.horizons[decoy.recordIndex]
+		if count := len(record.Peers); count == 0 || record.Peers[count-1] != peer {
+			record.Peers, record.Held = append(record.Peers, peer), append(record.Held, 0)
+		}
+		record.Held[len(record.Held)-1] |= 1 << decoy.layerIndex
+	}
+}
+
+func (q *checkQuery) handleLoss(bool) { q.batch.unansweredCount-- }
+
+// queryReceipts asks only the peers that this prober has staged. The query of a second
+// prober would look like a receipt.
+func (p *Prober) queryReceipts(batch *batchRecorder) {
+	partnersByPeer := batch.receipts.GroupPartners()
+	newBlocker := func(peer measurement.PeerIndex) gossip.Message {
+		return batch.NewRankedVersion(batch.receipts.Layer, peer, measurement.BlockerRank)
+	}
+	slices.Sort(batch.receiptPeers)
+	for _, index := range slices.Compact(batch.receiptPeers) {
+		peer, partners := p.peersByIndex[index], partnersByPeer[index]
+		if peer == nil || !peer.isUsable() || len(partners) == 0 {
+			continue
+		}
+		var others []gossip.Message
+		for _, partner := range partners {
+			others = append(others, newBlocker(partner))
+		}
+		batch.unansweredCount++
+		p.Runtime.QueryReceipts(peer.stream.connection, newBlocker(index), others, func(isReceived []bool) {
+			if batch.unansweredCount--; len(isReceived) == len(partners) {
+				batch.receiptRecords = append(batch.receiptRecords, measurement.NewReceiptRecord(index, partners, isReceived))
+			}
+		})
+	}
+}

@@ -1,0 +1,146 @@
+package prober
+
+import (
+	"slices"
+	"time"
+
+	"gossipmap/gossip"
+	"gossipmap/internal/control"
+	"gossipmap/internal/timing"
+)
+
+// creditWindow holds the frames to one peer whose credits are in use.
+type creditWindow []*sentFrame
+
+type sentFrame struct {
+	messageCount int
+	freeAt       time.Duration
+}
+
+func (w *creditWindow) countInUse(now time.Duration) (count int) {
+	*w = slices.DeleteFunc(*w, func(frame *sentFrame) bool { return now > frame.freeAt })
+	for _, frame := range *w {
+		count += frame.messageCount
+	}
+	return count
+}
+
+// write is a granted write that has not ended. It implements request.
+type write struct {
+	control.Write
+	prober *Prober
+	grant  *control.Grant
+	// batch is nil for an exchange.
+	batch  *batchRecorder
+	window *creditWindow
+	unsent []gossip.Message
+	// frame is the latest one.
+	frame *sentFrame
+}
+
+func (p *Prober) applyGrant(grant *control.Grant) {
+	batch := p.findBatch(grant.Batch)
+	if _, isUsed := p.usedGrants[grant.ID]; isUsed || batch == nil && grant.Batch != 0 {
+		return
+	}
+	p.usedGrants[grant.ID] = grant.Deadline
+	for _, granted := range grant.Writes {
+		if p.windows[granted.Peer] == nil {
+			p.windows[granted.Peer] = new(creditWindow)
+		}
+		w := &write{Write: granted, prober: p, grant: grant, batch: batch, window: p.windows[granted.Peer]}
+		switch {
+		case batch != nil && batch.hasPeer(w.Peer):
+			w.unsent = batch.listMessages(granted)
+		case batch == nil && w.PayloadIndex < len(grant.Payloads):
+			w.unsent = grant.Payloads[w.PayloadIndex].Messages
+		default: // a new leader repeats an exchange without its payload
+			w.reportFailure()
+			continue
+		}
+		w.sendOrQueue()
+	}
+}
+
+func (w *write) sendOrQueue() {
+	if !w.trySend() {
+		w.prober.writes = append(w.prober.writes, w)
+	}
+}
+
+func (p *Prober) advanceWrites(now time.Duration) {
+	p.writes = slices.DeleteFunc(p.writes, func(w *write) bool { return now >= w.grant.NotBefore && w.trySend() })
+}
+
+// trySend sends the next frame or ends the write. It returns false if the write must wait.
+func (w *write) trySend() bool {
+	p := w.prober
+	now, peer, count := p.Runtime.ReadClock(), p.peersByIndex[w.Peer], min(len(w.unsent), w.FrameSize)
+	switch {
+	case now >= w.grant.Deadline || peer == nil || !peer.isUsable():
+		w.reportFailure()
+		return true
+	case now < w.grant.NotBefore || count > 0 && w.window.countInUse(now)+count > w.Allowance || !peer.stream.canQuery(now):
+		return false
+	}
+	messages, query := w.unsent[:count], []gossip.Message(nil)
+	if w.unsent = w.unsent[count:]; len(w.unsent) == 0 {
+		query = w.buildQuery()
+	}
+	w.frame = &sentFrame{messageCount: count, freeAt: w.grant.Deadline + timing.StalledWriteLifetime + timing.CreditReturn}
+	*w.window = append(*w.window, w.frame)
+	p.Statistics.MessageCount += count
+	peer.stream.sendRequest(w, messages, query)
+	return true
+}
+
+func (w *write) buildQuery() []gossip.Message {
+	if w.batch == nil {
+		return w.grant.Payloads[w.PayloadIndex].Query
+	}
+	w.prober.queryBuffer = w.batch.appendVersions(w.prober.queryBuffer[:0], w.Peer)
+	return w.prober.queryBuffer
+}
+
+func (w *write) reportFailure() {
+	w.prober.updates.addEvent(control.UpdateFailed, w.grant.Batch, w.grant.ID, w.prober.Runtime.ReadClock(), w.Peer)
+}
+
+func (w *write) handleAnswer(_ *Stream, held []bool, roundTrip time.Duration, received Timestamp) {
+	if w.frame.freeAt = received.At + timing.CreditReturn; len(w.unsent) > 0 {
+		w.sendOrQueue()
+		return
+	}
+	updates := &w.prober.updates
+	update := updates.addEvent(control.UpdateAnswered, w.grant.Batch, w.grant.ID, received.At, w.Peer)
+	if w.batch == nil {
+		update.Answers = append(update.Answers, control.Answer{Held: packBits(held), RoundTrip: roundTrip, IsUpperBound: received.IsUpperBound})
+		return
+	}
+	if w.batch.receipts != nil && w.Layers.Contains(w.batch.receipts.Layer) {
+		w.batch.receiptPeers = append(w.batch.receiptPeers, w.Peer)
+	}
+	if !w.Release && !slices.Contains(held[1:], false) {
+		updates.addEvent(control.UpdateStaged, w.batch.id, 0, received.At, w.Peer)
+	}
+	if held[0] {
+		updates.addEvent(control.UpdateReleased, w.batch.id, 0, received.At, w.Peer)
+	}
+}
+
+// handleLoss ends the write only if the peer closed the connection. Otherwise its frame can still arrive.
+func (w *write) handleLoss(isClosedByPeer bool) {
+	if isClosedByPeer {
+		w.frame.freeAt = w.prober.Runtime.ReadClock() + timing.CreditReturn
+		w.reportFailure()
+	}
+}
+
+func packBits(values []bool) (packed uint64) {
+	for index, isSet := range values {
+		if isSet {
+			packed |= 1 << index
+		}
+	}
+	return packed
+}
