@@ -18,6 +18,7 @@ import (
 	"slices"
 	"time"
 
+	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
 	"gossipmap/snapshot"
 )
@@ -31,9 +32,10 @@ type Transit struct {
 
 // Estimator accumulates the timing data of one sweep. It is not safe for concurrent use.
 type Estimator struct {
-	settings measurement.Settings
-	registry registry
-	batches  map[measurement.BatchID]*batchReadings
+	settings  measurement.Settings
+	registry  registry
+	addresses []string
+	batches   map[measurement.BatchID]*batchReadings
 	// roundTripChanges has one element for each batch that repeated a round trip.
 	roundTripChanges []changeSummary
 }
@@ -163,4 +165,11 @@ func toMilliseconds(duration time.Duration) float64 {
 // extendSlice appends zero values until values has at least the given length.
 func extendSlice[T any](values []T, length int) []T {
 	return append(values, make([]T, max(0, length-len(values)))...)
+}
+
+// AddPeers records the addresses of the peers that take the next indexes.
+func (e *Estimator) AddPeers(entries []gossip.DirectoryEntry) {
+	for _, entry := range entries {
+		e.addresses = append(e.addresses, entry.Address)
+	}
 }
