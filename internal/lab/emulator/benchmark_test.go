@@ -35,7 +35,8 @@ func BenchmarkBatch(b *testing.B) {
 			b.ReportMetric(cpuSeconds*1000/float64(b.N), "host-cpu-ms/op")
 			b.ReportMetric(float64(after.Network.FrameCount-before.Network.FrameCount)/float64(b.N), "frames/op")
 			b.ReportMetric(memoryBytes/(1<<20), "host-MiB")
-			b.ReportMetric(after.Network.LagP50Ms, "lag-p50-ms")
+			b.ReportMetric(after.Network.LinkLagP50Ms, "link-lag-p50-ms")
+			b.ReportMetric(after.Network.EchoLagP50Ms, "echo-lag-p50-ms")
 			b.ReportMetric(after.Network.LagP99Ms, "lag-p99-ms")
 		})
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"gossipmap/gossip"
 	"gossipmap/internal/lab/scenario"
@@ -140,17 +141,16 @@ func (l *lab) connectPeer(proberName string, peer gossip.DirectoryEntry) *client
 
 func (l *lab) connectAll(proberName string) []*client {
 	peers := l.listPeers()
-	clients, results := make([]*client, len(peers)), make(chan error, len(peers))
+	clients := make([]*client, len(peers))
+	var group errgroup.Group
+	group.SetLimit(1000) // a dial needs two descriptors
 	for index, peer := range peers {
-		go func() {
-			var err error
+		group.Go(func() (err error) {
 			clients[index], err = l.dialPeer(proberName, peer)
-			results <- err
-		}()
+			return err
+		})
 	}
-	for range peers {
-		require.NoError(l.t, receiveValue(l.t, results))
-	}
+	require.NoError(l.t, group.Wait())
 	return clients
 }
 

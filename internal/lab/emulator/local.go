@@ -14,14 +14,14 @@ const (
 	// maxPeersPerHost keeps four prober connections for each peer below 16,384 open files.
 	maxPeersPerHost = 4000
 	// minPeersPerHost is the size below which another process reduces lag no further.
-	minPeersPerHost = 1000
+	minPeersPerHost = 500
 	loopbackAddress = "127.0.0.1:0"
 )
 
 // ChooseHostCount returns the number of host processes for peerCount peers on
 // this machine, which the mapper shares. It is at least 2, so that links cross sockets.
 func ChooseHostCount(peerCount int) int {
-	return max(2, (peerCount+maxPeersPerHost-1)/maxPeersPerHost, min(peerCount/minPeersPerHost, runtime.GOMAXPROCS(0)*3/4))
+	return max(2, (peerCount+maxPeersPerHost-1)/maxPeersPerHost, min(peerCount/minPeersPerHost, runtime.GOMAXPROCS(0)))
 }
 
 // Local is a directory and its hosts in the calling process, connected by loopback sockets.

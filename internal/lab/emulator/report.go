@@ -44,6 +44,9 @@ type NetworkReport struct {
 	LagP50Ms   float64 `json:"lag_p50_ms"`
 	LagMaxMs   float64 `json:"lag_max_ms"`
 	FrameCount uint64  `json:"frame_count"`
+	// The link lag covers only frames between peers.
+	LinkLagP50Ms float64 `json:"link_lag_p50_ms"`
+	LinkLagP99Ms float64 `json:"link_lag_p99_ms"`
 	// The echo lag covers only writes of echoes, which is the lag within delay samples.
 	EchoLagP50Ms float64 `json:"echo_lag_p50_ms"`
 	EchoLagP90Ms float64 `json:"echo_lag_p90_ms"`
@@ -83,11 +86,12 @@ func (d *Directory) buildReport() Report {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	var report Report
-	var lag, echoLag control.Histogram
+	var lag, linkLag, echoLag control.Histogram
 	for index, host := range d.hosts {
 		latest := &host.report
 		report.Network.Merge(latest.Counters)
 		lag.Merge(latest.Lag)
+		linkLag.Merge(latest.LinkLag)
 		echoLag.Merge(latest.EchoLag)
 		report.Hosts = append(report.Hosts, HostReport{
 			Index: index, Address: host.join.ProberAddress, Alive: host.isAlive(),
@@ -100,6 +104,7 @@ func (d *Directory) buildReport() Report {
 	totals.LagP50Ms, totals.LagP99Ms, totals.LagMaxMs = lag.GetQuantileMs(0.5), lag.GetQuantileMs(0.99), lag.GetQuantileMs(1)
 	totals.EchoLagP50Ms, totals.EchoLagP90Ms = echoLag.GetQuantileMs(0.5), echoLag.GetQuantileMs(0.9)
 	totals.EchoLagP99Ms = echoLag.GetQuantileMs(0.99)
+	totals.LinkLagP50Ms, totals.LinkLagP99Ms = linkLag.GetQuantileMs(0.5), linkLag.GetQuantileMs(0.99)
 	totals.FrameCount = lag.CountSamples()
 	return report
 }

@@ -5,13 +5,23 @@ import "time"
 
 // A bucket spans 0.26 ms, and the wheel 4.3 s.
 const (
-	bucketBits  = 18
-	bucketCount = 1 << 14
+	bucketBits    = 18
+	bucketCount   = 1 << 14
+	chunkCapacity = 16
 )
 
 type item[T any] struct {
 	at    time.Duration
 	value T
+}
+
+// bucket is a list of chunks in the order of insertion. Fixed sizes keep memory proportional to the events.
+type bucket[T any] struct{ first, last *chunk[T] }
+
+type chunk[T any] struct {
+	next   *chunk[T]
+	length int
+	items  [chunkCapacity]item[T]
 }
 
 // key refers to an element of Queue.current. index also orders events with equal times.
@@ -28,16 +38,21 @@ func (k key) isBefore(other key) bool {
 // stays in the processor cache however many events wait. Events with equal times
 // leave in the order of their Push calls. The zero value is empty.
 type Queue[T any] struct {
+	// Prefetch is optional, and reads the memory that an event will need soon. Calls
+	// for several events follow each other, so that their cache misses overlap.
+	// The result only keeps the compiler from removing the reads.
+	Prefetch func(value *T) int
+
 	// current holds the events of all buckets up to the number cursor. heap has a
 	// key for each of them that is still queued.
 	current []item[T]
 	heap    []key
 	cursor  int64
 	length  int
-	// spares holds empty buffers, the most recently used one last.
-	spares [][]item[T]
+	// spare is a stack of empty chunks.
+	spare *chunk[T]
 	// buckets holds the later events, by bucket number modulo bucketCount.
-	buckets [bucketCount][]item[T]
+	buckets [bucketCount]bucket[T]
 }
 
 // Len returns the number of events.
@@ -46,16 +61,34 @@ func (q *Queue[T]) Len() int { return q.length }
 // Push adds an event. Its time may precede that of events that have left.
 func (q *Queue[T]) Push(at time.Duration, value T) {
 	q.length++
-	number := int64(at >> bucketBits)
+	q.insertItem(&item[T]{at, value})
+}
+
+func (q *Queue[T]) insertItem(added *item[T]) {
+	number := int64(added.at >> bucketBits)
 	if number <= q.cursor {
-		q.addToCurrent(item[T]{at, value})
+		q.addToCurrent(added)
 		return
 	}
-	bucket := &q.buckets[number%bucketCount]
-	if last := len(q.spares) - 1; *bucket == nil && last >= 0 {
-		*bucket, q.spares = q.spares[last], q.spares[:last]
+	b := &q.buckets[number%bucketCount]
+	if b.last == nil {
+		b.first = q.takeChunk()
+		b.last = b.first
+	} else if b.last.length == chunkCapacity {
+		b.last.next = q.takeChunk()
+		b.last = b.last.next
 	}
-	*bucket = append(*bucket, item[T]{at, value})
+	b.last.items[b.last.length] = *added
+	b.last.length++
+}
+
+func (q *Queue[T]) takeChunk() *chunk[T] {
+	taken := q.spare
+	if taken == nil {
+		return &chunk[T]{}
+	}
+	q.spare, taken.next = taken.next, nil
+	return taken
 }
 
 // FindNextTime returns the time of the first event, or limit if that is earlier.
@@ -87,27 +120,26 @@ func (q *Queue[T]) PopDue(now time.Duration) (at time.Duration, value T, isDue b
 // loadNextBucket advances the cursor. Events of a later rotation stay in the bucket.
 func (q *Queue[T]) loadNextBucket() {
 	q.cursor++
-	bucket := &q.buckets[q.cursor%bucketCount]
-	items, remaining := *bucket, (*bucket)[:0]
-	if items == nil {
-		return
-	}
-	for _, next := range items {
-		if int64(next.at>>bucketBits) == q.cursor {
-			q.addToCurrent(next)
-		} else {
-			remaining = append(remaining, next)
+	b := &q.buckets[q.cursor%bucketCount]
+	next := b.first
+	for *b = (bucket[T]{}); next != nil; {
+		loaded, items := next, next.items[:next.length]
+		if q.Prefetch != nil {
+			for index := range items {
+				q.Prefetch(&items[index].value)
+			}
 		}
-	}
-	clear(items[len(remaining):])
-	if *bucket = remaining; len(remaining) == 0 {
-		*bucket, q.spares = nil, append(q.spares, remaining)
+		for index := range items {
+			q.insertItem(&items[index])
+		}
+		clear(items)
+		next, loaded.next, loaded.length, q.spare = loaded.next, q.spare, 0, loaded
 	}
 }
 
-func (q *Queue[T]) addToCurrent(added item[T]) {
+func (q *Queue[T]) addToCurrent(added *item[T]) {
 	addedKey, position := key{added.at, len(q.current)}, len(q.heap)
-	q.current, q.heap = append(q.current, added), append(q.heap, addedKey)
+	q.current, q.heap = append(q.current, *added), append(q.heap, addedKey)
 	for ; position > 0 && addedKey.isBefore(q.heap[(position-1)/2]); position = (position - 1) / 2 {
 		q.heap[position] = q.heap[(position-1)/2]
 	}

@@ -38,6 +38,9 @@ func (d *Digest) IsRedundant(arrival time.Duration, messages []gossip.Message) b
 	return true
 }
 
+// Prefetch reads the first cache line. See eventqueue.Queue.Prefetch.
+func (d *Digest) Prefetch() int { return int(d.sequenceCount) }
+
 func (d *Digest) coversKey(message *gossip.Message) bool {
 	return message.Channel == d.channel && message.Sequence-d.firstSequence < d.sequenceCount
 }

@@ -103,6 +103,19 @@ func (p *Peer) Has(now time.Duration, version *gossip.Message) bool {
 	return isHeld && channel.isSameVersion(index, version)
 }
 
+// PrefetchFrame reads what Receive usually needs for messages. See eventqueue.Queue.Prefetch.
+func (p *Peer) PrefetchFrame(messages []gossip.Message) int {
+	sum := int(p.nextExpiryAt)
+	for index := range messages {
+		sum += int(messages[index].Rank)
+	}
+	if count := len(p.channels); count > 0 {
+		latest := p.channels[count-1].channel
+		sum += latest.releasedCount + int(latest.initialKeys[0].rank+latest.initialKeys[initialChannelCapacity-1].rank)
+	}
+	return sum
+}
+
 func (p *Peer) receiveMessage(sender ConnectionID, message *gossip.Message, relay *Relay) {
 	channelIndex := p.findChannel(message.Channel)
 	if channelIndex < 0 {

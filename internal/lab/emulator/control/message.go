@@ -90,7 +90,7 @@ type Report struct {
 	// Revision is that of the latest Faults in effect.
 	Revision                         int
 	Counters                         truth.Counters
-	Lag, EchoLag                     Histogram
+	Lag, LinkLag, EchoLag            Histogram
 	PeerCount, ProberConnectionCount int
 	MissingNeighborCount             int
 	RetransmissionCount              int

@@ -67,6 +67,7 @@ func newHost(assignment *control.Assignment, clock *clock, reports chan<- *contr
 		meter:          peer.NewMeter(assignment.FloodLimit),
 		deadEntries:    map[string]network.Failure{},
 	}
+	h.events.Prefetch = h.prefetchEvent
 	h.meter.MapperLimit = assignment.MapperFloodLimit
 	for _, dead := range assignment.DeadEntries {
 		h.deadEntries[dead.ID] = dead.Failure

@@ -14,10 +14,9 @@ const (
 	maxPollTimeout = 10 * time.Millisecond
 	// maxProcessingTime bounds the time between two polls of an overloaded host.
 	maxProcessingTime = time.Millisecond
-	// An event waits for up to eventSlack to share a wake-up, and for up to
-	// maxEventDelay behind writes. The delay of what it causes absorbs that wait.
-	eventSlack    = time.Millisecond
-	maxEventDelay = 2 * time.Millisecond
+	// eventSlack is how long an event waits behind writes, or to share a wake-up.
+	// The delay of what it causes absorbs that wait.
+	eventSlack = time.Millisecond
 	// eventsPerClockReading events take about as long as one write.
 	eventsPerClockReading = 16
 	// meshFlushInterval batches writes to other hosts. The wait is part of a
@@ -72,11 +71,12 @@ func (h *host) getPollTimeout(now time.Duration) time.Duration {
 }
 
 // processEvents runs due writes, and due events up to limit, and returns the current time. Writes
-// have priority, because only their lag is part of what a prober measures.
+// have priority, because a prober measures their lag. Under overload they queue in
+// scheduled order, because late events would change what the peers relay.
 func (h *host) processEvents(limit time.Duration) time.Duration {
 	now := h.getTime()
 	for deadline := now + maxProcessingTime; now < deadline; now = h.getTime() {
-		overdueAt := min(now-maxEventDelay, limit)
+		overdueAt := min(now-eventSlack, limit)
 		hasWritten := h.events.FindNextTime(overdueAt) == overdueAt && h.writeDueFrame(now)
 		if !hasWritten && h.runDueEvents(now, limit) == 0 {
 			break
@@ -95,8 +95,16 @@ func (h *host) runDueEvents(now, limit time.Duration) (count int) {
 			due.action(at)
 		} else if end := h.findLinkEnd(due.end); end != nil {
 			h.report.Lag.AddSample(now - at)
+			h.report.LinkLag.AddSample(now - at)
 			h.receiveLinkFrame(end, at, due.messages)
 		}
 	}
 	return count
+}
+
+func (h *host) prefetchEvent(next *event) int {
+	if end := h.findLinkEnd(next.end); end != nil {
+		return int(end.id) + end.peer.pool.PrefetchFrame(next.messages)
+	}
+	return 0
 }

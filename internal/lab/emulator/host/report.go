@@ -39,7 +39,8 @@ func (h *host) reportChanges(now time.Duration) {
 
 func (h *host) buildReport() *control.Report {
 	report := h.report
-	report.Lag, report.EchoLag, report.PeerCount = slices.Clone(report.Lag), slices.Clone(report.EchoLag), len(h.peers)
+	report.Lag, report.LinkLag, report.EchoLag = slices.Clone(report.Lag), slices.Clone(report.LinkLag), slices.Clone(report.EchoLag)
+	report.PeerCount = len(h.peers)
 	report.MissingNeighborCount, report.RetransmissionCount = h.mesh.CountMissingNeighbors(), h.mesh.CountRetransmissions()
 	for _, p := range h.peers {
 		report.ProberConnectionCount += len(p.probers)

@@ -76,7 +76,6 @@ func servePeers(ctx context.Context, config Config, listeners listeners) error {
 
 	h := newHost(assignment, session.clock, session.reports, logger)
 	h.mesh = mesh.Start(ctx, assignment.Mesh, loop, listeners.mesh, logger, h.receiveRemoteFrames)
-	loop.AfterRead = func() { h.writeDueFrame(h.getTime()) }
 	go loop.ServeListener(listeners.prober, h.newProberConnection)
 	go func() {
 		cancel(session.receiveUpdates(func(update *control.Update) { loop.Post(func() { h.scheduleUpdate(update) }) }))

@@ -25,9 +25,6 @@ const (
 // Loop owns a set of sockets. Post, Adopt and ServeListener may be called from any
 // goroutine. All other methods, those of Socket too, belong to the goroutine that calls Poll.
 type Loop struct {
-	// AfterRead runs after each read, so that urgent work need not wait for a long Poll.
-	AfterRead func()
-
 	hadInput   bool
 	poller     *poller
 	logger     *slog.Logger
@@ -49,7 +46,7 @@ func NewLoop(logger *slog.Logger) (*Loop, error) {
 		return nil, fmt.Errorf("create poller: %w", err)
 	}
 	loop := &Loop{
-		AfterRead: func() {}, poller: poller, logger: logger, readBuffer: make([]byte, readBufferSize),
+		poller: poller, logger: logger, readBuffer: make([]byte, readBufferSize),
 		sockets: map[int]*Socket{}, adopted: map[int]struct{}{},
 	}
 	if err := unix.Pipe(loop.wakePipe[:]); err != nil {
@@ -143,7 +140,6 @@ func (l *Loop) Poll(timeout time.Duration) error {
 			socket.flushOutput()
 			socket.readInput()
 			l.hadInput = true
-			l.AfterRead()
 		}
 		hasTasks = hasTasks || descriptor == l.wakePipe[0]
 	})

@@ -58,6 +58,9 @@ func (n *Network) receiveFrame(receiver *node, sender peer.ConnectionID, message
 		return
 	}
 	for index := range receiver.links {
+		n.prefetchSum += n.digests[receiver.links[index].receiverIndex].Prefetch()
+	}
+	for index := range receiver.links {
 		link := &receiver.links[index]
 		if frame := relay.SelectMessages(peer.ConnectionID(link.linkIndex)); len(frame) > 0 && !link.isClosing {
 			n.sendFrame(link, frame)

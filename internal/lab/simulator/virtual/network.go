@@ -33,7 +33,9 @@ type Network struct {
 	directoryTime time.Duration
 	// deliversAllFrames disables the omission of redundant frames, for tests.
 	deliversAllFrames bool
-	queue             eventqueue.Queue[event]
+	// prefetchSum keeps the compiler from removing prefetching reads.
+	prefetchSum int
+	queue       eventqueue.Queue[event]
 }
 
 // node is a peer with its connections.
@@ -58,6 +60,7 @@ func New(config *scenario.Scenario) (*Network, error) {
 		config: config.Network, history: history, random: rand.New(rand.NewPCG(config.Seed, 1)),
 		meter: peer.NewMeter(config.Network.FloodLimit), endpoints: map[string]endpoint{},
 	}
+	n.queue.Prefetch = n.prefetchEvent
 	n.meter.MapperLimit = config.GetMapperRules().FloodLimit
 	for _, initial := range history.Peers {
 		n.addNode(initial)

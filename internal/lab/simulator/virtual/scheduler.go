@@ -44,3 +44,14 @@ func (n *Network) AdvanceTime(duration time.Duration) {
 	}
 	n.now = until
 }
+
+func (n *Network) prefetchEvent(next *event) int {
+	switch {
+	case next.action != nil:
+		return 0
+	case next.connection != nil:
+		return len(next.connection.client.Name) + int(next.connection.lastFrameAt) + int(next.messages[0].Rank)
+	default:
+		return n.nodes[next.receiverIndex].pool.PrefetchFrame(next.messages)
+	}
+}
