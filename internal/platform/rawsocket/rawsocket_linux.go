@@ -19,6 +19,15 @@ func EnableTimestamps(descriptor int) error {
 // ReceiveData reads into buffer. kernelTime is the wall-clock time at which the last
 // byte arrived, or the Unix epoch if the kernel did not record it.
 func ReceiveData(descriptor int, buffer []byte) (size int, kernelTime time.Time, err error) {
+	return receiveMessage(descriptor, buffer, 0)
+}
+
+// PeekData is ReceiveData, but leaves the input in the socket.
+func PeekData(descriptor int, buffer []byte) (size int, kernelTime time.Time, err error) {
+	return receiveMessage(descriptor, buffer, unix.MSG_PEEK)
+}
+
+func receiveMessage(descriptor int, buffer []byte, flags uintptr) (size int, kernelTime time.Time, err error) {
 	var control struct { // SCM_TIMESTAMPNS is the only control message that is enabled
 		_         unix.Cmsghdr
 		timestamp unix.Timespec
@@ -27,7 +36,7 @@ func ReceiveData(descriptor int, buffer []byte) (size int, kernelTime time.Time,
 	vector.SetLen(len(buffer))
 	header := unix.Msghdr{Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
 	header.SetControllen(int(unsafe.Sizeof(control)))
-	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMSG, uintptr(descriptor), uintptr(unsafe.Pointer(&header)), 0, 0, 0, 0)
+	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMSG, uintptr(descriptor), uintptr(unsafe.Pointer(&header)), flags, 0, 0, 0)
 	size, err = convertResult("recvmsg", count, errno)
 	return size, time.Unix(control.timestamp.Unix()), err
 }
