@@ -33,12 +33,18 @@ func TestBudgetHoldsOnRandomFaultSchedules(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runSchedule(t, seed, false) })
+			synctest.Test(t, func(t *testing.T) { runSchedule(t, seed, false, 0) })
 		})
 		t.Run(strconv.FormatUint(seed, 10)+" exclusive", func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runSchedule(t, seed, true) })
+			synctest.Test(t, func(t *testing.T) { runSchedule(t, seed, true, 0) })
 		})
+		if seed%2 == 0 {
+			t.Run(strconv.FormatUint(seed, 10)+" asymmetric", func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) { runSchedule(t, seed/2, true, []float64{1, 0.5, 0.25}[seed%3]) })
+			})
+		}
 	}
 }
 
@@ -58,7 +64,8 @@ func (p *testProber) restart(ctx context.Context, t *testing.T) {
 	go prober.Run(ctx)
 }
 
-func runSchedule(t *testing.T, seed uint64, exclusiveChannels bool) {
+// runSchedule gives the control paths of adjacent probers opposite asymmetries, the worst case for their clock estimates.
+func runSchedule(t *testing.T, seed uint64, exclusiveChannels bool, asymmetry float64) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer time.Sleep(time.Hour) // lets delayed deliveries end
 	defer cancel()
@@ -73,7 +80,7 @@ func runSchedule(t *testing.T, seed uint64, exclusiveChannels bool) {
 		p.config = daemon.Config{
 			Name: strconv.Itoa(index), Region: "europe", Coordinators: []string{"leader"},
 			SpoolDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
-			CoordinatorDialer: leaderDialer{leader, drawDuration(random, time.Millisecond, 150*time.Millisecond), &p.controlStall},
+			CoordinatorDialer: leaderDialer{leader, drawDuration(random, time.Millisecond, 150*time.Millisecond), &p.controlStall, asymmetry * float64(1-index%2*2)},
 			PeerDialer:        peerDialer{network, drawDuration(random, time.Millisecond, 150*time.Millisecond), &p.peerStall},
 		}
 		p.restart(ctx, t)

@@ -166,10 +166,13 @@ type leaderDialer struct {
 	leader  *testLeader
 	delay   time.Duration
 	blocked *stall
+	// asymmetry, from -1 to 1, moves delay from the leader's direction to the prober's.
+	asymmetry float64
 }
 
 func (d leaderDialer) DialContext(context.Context, string, string) (net.Conn, error) {
-	near, far := newDelayedPipe(d.leader.ctx, d.delay, d.blocked)
+	shift := time.Duration(d.asymmetry * float64(d.delay))
+	near, far := newDelayedPipe(d.leader.ctx, d.delay+shift, d.delay-shift, d.blocked)
 	go d.leader.serveProber(far)
 	return near, nil
 }

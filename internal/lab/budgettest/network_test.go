@@ -47,10 +47,10 @@ func newPath(ctx context.Context, delay time.Duration, blocked *stall) func(deli
 }
 
 // newDelayedPipe returns the two ends of a byte stream over two paths.
-func newDelayedPipe(ctx context.Context, delay time.Duration, blocked *stall) (net.Conn, net.Conn) {
+func newDelayedPipe(ctx context.Context, delay, returnDelay time.Duration, blocked *stall) (net.Conn, net.Conn) {
 	near, nearInner := net.Pipe()
 	far, farInner := net.Pipe()
-	forward := func(source, target net.Conn) {
+	forward := func(source, target net.Conn, delay time.Duration) {
 		send, buffer := newPath(ctx, delay, blocked), make([]byte, 1<<16)
 		for {
 			count, err := source.Read(buffer)
@@ -62,8 +62,8 @@ func newDelayedPipe(ctx context.Context, delay time.Duration, blocked *stall) (n
 			send(func() { _, _ = target.Write(data) })
 		}
 	}
-	go forward(nearInner, farInner)
-	go forward(farInner, nearInner)
+	go forward(nearInner, farInner, delay)
+	go forward(farInner, nearInner, returnDelay)
 	return near, far
 }
 

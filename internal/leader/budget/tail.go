@@ -11,6 +11,9 @@ import (
 // again within it, and a stalled connection does not slow the rest of the sweep.
 const outlierLifetime = 45 * time.Second
 
+// sufficientRoleCount roles without a late hit show that hardly any peer has a slow link.
+const sufficientRoleCount = 1000
+
 // Tail measures the lateness of hits: how long after the last echo of a release a marker can arrive.
 type Tail struct {
 	// Repeated is the highest lateness that two batches have shown, and Outlier the highest of OutlierBatch.
@@ -47,13 +50,13 @@ func (t *Tail) GetLateness(now time.Time) time.Duration {
 }
 
 // GetReserve returns Guard.HitReserve. A slow link shows only at a sink that no faster marker
-// hits, so the measurement replaces the operator's assumption once there was such a role for each peer.
+// hits, so the measurement replaces the operator's assumption after enough such roles.
 func (t *Tail) GetReserve(settings *measurement.Settings, peerCount int, now time.Time) time.Duration {
 	reserve := max(timing.MinHitReserve, t.GetLateness(now)*3/2)
 	switch {
 	case t.AgedBatchCount == 0:
 		reserve = max(reserve, settings.AbsenceHorizon)
-	case t.AgedRoleCount < peerCount:
+	case t.AgedRoleCount < min(peerCount, sufficientRoleCount):
 		reserve = max(reserve, settings.MaxLinkDelay)
 	}
 	return min(reserve, 2*settings.AbsenceHorizon)

@@ -37,6 +37,9 @@ type renewal struct {
 	// waiting holds the members without an open or answered write.
 	waiting   []measurement.PeerIndex
 	openCount int
+	// deferred holds the members whose further channels wait for nextPassAt.
+	deferred   []measurement.PeerIndex
+	nextPassAt time.Time
 }
 
 func (p *Pool) stepRenewal(now time.Time) {
@@ -50,6 +53,9 @@ func (p *Pool) stepRenewal(now time.Time) {
 	r := p.renewal
 	if r == nil {
 		return
+	}
+	if now.After(r.nextPassAt) {
+		r.waiting, r.deferred, r.nextPassAt = append(r.waiting, r.deferred...), nil, now.Add(timing.Lease)
 	}
 	if len(r.waiting) > 0 {
 		group := p.Issuer.NewGroup(0, func(result grant.Result) { p.applyRenewalResult(r, result) }, now)
@@ -102,9 +108,9 @@ func (p *Pool) renewPeer(group *grant.Group, peer measurement.PeerIndex, now tim
 	if len(senders) == 0 {
 		return false
 	}
-	// A write has at most one window of messages, and leaves a credit for a release.
+	// A write takes only the credits that staging and a release leave over.
 	mask, allowance := r.masks[peer], max(1, p.Issuer.GetCapacity(peer)-1)
-	for len(r.getPayload(mask).Messages) > allowance {
+	for len(r.getPayload(mask).Messages) > max(1, allowance/4) {
 		mask &= mask - 1
 	}
 	if group.AddExchange(senders[0], control.Write{Peer: peer, Layers: measurement.LayerMask(mask), Allowance: allowance}, r.getPayload(mask)) == nil {
@@ -147,7 +153,7 @@ func (p *Pool) applyRenewalResult(r *renewal, result grant.Result) {
 		r.masks[peer] &^= uint8(result.Layers)
 	}
 	if r.masks[peer] != 0 {
-		r.waiting = append(r.waiting, peer)
+		r.deferred = append(r.deferred, peer)
 	}
 }
 

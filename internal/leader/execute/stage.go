@@ -70,9 +70,10 @@ func (s stager) stagePeers(b *batch, now time.Time) bool {
 	if len(b.waiting) == 0 {
 		return true
 	}
-	group, isStaged := s.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now), true
+	// A prober in another region than its peer has no time to wait for the end of the wave.
+	near, far, isStaged := s.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now), s.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now), true
 	if count := len(s.guard.Releases); count > 0 {
-		group.NotBefore = s.guard.Releases[count-1].StartAt.Add(timing.WaveTime)
+		near.NotBefore = s.guard.Releases[count-1].StartAt.Add(timing.WaveTime)
 	}
 	awaitedCapacity := min(len(b.Batch.Layers), s.issuer.GetCommonCapacity(s.placement))
 	b.waiting = slices.DeleteFunc(b.waiting, func(peer measurement.PeerIndex) bool {
@@ -83,7 +84,7 @@ func (s stager) stagePeers(b *batch, now time.Time) bool {
 		if s.placement.IsAvailable(peer) {
 			isStaged = isStaged && s.issuer.GetCapacity(peer) < awaitedCapacity
 			if progress.pending == nil || progress.pending.IsStalled {
-				s.stagePeer(b, group, peer)
+				s.stagePeer(b, near, far, peer)
 			}
 		}
 		return false
@@ -91,8 +92,11 @@ func (s stager) stagePeers(b *batch, now time.Time) bool {
 	return isStaged
 }
 
-func (s stager) stagePeer(b *batch, group *grant.Group, peer measurement.PeerIndex) {
+func (s stager) stagePeer(b *batch, group, farGroup *grant.Group, peer measurement.PeerIndex) {
 	progress, senders := &b.peers[peer], s.placement.ListSenders(peer)
+	if len(senders) > 0 && senders[0].Region != s.placement.Roster.Peers[peer].Region {
+		group = farGroup
+	}
 	if progress.openWriteCount > 0 && !progress.isQueried { // the stalled write has usually arrived
 		b.grantWrite(group, senders, control.Write{Peer: peer})
 		return

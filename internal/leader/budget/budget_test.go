@@ -1,0 +1,98 @@
+package budget
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/timing"
+)
+
+func getTime(seconds float64) time.Time {
+	return time.Unix(1000, 0).Add(time.Duration(seconds * float64(time.Second)))
+}
+
+func newReservation(holder uint64, messageCount int) *Reservation {
+	return &Reservation{Holder: holder, MessageCount: messageCount, FrameSize: messageCount / 2, Allowance: 10, LeaseEnd: getTime(2)}
+}
+
+func TestLedgerReturnsCreditsOneWindowAfterConfirmation(t *testing.T) {
+	ledger, reservation := Ledger{Limit: 10}, newReservation(1, 6)
+	require.True(t, ledger.Reserve(7, reservation, getTime(0)))
+	require.False(t, ledger.Reserve(7, newReservation(2, 5), getTime(0)))
+	reservation.Confirm(getTime(1))
+	require.Equal(t, 4, ledger.GetAllowance(7, 2, getTime(2)))
+	require.Equal(t, 10, ledger.GetAllowance(7, 2, getTime(2.1)))
+}
+
+func TestLedgerReservesAnUnconfirmedFramePastTheIdleTimeout(t *testing.T) {
+	ledger := Ledger{Limit: 10}
+	ledger.Reserve(0, newReservation(1, 6), getTime(0))
+	for _, step := range [][2]int{{3, 4}, {4, 7}, {35, 7}, {36, 10}} {
+		require.Equal(t, step[1], ledger.GetAllowance(0, 2, getTime(float64(step[0]))), "after %d s", step[0])
+	}
+}
+
+func TestProberReusesOnlyItsOwnCredits(t *testing.T) {
+	ledger, first, second := Ledger{Limit: 10}, newReservation(1, 8), newReservation(1, 2)
+	require.True(t, ledger.Reserve(0, newReservation(3, 1), getTime(0)))
+	require.True(t, ledger.Reserve(0, first, getTime(0)) && ledger.Reserve(0, second, getTime(0)))
+	require.Equal(t, []int{8, 9}, []int{first.Allowance, second.Allowance})
+
+	first.Confirm(getTime(0))
+	require.True(t, ledger.Reserve(0, newReservation(2, 6), getTime(2)))
+	require.False(t, ledger.Reserve(0, newReservation(1, 3), getTime(2)), "the second write could follow it within its allowance")
+}
+
+func newGuard(releases ...*Release) *Guard {
+	return &Guard{Limit: 10, Spacing: time.Second, HitReserve: 3 * time.Second, Releases: releases}
+}
+
+func TestGuardSpacesBurstsFromTheLastEcho(t *testing.T) {
+	release := &Release{LastEchoAt: getTime(7)}
+	require.False(t, newGuard(release).CanRelease(&Load{}, getTime(60)), "the release has not spread")
+	release.HasSpread = true
+	require.False(t, newGuard(release).CanRelease(&Load{}, getTime(7.9)))
+	require.True(t, newGuard(release).CanRelease(&Load{}, getTime(8)))
+}
+
+func TestGuardCountsReplacementsUntilTheyAreSeenOrSettled(t *testing.T) {
+	guard := newGuard(&Release{
+		Load: Load{Replacements: []uint8{1, 1, 0}, UnlistedReplacements: 1}, LastEchoAt: getTime(0), HasSpread: true, Hits: []Hit{{0, getTime(1)}},
+	})
+	for expectedTime, load := range map[float64]Load{
+		1: {8, []uint8{0, 0, 1}, 0}, 2: {8, []uint8{1, 0, 0}, 0}, 4: {8, []uint8{0, 1, 0}, 0}, 4.01: {8, []uint8{0, 0, 0}, 1},
+	} {
+		require.False(t, guard.CanRelease(&load, getTime(expectedTime-0.1)), load)
+		require.True(t, guard.CanRelease(&load, getTime(expectedTime+0.1)), load)
+	}
+	require.False(t, guard.CanRelease(&Load{8, []uint8{2}, 0}, getTime(60)))
+}
+
+func TestGuardSpacesLateInjectionsOfDifferentReleases(t *testing.T) {
+	first, second := &Release{LastEchoAt: getTime(0)}, &Release{LastEchoAt: getTime(2)}
+	guard := newGuard(first, second)
+	require.False(t, guard.CanExtendRelease(first, getTime(2.9)), "the second release is within the flood window")
+	require.True(t, guard.CanExtendRelease(first, getTime(5)))
+	require.False(t, guard.CanExtendRelease(second, getTime(5)), "the first release has not spread")
+	first.HasSpread, first.LastEchoAt = true, getTime(6)
+	require.False(t, guard.CanExtendRelease(second, getTime(6.9)))
+	require.True(t, guard.CanExtendRelease(second, getTime(7)))
+}
+
+func TestReserveFollowsTheMeasuredTail(t *testing.T) {
+	var tail Tail
+	settings := &measurement.Settings{AbsenceHorizon: 10 * time.Second, MaxLinkDelay: 3 * time.Second}
+	getReserve := func(seconds float64) time.Duration { return tail.GetReserve(settings, 100, getTime(seconds)) }
+	require.Equal(t, settings.AbsenceHorizon, getReserve(0))
+	tail.AgedBatchCount = 1
+	require.Equal(t, settings.MaxLinkDelay, getReserve(0))
+	tail.AgedRoleCount = 100
+	tail.RecordHit(1, 4*time.Second, getTime(0))
+	require.Equal(t, 6*time.Second, getReserve(1))
+	require.Equal(t, timing.MinHitReserve, getReserve(100), "one batch may have met a stalled connection")
+	tail.RecordHit(2, 2*time.Second, getTime(100))
+	require.Equal(t, 3*time.Second, getReserve(1000))
+}
