@@ -70,24 +70,25 @@ func newDelayedPipe(ctx context.Context, delay, returnDelay time.Duration, block
 type testPeer struct {
 	pool       *peer.Peer
 	gate       peer.Gate
-	injections peer.Window
+	injections peer.Injections
 	// connections holds the function that sends a frame, by connection ID.
 	connections []func([]gossip.Message)
 }
 
 type testNetwork struct {
-	ctx       context.Context
-	startedAt time.Time
-	mutex     sync.Mutex
-	meter     *peer.Meter
-	peers     []*testPeer
+	ctx        context.Context
+	startedAt  time.Time
+	mutex      sync.Mutex
+	meter      *peer.Meter
+	floodLimit int
+	peers      []*testPeer
 	// unlistedExclusiveRelayCount counts the releases of exclusive batches that unlisted peers relayed.
 	unlistedExclusiveRelayCount int
 }
 
 // newTestNetwork returns a random graph in which a third of the links are slow.
 func newTestNetwork(ctx context.Context, random *rand.Rand, rules gossip.Rules) *testNetwork {
-	n := &testNetwork{ctx: ctx, startedAt: time.Now(), meter: peer.NewMeter(rules.FloodLimit)}
+	n := &testNetwork{ctx: ctx, startedAt: time.Now(), floodLimit: rules.FloodLimit, meter: peer.NewMeter(rules.FloodLimit)}
 	for range peerCount {
 		n.peers = append(n.peers, &testPeer{pool: peer.New(rules, false)})
 	}
@@ -111,15 +112,14 @@ func (n *testNetwork) newSender(target *testPeer, delay time.Duration) func([]go
 		send(func() {
 			n.mutex.Lock()
 			defer n.mutex.Unlock()
-			n.receiveFrame(target, id, limiter, messages)
+			acceptedCount, _ := n.meter.AdmitLinkMessages(limiter, n.floodLimit, time.Since(n.startedAt), len(messages))
+			n.receiveFrame(target, id, messages[:acceptedCount])
 		})
 	}
 }
 
-func (n *testNetwork) receiveFrame(target *testPeer, connection int, limiter *peer.Limiter, messages []gossip.Message) {
-	now := time.Since(n.startedAt)
-	acceptedCount, _ := n.meter.AdmitMessages(limiter, now, len(messages))
-	relay := target.pool.Receive(now, peer.ConnectionID(connection), messages[:acceptedCount])
+func (n *testNetwork) receiveFrame(target *testPeer, connection int, messages []gossip.Message) {
+	relay := target.pool.Receive(time.Since(n.startedAt), peer.ConnectionID(connection), messages)
 	isExclusiveRelease := func(message gossip.Message) bool { return message.Sequence > 0 && len(message.Tag.Bytes()) == 0 }
 	if slices.Contains(n.peers[listedPeerCount:], target) && slices.ContainsFunc(relay.Messages, isExclusiveRelease) {
 		n.unlistedExclusiveRelayCount++
@@ -180,8 +180,8 @@ func (c *proberConnection) Send(request protocol.Request) error {
 		}
 		now := time.Since(n.startedAt)
 		c.idleTimer.Reset(gossip.IdleTimeout)
-		n.meter.CountInjection(&c.target.injections, now, len(request.Messages))
-		n.receiveFrame(c.target, c.id, &c.limiter, request.Messages)
+		acceptedCount, _ := n.meter.AdmitProberMessages(&c.limiter, &c.target.injections, n.floodLimit, now, len(request.Messages))
+		n.receiveFrame(c.target, c.id, request.Messages[:acceptedCount])
 		n.meter.AdmitQuery(&c.queries, now)
 		var held []bool
 		for _, version := range request.Query {
