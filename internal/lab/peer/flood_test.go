@@ -31,7 +31,7 @@ func TestFloodWindowMatchesCountingEachMessage(t *testing.T) {
 				arrivals = append(arrivals, now)
 			}
 			expectedPeak, expectedDropCount = max(expectedPeak, len(arrivals)), expectedDropCount+count-expectedAcceptedCount
-			acceptedCount, _ := meter.AdmitMessages(&limiter, now, count)
+			acceptedCount, _ := meter.AdmitLinkMessages(&limiter, limit, now, count)
 			require.Equal(t, expectedAcceptedCount, acceptedCount)
 		}
 		require.Equal(t, expectedPeak, meter.Counters.PeakConnectionRate)
@@ -49,7 +49,7 @@ func TestDropsInThreeSecondsOfSixtyCloseConnection(t *testing.T) {
 	} {
 		meter, limiter := NewMeter(10), Limiter{}
 		for index, second := range test.dropSeconds {
-			_, mustClose := meter.AdmitMessages(&limiter, time.Duration(second*float64(time.Second)), 11)
+			_, mustClose := meter.AdmitLinkMessages(&limiter, 10, time.Duration(second*float64(time.Second)), 11)
 			assert.Equal(t, test.isClosed && index == len(test.dropSeconds)-1, mustClose, "%+v", test)
 		}
 		assert.Equal(t, test.isClosed, meter.Counters.FloodDisconnects == 1, "%+v", test)
@@ -69,11 +69,37 @@ func TestQueriesHaveSeparateLimitWithSamePenalty(t *testing.T) {
 }
 
 func TestInjectionWindowAcceptsArrivalsOutOfOrder(t *testing.T) {
-	meter, window := NewMeter(10), Window{}
-	meter.CountInjection(&window, 500*time.Millisecond, 6)
-	meter.CountInjection(&window, 100*time.Millisecond, 6)
-	meter.CountInjection(&window, 1200*time.Millisecond, 7)
-	assert.Equal(t, truth.Counters{PeakInjectionRate: 13, InjectedMessageCount: 19, FloodLimit: 10}, meter.Counters)
+	meter, injections := Meter{}, Injections{}
+	meter.AdmitProberMessages(&Limiter{}, &injections, 10, 500*time.Millisecond, 6)
+	meter.AdmitProberMessages(&Limiter{}, &injections, 10, 100*time.Millisecond, 6)
+	meter.AdmitProberMessages(&Limiter{}, &injections, 10, 1200*time.Millisecond, 7)
+	expected := truth.Counters{PeakConnectionRate: 7, PeakInjectionRate: 13, PeakInjectionExcess: 3, MessageCount: 19, InjectedMessageCount: 19}
+	assert.Equal(t, expected, meter.Counters)
+}
+
+func TestOnlyOneSecondOfASweepIsExempt(t *testing.T) {
+	type burst struct{ sweepNumber, atMs, count int }
+	for name, test := range map[string]struct {
+		mapperLimit int
+		bursts      []burst
+		// expected is the exempt drops, the other drops and the peak excess.
+		expected [3]int
+	}{
+		"limit as told":  {6, []burst{{1, 0, 10}}, [3]int{0, 4, 4}},
+		"one second":     {10, []burst{{1, 0, 6}, {1, 900, 4}, {1, 1899, 4}}, [3]int{6, 0, 0}},
+		"two seconds":    {10, []burst{{1, 0, 10}, {1, 1000, 7}}, [3]int{4, 1, 1}},
+		"a minute apart": {10, []burst{{1, 0, 10}, {1, 90_000, 7}}, [3]int{4, 1, 1}},
+		"two sweeps":     {10, []burst{{1, 0, 10}, {2, 90_000, 7}}, [3]int{5, 0, 0}},
+	} {
+		meter, limiter, injections := Meter{MapperLimit: test.mapperLimit}, Limiter{}, Injections{}
+		for _, sent := range test.bursts {
+			meter.SweepNumber = sent.sweepNumber
+			meter.AdmitProberMessages(&limiter, &injections, 6, time.Duration(sent.atMs)*time.Millisecond, sent.count)
+		}
+		c := meter.Counters
+		assert.Equal(t, test.expected, [3]int{c.ExemptFloodDrops, c.FloodDrops - c.ExemptFloodDrops, c.PeakConnectionExcess}, name)
+		assert.Equal(t, c.PeakConnectionExcess, c.PeakInjectionExcess, name)
+	}
 }
 
 func TestGateAcceptsFourProbers(t *testing.T) {

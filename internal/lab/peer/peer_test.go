@@ -10,6 +10,8 @@ import (
 	"pgregory.net/rapid"
 
 	"gossipmap/gossip"
+	"gossipmap/internal/lab/network"
+	"gossipmap/internal/lab/scenario"
 )
 
 type frame = []gossip.Message
@@ -161,6 +163,14 @@ func TestPeerMatchesReference(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestPeerAppliesItsOwnChannelExpiry(t *testing.T) {
+	for expiry, isHeld := range map[time.Duration]bool{0: true, 45 * time.Second: false, 90 * time.Second: false, 91 * time.Second: true} {
+		p, versions := NewGenerated(&network.Peer{Rules: scenario.PeerRules{ChannelExpiry: expiry}}), newSequences(1, 0, 0)
+		p.Receive(0, 1, versions)
+		assert.Equal(t, isHeld, p.Has(90*time.Second, &versions[0]), expiry)
+	}
 }
 
 // BenchmarkBatch is the work of a peer of degree 17 for one batch of six layers.

@@ -33,8 +33,12 @@ type recordingClient struct {
 }
 
 func dialPeer(n *Network, peerIndex int, name string) *recordingClient {
+	return dialID(n, n.history.Peers[peerIndex].ID, name)
+}
+
+func dialID(n *Network, id, name string) *recordingClient {
 	client := &recordingClient{}
-	client.Connection = n.Dial(n.history.Peers[peerIndex].ID, Client{
+	client.Connection = n.Dial(id, Client{
 		Name: name, HandleClose: func(err error) { client.closeError = err },
 		HandleEcho: func(messages []gossip.Message) {
 			client.echoes, client.echoTimes = append(client.echoes, messages...), append(client.echoTimes, n.GetTime())
