@@ -49,7 +49,7 @@ func runScenario(command *cobra.Command, config harness.Config, flags *launchFla
 	if err != nil {
 		return err
 	}
-	config.Console = command.OutOrStdout()
+	config.Console, config.OwnsProcess = command.OutOrStdout(), true
 	_, err = harness.Run(command.Context(), config, launch)
 	return err
 }

@@ -34,6 +34,9 @@ type Config struct {
 
 	// Only Run uses the other fields. Their times count from the first sweep request.
 
+	// OwnsProcess lets Run report the usage of this process, and limit it to one scheduler
+	// thread during the sweeps. The proxies then wake no further thread for each message.
+	OwnsProcess bool
 	// SecondClusterDelay, if set, is when an independent mapper requests a sweep of the same network.
 	SecondClusterDelay *time.Duration
 	// BusyProcessCount processes compete for the CPU from BusyAt until the sweeps end.

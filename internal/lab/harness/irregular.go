@@ -44,6 +44,7 @@ func GenerateIrregularScenario(seed uint64) *scenario.Scenario {
 	}
 	s.Mapper.FloodLimit = chooseValue(g.Rand, nil, nil, new(network.FloodLimit+1), new(network.FloodLimit+4), new(max(budget.MinLimit, network.FloodLimit-1)))
 	s.Mapper.ReplaceBumpPercent = chooseValue(g.Rand, nil, new(10), new(network.ReplaceBumpPercent+1))
+	s.Mapper.Sweeps = g.drawInteger(1, s.Mapper.Sweeps)
 	for index := range g.drawInteger(1, 2) {
 		s.Faults[index].At, s.Faults[index].AtProgress = new(time.Duration(g.Int64N(calibrationTime.Milliseconds()))*time.Millisecond), nil
 	}

@@ -45,7 +45,13 @@ func Run(ctx context.Context, config Config, launch cluster.Launch) (*Report, er
 		defer second.Close()
 	}
 	defer time.AfterFunc(config.BusyAt, local.AddBusyProcesses(config.BusyProcessCount)).Stop()
+	if config.OwnsProcess {
+		runtime.GOMAXPROCS(1)
+	}
 	e.runSweepsUnderFaults(ctx, local)
+	if config.OwnsProcess {
+		runtime.SetDefaultGOMAXPROCS()
+	}
 	local.StopRole(cluster.RoleBusy)
 	if second != nil {
 		second.addToReport(&e.report)
@@ -53,7 +59,9 @@ func Run(ctx context.Context, config Config, launch cluster.Launch) (*Report, er
 	if err := e.evaluateAndStop(ctx, local); err != nil {
 		return nil, err
 	}
-	e.report.Usage = append(e.report.Usage, cluster.GetOwnUsage())
+	if config.OwnsProcess {
+		e.report.Usage = append(e.report.Usage, cluster.GetOwnUsage())
+	}
 	return e.finishReport()
 }
 

@@ -52,7 +52,7 @@ func (c *evidenceChecker) checkProof(link *snapshot.Link, proof *snapshot.Eviden
 		return errors.New("a proof has observed_at before released_at")
 	case proof.ReleasedAt < window.Start || proof.ObservedAt > window.End:
 		return errors.New("a proof is outside the window")
-	case proof.Kind != snapshot.ProofStrict && proof.Kind != snapshot.ProofStar && proof.Kind != "rechecked-star":
+	case proof.Kind != snapshot.ProofStrict && proof.Kind != snapshot.ProofStar && proof.Kind != snapshot.ProofRecheckedStar:
 		return errors.New("a proof is neither strict nor a star")
 	case proof.Source != link.A && proof.Source != link.B:
 		return errors.New("the source of a proof is not an end of the link")

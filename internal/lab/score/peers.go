@@ -22,6 +22,8 @@ func (r *Report) checkPeers(published *snapshot.Snapshot, history *truth.Truth, 
 	mappedIDs := make(map[string]string, len(published.Peers))
 	for _, peer := range published.Peers {
 		switch actual := peersByID[peer.ID]; {
+		case peer.AliasOf != "" && (actual == nil || actual != peersByID[peer.AliasOf]):
+			r.MisreportedPeers.addViolation("%q is stated to be an alias of %q, but is not", peer.ID, peer.AliasOf)
 		case peer.Status == snapshot.StatusUnknown && (actual != nil || canHaveDeadEntries):
 		case actual == nil:
 			r.MisreportedPeers.addViolation("peer %q has status %s, but is not in the truth", peer.ID, peer.Status)

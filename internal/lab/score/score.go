@@ -39,7 +39,7 @@ type Report struct {
 	FalseAbsences Violations `json:"false_absences"`
 	// InvalidEvidence are links without two independent proofs.
 	InvalidEvidence Violations `json:"invalid_evidence"`
-	// MisreportedPeers are mapped twice, or cannot be observed and are not "unknown".
+	// MisreportedPeers are mapped twice, are false aliases, or cannot be observed and are not "unknown".
 	MisreportedPeers Violations `json:"misreported_peers"`
 	// WindowErrors are times of the window at which the sweep did not run.
 	WindowErrors Violations       `json:"window_errors"`

@@ -96,7 +96,7 @@ func TestEachDefectFailsOnlyItsCondition(t *testing.T) {
 		{evidence, func(f *fixture) { f.second.BatchID = 1 }},
 		{evidence, func(f *fixture) { f.second.Prober = "p0" }},
 		{evidence, func(f *fixture) { f.first.Kind, f.second.Kind = snapshot.ProofStrict, snapshot.ProofStar }},
-		{"", func(f *fixture) { f.second.Kind = "rechecked-star" }},
+		{"", func(f *fixture) { f.second.Kind = snapshot.ProofRecheckedStar }},
 		{evidence, func(f *fixture) { f.second.Kind = "timing" }},
 		{evidence, func(f *fixture) { f.first.ObservedAt = 215 }},
 		{evidence, func(f *fixture) { f.second.ReleasedAt = 190 }},
@@ -129,6 +129,9 @@ func TestEachDefectFailsOnlyItsCondition(t *testing.T) {
 		}},
 		{"", func(f *fixture) {
 			f.counters = truth.Counters{FloodLimit: 6, PeakInjectionRate: 11, FloodDrops: 4, ExemptFloodDrops: 4, ExemptSecondCount: 1}
+		}},
+		{"misreported peers", func(f *fixture) {
+			f.published.Peers[4].Status, f.published.Peers[4].AliasOf = snapshot.StatusUnknown, "a"
 		}},
 		{"flood drops", func(f *fixture) { f.counters.FloodDrops, f.counters.ExemptFloodDrops = 5, 4 }},
 		{"peak rate on a connection", func(f *fixture) { f.counters.PeakConnectionExcess, f.counters.ExemptSecondCount = 1, 1 }},
