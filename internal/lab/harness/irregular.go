@@ -27,7 +27,7 @@ func GenerateIrregularScenario(seed uint64) *scenario.Scenario {
 	if g.IntN(25) == 0 {
 		network.ChannelExpiry = 0
 	}
-	network.Delay.Jitter = chooseValue[time.Duration](g.Rand, 0, 2, 2, 2, 10, 50) * time.Millisecond
+	network.Delay.Jitter = time.Duration(chooseValue(g.Rand, 0, 2, 2, 2, 10, 50)) * time.Millisecond
 	network.UnreachableFraction = chooseValue(g.Rand, 0, 0, 0.05, 0.2)
 	network.SilentFraction = chooseValue(g.Rand, 0, 0, 0.03)
 	network.Churn.PeersPerHour = chooseValue(g.Rand, 0, 0, 0.5)

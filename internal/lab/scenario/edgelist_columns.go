@@ -66,7 +66,7 @@ func selectIDColumns(rows []edgeRow, comment edgeRow) ([]edgeRow, error) {
 		if isMissingValue(a) || isMissingValue(b) {
 			return nil, fmt.Errorf("line %d has the fields %.60q; expected two peer ids", row.lineNumber, row.fields[:min(len(row.fields), columns[1]+1)])
 		}
-		body[index].fields = append(row.fields[:0], a, b)
+		body[index].fields = []string{a, b}
 	}
 	return body, nil
 }

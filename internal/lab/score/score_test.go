@@ -66,8 +66,8 @@ func (f *fixture) addUnpublishedLink(up snapshot.Time) {
 	f.history.Links = append(f.history.Links, truth.Link{A: "a", B: "e", DelayMs: 40, Up: up.Time()})
 }
 
-func (f *fixture) addEntry(id string, status snapshot.PeerStatus) {
-	f.published.Peers = append(f.published.Peers, snapshot.Peer{ID: id, Status: status, UndecidedByDefault: true})
+func (f *fixture) addEntry(status snapshot.PeerStatus) {
+	f.published.Peers = append(f.published.Peers, snapshot.Peer{ID: "x", Status: status, UndecidedByDefault: true})
 }
 
 // addHiddenLinks raises the network's link count to that from which the half-width is judged.
@@ -107,17 +107,17 @@ func TestEachDefectFailsOnlyItsCondition(t *testing.T) {
 		{evidence, func(f *fixture) { f.first.Source = "e" }},
 		{"misreported peers", func(f *fixture) { f.history.Peers[4].Kind = truth.KindSilent }},
 		{"misreported peers", func(f *fixture) { f.published.Peers[4].ID = "x" }},
-		{"misreported peers", func(f *fixture) { f.addEntry("x", snapshot.StatusUnknown) }},
+		{"misreported peers", func(f *fixture) { f.addEntry(snapshot.StatusUnknown) }},
 		{"", func(f *fixture) {
-			f.addEntry("x", snapshot.StatusUnknown)
+			f.addEntry(snapshot.StatusUnknown)
 			f.config.Network.Directory.DeadFraction = 0.2
 		}},
 		{"misreported peers", func(f *fixture) {
-			f.addEntry("x", snapshot.StatusPartial)
+			f.addEntry(snapshot.StatusPartial)
 			f.config.Network.Directory.DeadFraction = 0.2
 		}},
-		{"", func(f *fixture) { f.addEntry("x", snapshot.StatusUnknown); f.history.Peers[4].Aliases = []string{"x"} }},
-		{"misreported peers", func(f *fixture) { f.addEntry("x", snapshot.StatusPartial); f.history.Peers[4].Aliases = []string{"x"} }},
+		{"", func(f *fixture) { f.addEntry(snapshot.StatusUnknown); f.history.Peers[4].Aliases = []string{"x"} }},
+		{"misreported peers", func(f *fixture) { f.addEntry(snapshot.StatusPartial); f.history.Peers[4].Aliases = []string{"x"} }},
 		{"", func(f *fixture) {
 			f.history.Peers[3].ID, f.history.Links[2].A, f.history.Peers[3].Aliases = "x", "x", []string{"d"}
 		}},
