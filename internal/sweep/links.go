@@ -45,7 +45,7 @@ func (e *Engine) collectProvedMap() (*provedMap, error) {
 	}
 	links, candidateCount := e.collectProvedLinks()
 	churn := make(chan churnRates, 1)
-	go func() { churn <- e.estimateChurnRates(links) }() // the estimator does not read the state
+	go func() { churn <- e.estimateChurnRates() }() // the estimator does not read the state
 	transits := make([][]delay.Transit, len(links))
 	for index := range links {
 		transits[index] = links[index].transits

@@ -43,7 +43,7 @@ type entryIdentity struct {
 	// These are the generations of the latest successful claim, failed claim and stored bucket key.
 	claimed, rejected, stored int
 	failureCount              int
-	hasUnknownClaim bool
+	hasUnknownClaim           bool
 	// candidates are the possible owners of the claim that have not been queried.
 	candidates []measurement.PeerIndex
 	// unclaimedIn is the state in which a lookup found no bucket key.

@@ -2,6 +2,8 @@ package infer
 
 // Churn is what the probes of a sweep show of links that close, and of pairs that link again.
 type Churn struct {
+	// Links holds the pairs that were linked when they were first tested.
+	Links []*History
 	// ClosureCount links closed during LinkSeconds of observation of all links together.
 	ClosureCount int
 	LinkSeconds  float64
@@ -16,6 +18,7 @@ func (s *State) MeasureChurn() (churn Churn) {
 		if len(history.failedRuns) > 0 {
 			s.addClosedPair(&churn, history)
 		} else if first := s.findFirstPass(&history.current, s.isRelayDetected); first != nil && !history.IsReopened() {
+			churn.Links = append(churn.Links, history)
 			churn.LinkSeconds += history.GetLatestTrialTime().Sub(first.releasedAt).Seconds()
 		}
 	}
@@ -30,6 +33,7 @@ func (s *State) addClosedPair(churn *Churn, history *History) {
 	if first == nil || closed.isReopened {
 		return
 	}
+	churn.Links = append(churn.Links, history)
 	churn.ClosureCount++
 	churn.LinkSeconds += closed.refutedBy.releasedAt.Sub(first.releasedAt).Seconds()
 	closedUntil := s.now
