@@ -11,6 +11,7 @@ const (
 	RefusalExclusion      measurement.RefusalCode = "exclusion_failed"
 	RefusalFalseLinks     measurement.RefusalCode = "too_many_false_links"
 	RefusalReceipts       measurement.RefusalCode = "receipt_test_failed"
+	RefusalClosures       measurement.RefusalCode = "links_closing"
 	RefusalDelays         measurement.RefusalCode = "delay_estimation_failed"
 )
 
@@ -25,6 +26,9 @@ func (e *Engine) checkAssumptions() error {
 	if err := e.state.CheckExclusion(); err != nil {
 		return measurement.NewRefusal(RefusalExclusion,
 			"%v; if peers do not expire channels, set exclusive_channels to false, which waives the defense against hidden relays", err)
+	}
+	if err := e.state.CheckClosures(); err != nil {
+		return measurement.NewRefusal(RefusalClosures, "%v, so the sweep may be harming the network", err)
 	}
 	if limit := e.record.Settings.MaxFalseLinks; e.isDefenseWaived() && e.state.IsRelayDetected() && limit < minFalseLinksPerRelay {
 		return measurement.NewRefusal(RefusalFalseLinks,

@@ -42,7 +42,9 @@ func (s *State) applyAbsences(applied *batch, layers []layerAbsences) *pendingBa
 			s.table.SetState(pair.Source, pair.Sink, pairs.Absent)
 			pending.decidedPeers.Add(pair.Source)
 			pending.decidedPeers.Add(pair.Sink)
-			pending.decidedPairCount++
+			if !s.HasInstant() || !s.settings.ExclusiveChannels { // otherwise the horizon leaves the pair undecided too
+				pending.decidedPairCount++
+			}
 		}
 	}
 	for _, absences := range layers {

@@ -54,6 +54,7 @@ func (s *State) addTrial(added trial) {
 	}
 	s.changes.addHistory(history)
 	if history.IsOpen() {
+		s.linkSeconds += added.layer.batch.releasedAt.Sub(history.GetLatestTrialTime()).Seconds()
 		history.addTrial(added, false)
 		return
 	}
@@ -65,6 +66,9 @@ func (s *State) addTrial(added trial) {
 func (s *State) addAbsence(history *History, applied *batch) {
 	wasOpen := history.IsOpen()
 	s.changes.addHistory(history)
+	if wasOpen {
+		s.linkSeconds += applied.releasedAt.Sub(history.GetLatestTrialTime()).Seconds()
+	}
 	for index := range history.current.trials {
 		tested := s.refreshTrial(&history.current.trials[index])
 		tested.isDirect = tested.isDirect || s.isAbsentWithHolders(tested, nil)

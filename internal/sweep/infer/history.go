@@ -9,7 +9,8 @@ import (
 
 const (
 	// maxFailedRunCount is the number of failed runs after which hits no longer
-	// reopen a pair: no link opens and closes that often within a sweep.
+	// reopen a pair: no link opens and closes that often within a sweep. A pair that has
+	// passed only in open batches gets one more run in exclusive ones.
 	maxFailedRunCount = 2
 	// briefRunBatchCount is the length, in batches, up to which a run between two
 	// absences is too short to be the lifetime of a link.
@@ -101,7 +102,7 @@ func (h *History) spansBatch(during *batch) bool {
 
 // addTrial appends added. hasVerdict is true if the pair has been shown absent.
 func (h *History) addTrial(added trial, hasVerdict bool) {
-	if len(h.failedRuns) >= maxFailedRunCount {
+	if len(h.failedRuns) >= maxFailedRunCount && (!added.layer.batch.isExclusive() || h.failedRuns[len(h.failedRuns)-1].hasExclusivePass()) {
 		return
 	}
 	if !h.IsOpen() {

@@ -18,6 +18,8 @@ type batch struct {
 	firstLayerNumber int
 	// members is nil for an open batch.
 	members *measurement.Membership
+	// testsOpenProofs is true if the batch follows an instant before which no relay was detected.
+	testsOpenProofs bool
 }
 
 func (b *batch) isExclusive() bool { return b.members != nil }

@@ -62,7 +62,7 @@ func (s *State) detectRelays() {
 	for peer, signs := range s.countRelaySigns(settledCount) {
 		// One intermittent pair alone can be a link that opened and closed within seconds.
 		isCluster := signs.intermittentCount >= 2 || signs.intermittentCount == 1 && s.IsChurnRare()
-		s.isRelayDetected = s.isRelayDetected || isCluster || s.hasManyFailedPairs(peer, signs)
+		s.isRelayDetected = s.isRelayDetected || isCluster || s.exceedsChurn(peer, signs.failedCount)
 	}
 	s.isRelayDetected = s.isRelayDetected || s.SelectPeers(s.WasUnreachable).Count() > 0
 	if s.GetRequiredFirstStatus() == ProvedExclusively {
@@ -92,8 +92,8 @@ func (s *State) countRelaySigns(batchCount int) map[measurement.PeerIndex]relayS
 	return counts
 }
 
-func (s *State) hasManyFailedPairs(peer measurement.PeerIndex, signs relaySigns) bool {
-	return signs.failedCount >= minFailedPairCount && signs.failedCount*failedPairDegreeRatio > s.peers[peer].openPairCount
+func (s *State) exceedsChurn(peer measurement.PeerIndex, failedPairCount int) bool {
+	return failedPairCount >= minFailedPairCount && failedPairCount*failedPairDegreeRatio > s.peers[peer].openPairCount
 }
 
 // EstimateRelayCount returns the number of hidden relays, or 0 if none is detected. It

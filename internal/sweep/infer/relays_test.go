@@ -36,6 +36,34 @@ func TestRelayByPeerThatIsNoMemberIsReported(t *testing.T) {
 	require.ErrorContains(t, f.CheckExclusion(), `peer "2" relayed batch 2`)
 }
 
+func TestIntermittentPairsInExclusiveBatchesRevealRelay(t *testing.T) {
+	f := newFixture(t, 4)
+	f.showAbsent(0, 1, 2, 3)
+	for sink := range peerIndex(3) {
+		f.passProbe(0, sink+1, makeExclusive())
+		require.NoError(t, f.CheckExclusion())
+		f.showAbsent(0, sink+1)
+	}
+	require.ErrorContains(t, f.CheckExclusion(), `3 pairs of peer "0"`)
+}
+
+func TestManyConfirmedClosuresAreReported(t *testing.T) {
+	const linkCount = 30
+	var sources, sinks peers
+	hits := holders{}
+	for source := range peerIndex(linkCount) {
+		sources, sinks, hits[linkCount+source] = append(sources, source), append(sinks, linkCount+source), source
+	}
+	for _, confirmedCount := range []int{10, linkCount} {
+		f := newHorizonFixture(t, 2*linkCount)
+		f.runLayer(sources, sinks, hits, makeExclusive())
+		f.runLayer(sources, sinks, nil, makeExclusive())
+		require.NoError(t, f.CheckClosures())
+		f.passHorizon(2, sinks[:confirmedCount]...)
+		assert.Equal(t, confirmedCount == linkCount, f.CheckClosures() != nil)
+	}
+}
+
 func TestProofsKeepTheirDistanceFromTheInstant(t *testing.T) {
 	const checkedAt, nextReleasedAt = -6 * time.Second, 0
 	for offset, expected := range map[time.Duration]infer.ProofStatus{

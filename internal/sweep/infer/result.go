@@ -42,6 +42,7 @@ func (s *State) applyResult(result *measurement.Result) error {
 		}
 	}
 	s.detectRelays()
+	s.checkFailedPairs()
 	return nil
 }
 
@@ -93,6 +94,7 @@ func (s *State) addBatch(result *measurement.Result) *batch {
 	applied := &batch{
 		id: record.ID, number: len(s.batches), firstLayerNumber: len(s.layers),
 		releasedAt: record.ReleasedAt, checkedAt: record.CheckedAt, members: record.Members,
+		testsOpenProofs: s.HasInstant() && !s.isRelayDetected,
 	}
 	if applied.isExclusive() {
 		s.members = record.Members

@@ -36,7 +36,10 @@ type State struct {
 	// members is that of the latest exclusive batch, or nil.
 	members *measurement.Membership
 	// exclusionError describes the first relay of an exclusive batch by a peer that is no member.
-	exclusionError  error
+	exclusionError error
+	closureError   error
+	// linkSeconds is the sum of the times from each trial to the next trial or verdict of its pair.
+	linkSeconds     float64
 	isRelayDetected bool
 	jitter          time.Duration
 	instant, now    time.Time
@@ -112,10 +115,6 @@ func (s *State) GetBatchCount() int { return len(s.batches) }
 
 // GetExclusiveBatchCount returns the number of applied results of exclusive batches.
 func (s *State) GetExclusiveBatchCount() int { return s.exclusiveBatchCount }
-
-// CheckExclusion returns an error if a peer that is no member has relayed an exclusive
-// batch. Hidden relays may then have done so too.
-func (s *State) CheckExclusion() error { return s.exclusionError }
 
 // HasInstant reports whether the instant is committed.
 func (s *State) HasInstant() bool { return !s.instant.IsZero() }

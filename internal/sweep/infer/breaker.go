@@ -1,0 +1,80 @@
+package infer
+
+import (
+	"fmt"
+	"slices"
+
+	"gossipmap/internal/measurement"
+)
+
+// Churn does not explain more closures than closureAllowance plus maxClosureRate, 20 an
+// hour, for each second between two probes of a link.
+const (
+	closureAllowance = 20
+	maxClosureRate   = 20.0 / 3600
+)
+
+// CheckExclusion returns an error if a peer that is no member has relayed an exclusive
+// batch, as its echo or the pairs around it show.
+func (s *State) CheckExclusion() error { return s.exclusionError }
+
+// CheckClosures returns an error if so many proved links have closed that the sweep may be the cause.
+func (s *State) CheckClosures() error { return s.closureError }
+
+// checkFailedPairs sets closureError and exclusionError from the confirmed refutations.
+func (s *State) checkFailedPairs() {
+	if s.exclusiveBatchCount == 0 || s.closureError != nil || s.exclusionError != nil {
+		return
+	}
+	closureCount, intermittentCounts := 0, make([]int, len(s.peers))
+	for history := range s.failedPairs {
+		if s.isClosure(&history.failedRuns[0]) {
+			closureCount++
+		}
+		if s.isIntermittentWithExclusivePass(history) {
+			intermittentCounts[history.A]++
+			intermittentCounts[history.B]++
+		}
+	}
+	if limit := closureAllowance + maxClosureRate*s.linkSeconds; float64(closureCount) > limit {
+		s.closureError = fmt.Errorf("%d proved links have closed, where churn explains at most %.0f", closureCount, limit)
+	}
+	for peer, count := range intermittentCounts {
+		if s.exceedsChurn(measurement.PeerIndex(peer), count) {
+			s.exclusionError = fmt.Errorf("%d pairs of peer %q passed only some probes in exclusive batches, so a hidden relay has kept a channel that should have expired",
+				count, s.roster.Peers[peer].ID)
+		}
+	}
+}
+
+func (s *State) isRefutationConfirmed(failed *failedRun) bool {
+	return failed.refutedBy.number < len(s.batches)-len(s.pending)
+}
+
+// isClosure reports whether the first run of a pair was that of a link, and not of a relay.
+func (s *State) isClosure(first *failedRun) bool {
+	return s.isRefutationConfirmed(first) && !first.isReopened && (first.refutedBy.testsOpenProofs || first.hasExclusivePass())
+}
+
+// isIntermittentWithExclusivePass reports whether the pair has changed between passing and
+// absent at least twice, and has had an exclusive pass that no unaccounted peer explains.
+func (s *State) isIntermittentWithExclusivePass(history *History) bool {
+	changeCount, hasPass := 0, false
+	addRun := func(passes *run) {
+		if passes.isReopened {
+			changeCount++
+		}
+		hasPass = hasPass || slices.ContainsFunc(passes.trials, func(pass trial) bool {
+			return pass.layer.batch.isExclusive() && pass.isSoleHolder && s.isProof(&pass, nil)
+		})
+	}
+	for index := range history.failedRuns {
+		failed := &history.failedRuns[index]
+		if addRun(&failed.run); !s.isRefutationConfirmed(failed) {
+			return hasPass && changeCount >= 2
+		}
+		changeCount++
+	}
+	addRun(&history.current)
+	return hasPass && changeCount >= 2
+}
