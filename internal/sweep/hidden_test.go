@@ -83,6 +83,15 @@ func TestDetectionAtAnyTimeLeavesTheMapComplete(t *testing.T) {
 	}
 }
 
+func TestHiddenRelaysThatKeepChannelsAreRefused(t *testing.T) {
+	runSeeds(t, 3, func(t *testing.T, seed uint64) {
+		network := newNetworkWithRelays(100, 500, 4, seed)
+		network.Peers[0].KeepsChannels, network.Peers[50].KeepsChannels = true, true
+		_, err := startCalibratedRun(t, network, seed).FinishSweep()
+		require.ErrorContains(t, err, "hidden relay")
+	})
+}
+
 func startOpenRun(t *testing.T, network *sweeptest.Network, maxFalseLinks float64) *sweeptest.Run {
 	t.Helper()
 	record := sweeptest.NewRecord()

@@ -55,6 +55,9 @@ func (e *Engine) gradeSnapshot(result *snapshot.Snapshot, proved *provedMap) sna
 	if count := len(e.receipts.ListFailedPeers()); count > 0 {
 		addReason("%d peers failed the receipt test, so their links are undecided", count)
 	}
+	if e.isExclusionDoubtful(proved) {
+		addReason("pairs that had failed passed again in exclusive batches: peers redial, or a hidden relay keeps channels longer than measured")
+	}
 	if e.isDefenseWaived() {
 		addReason("the defense against hidden relays was waived, so a path through one can appear as a link")
 	}

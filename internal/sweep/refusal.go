@@ -2,6 +2,7 @@ package sweep
 
 import (
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/calibrate"
 	"gossipmap/internal/sweep/infer"
 )
 
@@ -11,7 +12,6 @@ const (
 	RefusalExclusion      measurement.RefusalCode = "exclusion_failed"
 	RefusalFalseLinks     measurement.RefusalCode = "too_many_false_links"
 	RefusalReceipts       measurement.RefusalCode = "receipt_test_failed"
-	RefusalClosures       measurement.RefusalCode = "links_closing"
 	RefusalDelays         measurement.RefusalCode = "delay_estimation_failed"
 )
 
@@ -28,7 +28,7 @@ func (e *Engine) checkAssumptions() error {
 			"%v; if peers do not expire channels, set exclusive_channels to false, which waives the defense against hidden relays", err)
 	}
 	if err := e.state.CheckClosures(); err != nil {
-		return measurement.NewRefusal(RefusalClosures, "%v, so the sweep may be harming the network", err)
+		return measurement.NewRefusal(calibrate.RefusalCircuitBreaker, "%v, so the sweep may be harming the network", err)
 	}
 	if limit := e.record.Settings.MaxFalseLinks; e.isDefenseWaived() && e.state.IsRelayDetected() && limit < minFalseLinksPerRelay {
 		return measurement.NewRefusal(RefusalFalseLinks,

@@ -9,21 +9,29 @@ import (
 // hour, if a sweep sees fewer close. A small sweep often sees none.
 const minClosureRate = 0.05 / 3600
 
+// oddsMargin allows for differences among the pairs of a class: those that link most often
+// also return most often. journal/reopened-links.md has the measurements.
+const oddsMargin = 2
+
 // churnRates holds the chance, for each second, that a link closes, and that its pair is then linked again.
 type churnRates struct {
 	closureRate, returnRate float64
+	// hasExcessReturns is true if more refuted pairs were proved again than a steady state explains.
+	hasExcessReturns bool
 }
 
 func (e *Engine) estimateChurnRates() churnRates {
 	churn := e.state.MeasureChurn()
 	closureRate := max(minClosureRate, float64(churn.ClosureCount)/max(churn.LinkSeconds, 1))
 	// In a steady state, each kind of pair gains as many links as it loses.
-	returnRate := closureRate * estimateLinkOdds(churn.Links, e.state.GetPeerCount())
+	returnRate := closureRate * oddsMargin * estimateLinkOdds(churn.Links, e.state.GetPeerCount())
 	// The returns themselves are too few for a rate, unless peers redial their neighbors.
-	if expectedCount := returnRate * churn.ClosedSeconds; float64(churn.ReturnCount) > 2+expectedCount+3*math.Sqrt(expectedCount) {
+	expectedCount := returnRate * churn.ClosedSeconds
+	hasExcessReturns := float64(churn.ReturnCount) > 1+expectedCount+3*math.Sqrt(expectedCount)
+	if hasExcessReturns {
 		returnRate = float64(churn.ReturnCount) / max(churn.ClosedSeconds, 1)
 	}
-	return churnRates{closureRate, returnRate}
+	return churnRates{closureRate, returnRate, hasExcessReturns}
 }
 
 // estimateReopenedLinks returns the expected number of links that closed after their first

@@ -12,20 +12,26 @@ func (e *Engine) isDefenseWaived() bool {
 	return !e.record.Settings.ExclusiveChannels && !e.record.Settings.Receipts
 }
 
+// isExclusionDoubtful reports whether pairs that may have failed because a hidden relay
+// carried their markers have passed again in exclusive batches.
+func (e *Engine) isExclusionDoubtful(proved *provedMap) bool {
+	return e.record.Settings.ExclusiveChannels && e.state.IsRelayDetected() && proved.churn.hasExcessReturns
+}
+
 // estimateRisk returns the estimates of proved, or an error if they exceed max_false_links.
 func (e *Engine) estimateRisk(proved *provedMap) (snapshot.Coverage, error) {
 	relayCount := e.state.EstimateRelayCount(e.state.SelectPeers(func(peer measurement.PeerIndex) bool {
 		return e.state.IsMeasurable(peer) && e.state.HasEchoed(peer)
 	}))
 	relayedCount, reopenedCount := e.receipts.EstimateFalseLinks(), proved.churn.estimateReopenedLinks(proved.links, e.state.GetInstant())
-	if e.isDefenseWaived() {
+	if e.isDefenseWaived() || e.isExclusionDoubtful(proved) {
 		// A relay that always copies one neighbor links it to each of the others.
 		relayedCount = relayCount * max(minFalseLinksPerRelay, e.getMeanDegree())
 	}
 	coverage := snapshot.Coverage{EstimatedHiddenRelays: relayCount, ExpectedFalseLinks: relayedCount + reopenedCount}
 	if limit := e.record.Settings.MaxFalseLinks; coverage.ExpectedFalseLinks > limit {
 		return coverage, measurement.NewRefusal(RefusalFalseLinks, "the map is expected to have %.3g false links, which exceeds max_false_links (%g): "+
-			"%.3g through about %.0f hidden relays, and %.3g that closed and reopened around the instant",
+			"%.3g through about %.0f hidden relays that may not be excluded, and %.3g that closed and reopened around the instant",
 			coverage.ExpectedFalseLinks, limit, relayedCount, relayCount, reopenedCount)
 	}
 	return coverage, nil

@@ -14,6 +14,25 @@ const (
 	maxClosureRate   = 20.0 / 3600
 )
 
+// controlRoundCount is the number of exclusive results after which control probes are requested.
+const controlRoundCount = 8
+
+// requestControlProbes makes refuted pairs undecided in the table, about one for each peer, so
+// that the planner tests them in exclusive batches. Their relays must no longer carry markers.
+func (s *State) requestControlProbes(applied *batch) {
+	if !s.isRelayDetected || !applied.isExclusive() || s.HasInstant() || s.controlRound == controlRoundCount {
+		return
+	}
+	s.controlRound++
+	stride := 1 + len(s.failedPairs)/len(s.peers)
+	for history := range s.failedPairs {
+		isUsable := s.IsMember(history.A) && s.IsMember(history.B) && s.GetCondition(history.A) == Responsive && s.GetCondition(history.B) == Responsive
+		if isUsable && (int(history.A)+s.controlRound)%stride == 0 {
+			s.requestAbsence(history.A, history.B)
+		}
+	}
+}
+
 // CheckExclusion returns an error if a peer that is no member has relayed an exclusive
 // batch, as its echo or the pairs around it show.
 func (s *State) CheckExclusion() error { return s.exclusionError }

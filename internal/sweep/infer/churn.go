@@ -7,7 +7,7 @@ type Churn struct {
 	// ClosureCount links closed during LinkSeconds of observation of all links together.
 	ClosureCount int
 	LinkSeconds  float64
-	// ReturnCount of those pairs were linked again, during ClosedSeconds of all of them together.
+	// ReturnCount refuted pairs were proved again, during ClosedSeconds of all refuted pairs together.
 	ReturnCount   int
 	ClosedSeconds float64
 }
@@ -27,21 +27,22 @@ func (s *State) MeasureChurn() (churn Churn) {
 
 func (s *State) addClosedPair(churn *Churn, history *History) {
 	closed := &history.failedRuns[0]
-	// A pair that is a link now has hardly passed through a relay before.
 	returned := s.findFirstPass(&history.current, s.isRelayDetected)
-	first := s.findFirstPass(&closed.run, s.isRelayDetected && returned == nil)
-	if first == nil || closed.isReopened {
-		return
+	for index := 1; index < len(history.failedRuns) && returned == nil; index++ {
+		returned = s.findFirstPass(&history.failedRuns[index].run, s.isRelayDetected)
 	}
-	churn.Links = append(churn.Links, history)
-	churn.ClosureCount++
-	churn.LinkSeconds += closed.refutedBy.releasedAt.Sub(first.releasedAt).Seconds()
 	closedUntil := s.now
-	if returned != nil {
+	if returned != nil && s.isRefutationConfirmed(closed) {
 		churn.ReturnCount++
-		closedUntil = history.current.getFirstBatch().releasedAt
+		closedUntil = returned.releasedAt
 	}
 	churn.ClosedSeconds += closedUntil.Sub(closed.refutedBy.releasedAt).Seconds()
+	// A pair that is a link later has hardly passed through a relay before.
+	if first := s.findFirstPass(&closed.run, s.isRelayDetected && returned == nil); first != nil && !closed.isReopened {
+		churn.Links = append(churn.Links, history)
+		churn.ClosureCount++
+		churn.LinkSeconds += closed.refutedBy.releasedAt.Sub(first.releasedAt).Seconds()
+	}
 }
 
 // findFirstPass returns the batch of the first proof of passes, or nil.

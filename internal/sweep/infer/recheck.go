@@ -56,12 +56,17 @@ func (s *State) RequestRechecks(link *History, usable pairs.Set) bool {
 		return false
 	}
 	for _, holder := range star.recheck.missing {
-		if s.table.GetState(star.sink, holder) == pairs.Absent {
-			s.table.SetState(star.sink, holder, pairs.Undecided)
-			s.peers[star.sink].hasRecheckRequest, s.peers[holder].hasRecheckRequest = true, true
-		}
+		s.requestAbsence(star.sink, holder)
 	}
 	return true
+}
+
+// requestAbsence makes the pair a-b undecided in the table if it is absent.
+func (s *State) requestAbsence(a, b measurement.PeerIndex) {
+	if s.table.GetState(a, b) == pairs.Absent {
+		s.table.SetState(a, b, pairs.Undecided)
+		s.peers[a].hasRecheckRequest, s.peers[b].hasRecheckRequest = true, true
+	}
 }
 
 func (s *State) findRecheckableStar(link *History, usable pairs.Set) (best *trial) {
@@ -85,7 +90,7 @@ func (s *State) findRecheckableStar(link *History, usable pairs.Set) (best *tria
 	return best
 }
 
-// getState returns the state of the pair a-b without the effect of RequestRechecks.
+// getState returns the state of the pair a-b without the effect of requestAbsence.
 func (s *State) getState(a, b measurement.PeerIndex) pairs.State {
 	state := s.table.GetState(a, b)
 	if state == pairs.Undecided && s.peers[a].hasRecheckRequest && s.peers[b].hasRecheckRequest && areAllAbsent(s.layers, a, b) {

@@ -43,6 +43,7 @@ func (s *State) applyResult(result *measurement.Result) error {
 	}
 	s.detectRelays()
 	s.checkFailedPairs()
+	s.requestControlProbes(applied)
 	return nil
 }
 

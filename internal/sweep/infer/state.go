@@ -41,6 +41,7 @@ type State struct {
 	// linkSeconds is the sum of the times from each trial to the next trial or verdict of its pair.
 	linkSeconds     float64
 	isRelayDetected bool
+	controlRound    int
 	jitter          time.Duration
 	instant, now    time.Time
 	// generation counts the events that could void earlier proofs, and retractionCount

@@ -25,6 +25,8 @@ type Peer struct {
 	Attributes map[string]string
 	// Hidden peers relay and are never listed. Silent peers relay nothing.
 	Hidden, Silent bool
+	// KeepsChannels makes a hidden peer relay exclusive batches.
+	KeepsChannels bool
 	// Offline is when the peer does not exist, and Disconnected when it relays without
 	// any prober connection. During Delisted it is disconnected and not listed either.
 	Offline, Disconnected, Delisted Interval
