@@ -47,6 +47,8 @@ type Scope struct {
 	// Parameters is protocol.Preparation.Parameters.
 	Parameters []byte
 	Batches    []measurement.BatchID
+	// StagedVersions are versions that no peer may relay.
+	StagedVersions []gossip.Message
 	// ClockOrigin is the cluster time at which the prober's clock read zero.
 	ClockOrigin time.Time
 }

@@ -64,8 +64,18 @@ type Heartbeat struct {
 	Updates []*Update      `cbor:",omitempty"`
 	// DialErrors, if it changed, counts the unconnected peers by their last error.
 	DialErrors *map[string]int `cbor:",omitempty"`
-	// ForeignChannel, unless 0, is a channel of another cluster on which a peer has relayed.
-	ForeignChannel uint64 `cbor:",omitempty"`
+	Anomalies  *Anomalies      `cbor:",omitempty"`
+}
+
+// Anomalies are events that contradict the assumptions of a sweep.
+type Anomalies struct {
+	// HasForeignEcho is true if a peer relayed on a channel of another cluster, and
+	// HasForeignLayers if it did so at a sequence above 0.
+	HasForeignEcho, HasForeignLayers bool
+	// StagedEchoPeer, if set, has relayed one of Scope.StagedVersions.
+	StagedEchoPeer *measurement.PeerIndex
+	// IncompleteWriteCount counts the writes of which a peer stored some versions but not all.
+	IncompleteWriteCount int
 }
 
 // UpdateKind is the type of event that an Update reports.

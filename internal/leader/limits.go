@@ -48,10 +48,13 @@ func (l *Leader) checkProberCount(peerCount int, now time.Time) *measurement.Ref
 
 // checkLimits returns a refusal if the sweep lacks capacity or cannot end within its window.
 func (r *sweepRun) checkLimits(now time.Time) *measurement.RefusalError {
+	if refusal := r.executor.GetRefusal(); refusal != nil {
+		return refusal
+	}
 	refusal := r.checkProberCount(r.peerCount, now)
 	if refusal == nil && r.executor.GetPlacement().Available.None() {
 		refusal = measurement.NewRefusal(measurement.RefusalUnreachable,
-			"no prober has reached any of the %d listed peers for %s", r.peerCount, timing.CapacityTimeout)
+			"no prober has reached any of the %d listed peers for %s; dial errors: %v", r.peerCount, timing.CapacityTimeout, r.listDialErrors())
 	}
 	if refusal == nil {
 		r.sufficientAt = now

@@ -146,7 +146,7 @@ func (r *sweepRun) awaitProbers(now time.Time) {
 		r.anchor = clock.Anchor{Local: now, Cluster: clock.GetLater(clusterTime, config.Anchor.Cluster.Add(infer.InstantGuard))}
 	}
 	config.Fleet, config.Anchor, config.PredecessorStoppedAt = r.fleet, r.anchor, r.executorStoppedAt
-	config.Logger, config.NewClusterID = r.runtime.Logger, max(1, r.runtime.Random.Uint32())
+	config.Logger, config.Random = r.runtime.Logger, r.runtime.Random
 	if r.executor, r.err = execute.New(config, now); r.err != nil {
 		return
 	}

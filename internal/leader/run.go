@@ -73,6 +73,7 @@ func (r *sweepRun) step(now time.Time) {
 			r.refuseSweep(refusal, now)
 			return
 		}
+		r.saveCalibrations()
 		r.saveOutcomes()
 		r.pollDirectory(now)
 		r.advanceEngine(now)

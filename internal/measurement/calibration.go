@@ -1,6 +1,9 @@
 package measurement
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // PeerRules are the rules that tests of one peer have shown. A zero field was not shown.
 type PeerRules struct {
@@ -41,3 +44,11 @@ type Calibration struct {
 	// LongestExpiry is an upper bound of the tested peers' channel expiry, or 0 while unknown.
 	LongestExpiry time.Duration `cbor:",omitempty"`
 }
+
+// DialError counts the connections whose latest attempt failed for one cause.
+type DialError struct {
+	Cause           string `json:"cause"`
+	ConnectionCount int    `json:"connection_count"`
+}
+
+func (e DialError) String() string { return fmt.Sprintf("%d x %q", e.ConnectionCount, e.Cause) }

@@ -84,8 +84,10 @@ type Prober struct {
 	// windows outlast the connections, and even the shard membership, of their peers.
 	windows map[measurement.PeerIndex]*creditWindow
 	// dialErrors is immutable.
-	dialErrors     map[string]int
-	foreignChannel uint64
+	dialErrors map[string]int
+	anomalies  control.Anomalies
+	// nextIndexAt is when the Indexer gets scope.StagedVersions again.
+	nextIndexAt time.Duration
 	// queryBuffer is reused for each request.
 	queryBuffer    []gossip.Message
 	unacknowledged []*measurement.Observation

@@ -105,7 +105,9 @@ func (p *Prober) sendHeartbeat(now time.Duration) {
 	if !maps.Equal(p.dialErrors, s.reportedDialErrors) {
 		heartbeat.DialErrors, s.reportedDialErrors = new(p.dialErrors), p.dialErrors
 	}
-	heartbeat.ForeignChannel, p.foreignChannel = p.foreignChannel, 0
+	if p.anomalies != (control.Anomalies{}) {
+		heartbeat.Anomalies, p.anomalies = new(p.anomalies), control.Anomalies{}
+	}
 	s.nextHeartbeatAt = now + timing.HeartbeatInterval
 	s.sender.Send(&control.Report{Heartbeat: heartbeat})
 }

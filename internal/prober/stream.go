@@ -107,7 +107,9 @@ func (s *Stream) HandleEcho(messages []gossip.Message, received Timestamp) {
 	for index := range messages {
 		message := &messages[index]
 		if uint32(message.Channel>>32) != p.scope.ClusterID {
-			p.foreignChannel = max(1, message.Channel)
+			p.anomalies.HasForeignEcho, p.anomalies.HasForeignLayers = true, p.anomalies.HasForeignLayers || message.Sequence > 0
+		} else if slices.Contains(p.scope.StagedVersions, *message) {
+			p.anomalies.StagedEchoPeer = new(s.peer.index)
 		}
 		for _, batch := range p.batches {
 			if batch.Channel == message.Channel {

@@ -44,6 +44,10 @@ func (p *Prober) applyGrant(grant *control.Grant) {
 		return
 	}
 	p.usedGrants[grant.ID] = grant.Deadline
+	if now := p.Runtime.ReadClock(); batch == nil && p.Indexer != nil && now >= p.nextIndexAt && len(p.scope.StagedVersions) > 0 {
+		p.nextIndexAt = now + gossip.FloodWindow/2 // a connection reports only what was indexed after it opened
+		p.logProtocolError(p.Indexer.IndexVersions(p.scope.StagedVersions[0].Channel, p.scope.StagedVersions))
+	}
 	for _, granted := range grant.Writes {
 		if p.windows[granted.Peer] == nil {
 			p.windows[granted.Peer] = new(creditWindow)
@@ -125,6 +129,8 @@ func (w *write) handleAnswer(_ *Stream, held []bool, roundTrip time.Duration, re
 	}
 	if held[0] {
 		updates.addEvent(control.UpdateReleased, w.batch.id, 0, received.At, w.Peer)
+	} else if stored := packBits(held[1:]) & uint64(w.Layers); stored != 0 && stored != uint64(w.Layers) {
+		w.prober.anomalies.IncompleteWriteCount++
 	}
 }
 

@@ -27,11 +27,11 @@ type binder struct {
 func (b *binder) defineAll(s *measurement.Settings, capabilities protocol.Capabilities) {
 	f := b.flags
 	defineNumber(b, f.IntVar, &s.FloodLimit, "flood-limit", 10, budget.MinLimit, 1_000_000,
-		"the network's limit on marked messages per second and connection")
+		"upper bound of the peers' measured limit on marked messages per second and connection")
 	defineNumber(b, f.IntVar, &s.Budget, "budget", 0, budget.MinLimit, s.FloodLimit,
 		"marked messages per second that a peer may get (default: --flood-limit)")
 	defineNumber(b, f.IntVar, &s.ReplaceBumpPercent, "replace-bump-percent", 10, 1, 1000,
-		"the network's rank increase for a replacement")
+		"first guess of the peers' measured rank increase for a replacement")
 	defineNumber(b, f.DurationVar, &s.MaxLinkDelay, "max-link-delay", cmp.Or(capabilities.MaxLinkDelay, 3*time.Second), 1, 15*time.Second,
 		"longest link delay that is assumed until the delays are measured")
 	defineNumber(b, f.Float64Var, &s.MaxFalseLinks, "max-false-links", 0.05, 0, math.MaxFloat64,
@@ -65,6 +65,7 @@ func AddFlags(flags *pflag.FlagSet, s *measurement.Settings, capabilities protoc
 // the first invalid one.
 func Resolve(s *measurement.Settings) error {
 	s.Budget, s.AbsenceHorizon = cmp.Or(s.Budget, s.FloodLimit), max(timing.AbsenceHorizon, s.MaxLinkDelay)
+	s.Calibrated = true
 	var b binder
 	if b.defineAll(s, protocol.Capabilities{}); b.err != nil {
 		return b.err

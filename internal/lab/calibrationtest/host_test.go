@@ -90,7 +90,7 @@ func (h *host) runFor(duration time.Duration) error {
 		if err != nil {
 			return err
 		} else if event != nil {
-			h.latest, h.config.Events = *event, append(h.config.Events, *event)
+			h.latest, h.config.Events = *event, append(h.config.Events, event)
 			for _, result := range event.Peers {
 				h.results[h.config.Roster.Peers[result.Peer].ID] = result
 			}

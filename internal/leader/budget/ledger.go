@@ -109,6 +109,13 @@ func (l *Ledger) GetPeakUse(now time.Time) int {
 	return l.peakUse
 }
 
+// AddAlias charges peer for the writes to alias, which is the same peer.
+func (l *Ledger) AddAlias(alias, peer measurement.PeerIndex) {
+	if int(max(alias, peer)) < len(l.accounts) {
+		l.accounts[peer] = append(l.accounts[peer], l.accounts[alias]...)
+	}
+}
+
 // Restore adds the reservation of an earlier leader, whether or not it fits.
 func (l *Ledger) Restore(peer measurement.PeerIndex, r *Reservation, now time.Time) {
 	l.GetAllowance(peer, r.Holder, now)

@@ -180,6 +180,12 @@ func (p *Pool) RemoveChannel(id uint64, now time.Time) {
 	}
 }
 
+// RemoveAllChannels empties the pool.
+func (p *Pool) RemoveAllChannels(now time.Time) {
+	p.channels, p.renewal = nil, nil
+	p.saveChannels(now)
+}
+
 // Step renews the channels, and keeps Record.IdleTime current.
 func (p *Pool) Step(now time.Time) {
 	p.stepRenewal(now)

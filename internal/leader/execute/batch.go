@@ -37,6 +37,8 @@ type batchRecord struct {
 	// previous release on the channel. The release is never injected at them.
 	Unstaged  []measurement.PeerIndex
 	HasSpread bool
+	// IsVoid is true if the batch was released and must have no result.
+	IsVoid bool
 	// Checks holds the check that each prober was sent, by prober name.
 	Checks map[string]checkRecord
 }

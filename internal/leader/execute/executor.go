@@ -27,6 +27,7 @@ import (
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/serve/status"
+	"gossipmap/internal/sweep/calibrate"
 	"gossipmap/internal/timing"
 	"gossipmap/protocol"
 )
@@ -51,6 +52,11 @@ type pipeline struct {
 	batches         []*batch
 	hasScopeChanged bool
 	outcomes        []Outcome
+	// stagedVersions is control.Scope.StagedVersions.
+	stagedVersions []gossip.Message
+	hasSeed        bool
+	// refusal stops everything but the completion of releases.
+	refusal *measurement.RefusalError
 
 	counters counters
 	record   sweepRecord
@@ -60,9 +66,13 @@ type pipeline struct {
 // Executor runs the batches of one sweep.
 type Executor struct {
 	*pipeline
-	stager   stager
-	releaser releaser
-	checker  checker
+	stager      stager
+	releaser    releaser
+	checker     checker
+	calibration calibrationHost
+	backoff     calibrate.Backoff
+	breaker     calibrate.Breaker
+	isBeaconDue bool
 	// quietUntil is when the messages of earlier leaders and sweeps, other than
 	// those of the restored batches, stop counting against the budget.
 	quietUntil time.Time
@@ -84,7 +94,7 @@ type Outcome struct {
 // ApplyRosterChange adds and removes peers. The change must be saved already.
 func (e *Executor) ApplyRosterChange(change measurement.RosterChange) {
 	e.placement.ApplyRosterChange(change)
-	e.rules.addPeers(len(change.Joined), &e.sweep.Settings)
+	e.rules.bumps = append(e.rules.bumps, make([]int, len(change.Joined))...)
 }
 
 // Step advances all batches and queues the resulting commands.
@@ -115,9 +125,15 @@ func (e *Executor) Step(now time.Time) {
 }
 
 func (e *Executor) advanceBatches(now time.Time) {
-	e.seedChannel(now)
+	if e.handleAnomalies(now); e.refusal != nil {
+		return
+	}
+	if !e.backoff.IsActive(now) {
+		e.seedChannel(now)
+		e.calibration.stepCalibrator(now)
+	}
 	e.pool.Step(now)
-	if staged := e.stager.stageNextBatch(now); staged != nil {
+	if staged := e.stager.stageNextBatch(now); staged != nil && e.refusal == nil && !e.backoff.IsActive(now) {
 		e.releaser.releaseIfDue(staged, now)
 	}
 	e.checker.startChecks(now)

@@ -52,8 +52,11 @@ func (r *PlanRequest) SetPlan(plan measurement.Plan) (err error) {
 // GetPlanRequest returns nil unless the next batch should be planned now. That is as late
 // as its release allows, because the plan gains from more early hits.
 func (e *Executor) GetPlanRequest(needsExclusive bool, now time.Time) *PlanRequest {
+	if !e.rules.isReady || e.needsSeed() || e.backoff.IsActive(now) {
+		return nil
+	}
 	queue := e.listUnreleased()
-	if !e.rules.isReady || len(queue) >= maxQueueLength || !e.placement.IsStable(now) || now.Before(e.nextShapeAt) || now.Before(e.quietUntil) {
+	if len(queue) >= maxQueueLength || !e.placement.IsStable(now) || now.Before(e.nextShapeAt) || now.Before(e.quietUntil) {
 		return nil
 	}
 	leadTime := e.policy.PlanningTime + timing.StagingTime
@@ -168,7 +171,7 @@ func (e *Executor) AddPlan(request *PlanRequest, now time.Time) *measurement.Ref
 	b := &batch{roles: request.roles, channel: request.channel, enteredAt: now}
 	b.Batch, b.expectedLoad = measurement.Batch{Plan: request.plan, ID: request.Batch, Sweep: e.sweep.ID}, request.roles.buildLoad(len(request.bumps), request.copiers)
 	if e.counters.LastBatch = request.Batch; b.channel == nil {
-		b.Slot.Channel, b.providesChannel = e.AllocateChannel(), e.needsChannel(now)
+		b.Slot.Channel, b.providesChannel = e.allocateChannels(1), e.needsChannel(now)
 	} else if slot, isInPool := e.pool.TakeSlot(b.channel, len(b.Batch.Layers), now); isInPool {
 		b.Slot, b.Batch.Members = slot, b.channel.BuildMembership(len(e.rules.bumps))
 	} else {
@@ -181,13 +184,17 @@ func (e *Executor) AddPlan(request *PlanRequest, now time.Time) *measurement.Ref
 	return nil
 }
 
-// seedChannel fills the pool while calibration keeps batches from running. A seed is an
-// open batch without layers.
+// needsSeed is false with receipts, where peers echo only the hashes of foreign messages.
+func (p *pipeline) needsSeed() bool { return !p.hasSeed && !p.sweep.Settings.Receipts }
+
+// seedChannel starts the sweep with a seed, an open batch without layers. Its channel ages
+// during calibration, and other clusters take it as a beacon.
 func (e *Executor) seedChannel(now time.Time) {
-	if !e.rules.isReady && e.placement.IsStable(now) && len(e.listUnreleased()) == 0 && e.needsChannel(now) &&
+	if e.needsSeed() && e.placement.IsStable(now) && len(e.listUnreleased()) == 0 &&
 		e.estimateNextStart(nil, now).Sub(now) < e.getReleaseLead() {
 		request := &PlanRequest{Constraints: measurement.Constraints{Batch: e.counters.LastBatch + 1}, requestedAt: now}
 		_ = e.AddPlan(request, now) // the first real batch repeats a refusal
+		e.hasSeed = true
 	}
 }
 
@@ -207,8 +214,8 @@ func (e *Executor) chargeBatch(layerCount int) *measurement.RefusalError {
 // GetCost returns the cost of the batches so far, and its unit.
 func (e *Executor) GetCost() (uint64, string) { return e.record.Cost, e.preparation.CostUnit }
 
-// AllocateChannel returns a channel that no cluster has used.
-func (p *pipeline) AllocateChannel() uint64 {
-	p.counters.LastChannel++
-	return uint64(p.counters.ClusterID)<<32 | uint64(p.counters.LastChannel)
+// allocateChannels returns the first of count consecutive channels that no cluster has used.
+func (p *pipeline) allocateChannels(count uint32) uint64 {
+	p.counters.LastChannel += count
+	return uint64(p.counters.ClusterID)<<32 | uint64(p.counters.LastChannel-count+1)
 }

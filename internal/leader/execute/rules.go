@@ -13,7 +13,7 @@ import (
 	"gossipmap/internal/measurement"
 )
 
-// peerRules holds the rules of the network, as measured or, without calibration, as configured.
+// peerRules holds the measured rules of the network.
 type peerRules struct {
 	// isReady is true once batches may run.
 	isReady bool
@@ -28,20 +28,8 @@ type peerRules struct {
 	bumpCounts map[int]int
 }
 
-func newPeerRules(settings *measurement.Settings) peerRules {
-	rules := peerRules{budget: settings.Budget, expiry: channel.Expiry{Shortest: gossip.ChannelExpiry}, bumpCounts: map[int]int{}}
-	if !settings.Calibrated {
-		rules.isReady, rules.expiry.Longest = true, gossip.ChannelExpiry
-	}
-	return rules
-}
-
-func (r *peerRules) addPeers(count int, settings *measurement.Settings) {
-	for range count {
-		if r.bumps = append(r.bumps, 0); !settings.Calibrated {
-			r.setBump(measurement.PeerIndex(len(r.bumps)-1), settings.ReplaceBumpPercent)
-		}
-	}
+func newPeerRules(budget, peerCount int) peerRules {
+	return peerRules{budget: budget, expiry: channel.Expiry{Shortest: gossip.ChannelExpiry}, bumps: make([]int, peerCount), bumpCounts: map[int]int{}}
 }
 
 func (r *peerRules) setBump(peer measurement.PeerIndex, bump int) {
@@ -54,7 +42,7 @@ func (r *peerRules) setBump(peer measurement.PeerIndex, bump int) {
 // ApplyCalibration takes measured rules. The event must be saved already.
 func (e *Executor) ApplyCalibration(calibration *measurement.Calibration) {
 	r := &e.rules
-	r.isReady, r.budget, r.jitter, r.bumps = calibration.Ready, calibration.Budget, calibration.Jitter, slices.Clone(r.bumps)
+	r.isReady, r.budget, r.jitter, r.bumps = calibration.Ready, min(r.budget, calibration.Budget), calibration.Jitter, slices.Clone(r.bumps)
 	r.expiry = channel.Expiry{Shortest: calibration.ShortestExpiry, Longest: calibration.LongestExpiry}
 	for _, tested := range calibration.Peers {
 		if tested.AliasOf == nil {
@@ -63,6 +51,7 @@ func (e *Executor) ApplyCalibration(calibration *measurement.Calibration) {
 		}
 		r.setBump(tested.Peer, 0)
 		r.tested.Clear(uint(tested.Peer))
+		e.issuer.Ledger.AddAlias(tested.Peer, *tested.AliasOf)
 		e.placement.ExcludePeer(tested.Peer)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
+	"gossipmap/internal/sweep/calibrate"
 	"gossipmap/internal/timing"
 	"gossipmap/protocol"
 )
@@ -38,6 +40,7 @@ type sweepRecord struct {
 	LastHorizonBatch measurement.BatchID
 	BatchCount       int
 	Cost             uint64
+	FirstTestChannel uint64
 }
 
 // Config holds what an executor starts from.
@@ -54,8 +57,7 @@ type Config struct {
 	PredecessorStoppedAt time.Time
 	// RestoreCount changes when the store is restored from a backup.
 	RestoreCount uint64
-	// NewClusterID is a random number above 0, which a new or restored cluster takes as its ID.
-	NewClusterID uint32
+	Random       *rand.Rand
 	// RosterChanges, Calibrations, LastResult and LastHorizonBatch describe the saved events of the sweep.
 	RosterChanges                []measurement.RosterChange
 	Calibrations                 []*measurement.Calibration
@@ -67,16 +69,17 @@ func New(config Config, now time.Time) (*Executor, error) {
 	p := &pipeline{
 		sweep: config.Sweep, preparation: config.Preparation, anchor: config.Anchor, logger: config.Logger, fleet: config.Fleet,
 		placement: config.Fleet.NewPlacement(config.Sweep.ID, config.RosterChanges, now),
-		rules:     newPeerRules(&config.Sweep.Settings), changes: state.Changes{},
+		changes:   state.Changes{},
 	}
 	p.issuer = &grant.Issuer{Fleet: p.fleet, Sweep: p.sweep.ID, Changes: p.changes, LastID: &p.counters.LastGrant}
 	p.pool = &channel.Pool{Issuer: p.issuer, Placement: p.placement, Tested: &p.rules.tested}
 	// Ended grants are not saved, and their credits are in use for one more window.
 	e := &Executor{
 		pipeline: p, stager: stager{p}, releaser: releaser{pipeline: p, clockTestEpoch: -1}, checker: checker{p},
+		calibration: calibrationHost{pipeline: p}, backoff: calibrate.Backoff{Random: config.Random},
 		quietUntil: config.PredecessorStoppedAt.Add(timing.CreditReturn),
 	}
-	p.rules.addPeers(len(p.placement.Roster.Peers), &p.sweep.Settings)
+	p.rules = newPeerRules(p.sweep.Settings.Budget, len(p.placement.Roster.Peers))
 	for _, calibration := range config.Calibrations {
 		e.ApplyCalibration(calibration)
 	}
@@ -89,7 +92,8 @@ func New(config Config, now time.Time) (*Executor, error) {
 		}
 	}
 	e.updateLimits(now)
-	return e, nil
+	e.hasSeed = e.rules.isReady
+	return e, e.calibration.startCalibrator(config, now)
 }
 
 // GetAnchor returns the mapping to cluster time that the executor uses.
@@ -126,7 +130,7 @@ func (e *Executor) restoreRecords(config Config, now time.Time) error {
 		// The next channels and slots may have been used since the backup.
 		e.counters.LastGrant, e.counters.ClusterID, channels = max(e.counters.LastGrant, control.GrantID(restoredID)), 0, nil
 	}
-	e.counters.ClusterID = cmp.Or(e.counters.ClusterID, config.NewClusterID)
+	e.counters.ClusterID = cmp.Or(e.counters.ClusterID, max(1, config.Random.Uint32()))
 	e.changes[state.SweepKey], e.changes[state.ChannelsKey] = &e.record, channels
 	e.pool.Start(channels, config.PredecessorStoppedAt)
 	return nil
@@ -197,7 +201,7 @@ func (e *Executor) restoreBatch(record batchRecord, config Config, now time.Time
 	startAt := e.anchor.ConvertToLocal(b.Batch.ReleasedAt)
 	e.startSpreading(b, &budget.Release{Load: b.measureLoad(len(b.peers)), StartAt: startAt, LastEchoAt: startAt}, now)
 	switch {
-	case b.Batch.ID <= config.LastHorizonBatch:
+	case b.IsVoid || b.Batch.ID <= config.LastHorizonBatch:
 		b.state = batchFinished
 	case b.Batch.ID <= config.LastResult && !b.isSeed():
 		b.state = batchAwaitingHorizon

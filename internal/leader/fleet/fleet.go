@@ -2,7 +2,6 @@
 package fleet
 
 import (
-	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -33,8 +32,8 @@ type Fleet struct {
 	PathEpoch int
 	// MaxRoundTrip is the longest one to a responsive prober.
 	MaxRoundTrip time.Duration
-	// ForeignChannel is the latest control.Heartbeat.ForeignChannel that is not 0.
-	ForeignChannel uint64
+	// Anomalies are for the executor to take.
+	Anomalies []control.Anomalies
 }
 
 // NewFleet returns an empty fleet for a term that starts at now.
@@ -90,7 +89,9 @@ func (f *Fleet) CloseSession(name string) { f.byName[name].state = sessionClosed
 
 // HandleHeartbeat applies a heartbeat that arrived at receivedAt in an open session.
 func (f *Fleet) HandleHeartbeat(name string, heartbeat *control.Heartbeat, receivedAt time.Time) {
-	f.ForeignChannel = cmp.Or(heartbeat.ForeignChannel, f.ForeignChannel)
+	if heartbeat.Anomalies != nil {
+		f.Anomalies = append(f.Anomalies, *heartbeat.Anomalies)
+	}
 	p := f.byName[name]
 	if p.handleHeartbeat(heartbeat, f.startedAt.Add(heartbeat.CommandSentAt), receivedAt); p.clockOrigin.Sub(p.epochOrigin).Abs() > maxClockShift {
 		p.epochOrigin = p.clockOrigin

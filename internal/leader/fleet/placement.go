@@ -27,12 +27,12 @@ type Placement struct {
 	// Available holds the peers that a prober can reach.
 	Available bitset.BitSet
 
-	fleet            *Fleet
-	sweep            measurement.SweepID
-	excluded         []measurement.PeerIndex
-	hasRosterChanged bool
-	probers          []shard.Prober
-	placements       []shard.Placement
+	fleet                         *Fleet
+	sweep                         measurement.SweepID
+	excluded                      []measurement.PeerIndex
+	hasRosterChanged, isSuspended bool
+	probers                       []shard.Prober
+	placements                    []shard.Placement
 	// senders holds the probers that can write to each peer now, the preferred one first.
 	senders [][]*Prober
 	// lostAt holds the peers that became unavailable within timing.ReconnectTimeout.
@@ -65,7 +65,7 @@ func (f *Fleet) NewPlacement(sweep measurement.SweepID, changes []measurement.Ro
 		}
 		prober.state, prober.appliedUsable, prober.shard = min(prober.state, sessionNew), noPeers, noPeers
 	}
-	f.ForeignChannel = 0
+	f.Anomalies = nil
 	return p
 }
 
@@ -81,6 +81,13 @@ func (p *Placement) ApplyRosterChange(change measurement.RosterChange) {
 // ExcludePeer closes the connections to peer for the rest of the sweep.
 func (p *Placement) ExcludePeer(peer measurement.PeerIndex) {
 	p.excluded, p.Roster.Listed[peer], p.hasRosterChanged = append(p.excluded, peer), false, true
+}
+
+// SetSuspended closes all connections, or opens them again.
+func (p *Placement) SetSuspended(isSuspended bool, now time.Time) {
+	if isSuspended != p.isSuspended {
+		p.isSuspended, p.hasRosterChanged, p.connectDeadline = isSuspended, true, now.Add(timing.ReconnectTimeout)
+	}
 }
 
 // GetToleratedCount returns the number of peers without which a batch proceeds.
@@ -159,7 +166,7 @@ func (p *Placement) assignShards(now time.Time) {
 	shards, ownedCounts := make([]bitset.BitSet, len(probers)), make([]int, len(probers))
 	for peer, placement := range slices.Backward(p.placements) { // each set is allocated once
 		for slot, index := range placement {
-			if index != shard.None {
+			if index != shard.None && !p.isSuspended {
 				shards[index].Set(uint(peer))
 				ownedCounts[index] += 1 - slot
 			}

@@ -106,6 +106,11 @@ func (p *Prober) GetLease() time.Duration { return timing.Lease + p.timeoutExten
 // most half of the round trip, and constant within a Fleet.PathEpoch.
 func (p *Prober) EstimateTime(reading time.Duration) time.Time { return p.clockOrigin.Add(reading) }
 
+// GetEarliestTime is a lower bound of the local time of reading.
+func (p *Prober) GetEarliestTime(reading time.Duration) time.Time {
+	return p.EstimateTime(reading - p.roundTrip/2)
+}
+
 // EstimateReading is the inverse of EstimateTime.
 func (p *Prober) EstimateReading(at time.Time) time.Duration { return at.Sub(p.clockOrigin) }
 

@@ -38,8 +38,8 @@ type Result struct {
 	HadStalled bool
 	// Answer is set for an answered exchange.
 	Answer control.Answer
-	// LatestAt is an upper bound of the time of the change, and EstimatedAt that time by fleet.Prober.EstimateTime.
-	LatestAt, EstimatedAt time.Time
+	// EarliestAt and LatestAt bound the time of the change, and EstimatedAt that time by fleet.Prober.EstimateTime.
+	EarliestAt, LatestAt, EstimatedAt time.Time
 }
 
 // Handler receives the results of a group's writes.
@@ -122,7 +122,7 @@ func (i *Issuer) ApplyUpdate(prober *fleet.Prober, update fleet.Update) {
 	}
 	result := Result{Status: Failed, LatestAt: update.LatestAt, EstimatedAt: prober.EstimateTime(update.At)}
 	if update.Kind == control.UpdateAnswered {
-		result.Status = Answered
+		result.Status, result.EarliestAt = Answered, prober.GetEarliestTime(update.FirstAt)
 	}
 	for index, peer := range update.Peers {
 		if index < len(update.Answers) {

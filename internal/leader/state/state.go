@@ -16,6 +16,7 @@ const (
 	DrainedPrefix  = "coordinator/v1/drained/"
 	ProberPrefix   = "leader/v1/prober/"
 	PreparationKey = "leader/v1/preparation"
+	CalibrationKey = "calibrate/v1/state"
 	SweepKey       = "execute/v2/sweep"
 	ChannelsKey    = "execute/v2/channels"
 	BatchPrefix    = "execute/v2/batch/"

@@ -2,8 +2,8 @@
 // docs/calibration.md describes the tests.
 //
 // The package performs no I/O and reads no clock. All times are cluster times. The caller
-//  1. passes every answer to HandleAnswer, and every echo of a test channel to HandleEcho,
-//  2. calls Step periodically, and refuses the sweep if it returns an error,
+//  1. passes every answer to HandleAnswer, and every echo of a common version to HandleEcho,
+//  2. calls Step periodically, and refuses the sweep if it returns a refusal,
 //  3. saves the State of that step before it sends the step's exchanges,
 //  4. and saves each returned event before a batch relies on it.
 package calibrate
@@ -41,7 +41,7 @@ type Config struct {
 	Roster *measurement.Roster
 	// State is the latest one saved, by this or an earlier sweep. Events are this sweep's.
 	State  State
-	Events []measurement.Calibration
+	Events []*measurement.Calibration
 }
 
 // stage names the next test of an entry.
@@ -85,7 +85,7 @@ type Calibrator struct {
 	// now counts from the sweep's start.
 	now       time.Duration
 	lastToken Token
-	refusal   error
+	refusal   *measurement.RefusalError
 
 	state, savedState State
 	// previous is complete, and current is being counted.
@@ -111,7 +111,7 @@ func New(config Config, host Host, now time.Time) *Calibrator {
 		}
 	}
 	for _, event := range config.Events {
-		c.restoreEvent(event)
+		c.restoreEvent(*event)
 	}
 	c.config.Events = nil
 	return c
@@ -126,9 +126,8 @@ func (c *Calibrator) addEntries() {
 	}
 }
 
-// Step starts the exchanges that are due. It returns new results or nil, or a
-// *measurement.RefusalError.
-func (c *Calibrator) Step(now time.Time) (*measurement.Calibration, error) {
+// Step starts the exchanges that are due. It returns new results, a refusal or neither.
+func (c *Calibrator) Step(now time.Time) (*measurement.Calibration, *measurement.RefusalError) {
 	elapsed := now.Sub(c.config.Sweep.StartedAt)
 	c.events.waitTime += min(elapsed-c.now, time.Second) // a pause of the caller is no wait
 	c.now = elapsed
@@ -177,7 +176,7 @@ func (c *Calibrator) stepEntry(e *entry) {
 	c.current.longestHeldAge = max(c.current.longestHeldAge, e.expiry.heldAge)
 }
 
-// HandleEcho reports that peer has relayed a message of a test channel.
+// HandleEcho reports that peer has relayed a version of ListCommonVersions.
 func (c *Calibrator) HandleEcho(peer measurement.PeerIndex) {
 	c.refuseSweep(RefusalStaging, "peer %q relayed a message behind a sequence gap, which must stay staged", c.getID(peer))
 }

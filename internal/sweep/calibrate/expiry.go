@@ -14,7 +14,7 @@ import (
 const (
 	// A sweep needs channels that survive minExpiry and expire within maxExpiry.
 	minExpiry = 15 * time.Second
-	maxExpiry = 5 * time.Minute
+	maxExpiry = 3 * time.Minute
 
 	maxSentinelCount     = 256
 	sentinelPollInterval = time.Second

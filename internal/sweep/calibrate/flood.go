@@ -54,6 +54,11 @@ func (c *Calibrator) newFloodFrame() []gossip.Message {
 	return frame
 }
 
+// ListCommonVersions returns versions of which every flood frame has at least one. No peer may relay them.
+func (c *Calibrator) ListCommonVersions() []gossip.Message {
+	return []gossip.Message{c.newMessage(floodChannel, 1, 0), c.newMessage(floodChannel, rungAbove, 0)}
+}
+
 // sendFloodFrame sends the whole budget into an empty window. A peer accepts a prefix of
 // the frame, so the last message held is a lower bound of its limit.
 //

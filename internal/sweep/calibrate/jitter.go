@@ -65,7 +65,7 @@ func (j *jitterTest) updateEstimate(current time.Duration) time.Duration {
 		return current
 	}
 	estimate := time.Duration(float64(slices.Sorted(slices.Values(j.samples))[len(j.samples)/2]) / medianPerMean)
-	if (estimate - current).Abs() <= max(current/4, time.Millisecond/2) {
+	if (estimate - current).Abs() <= max(current/4, time.Millisecond) {
 		return current
 	}
 	return estimate

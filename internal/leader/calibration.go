@@ -1,0 +1,34 @@
+package leader
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"gossipmap/internal/measurement"
+)
+
+// maxDialErrorCount is the number of causes that the status and a refusal show.
+const maxDialErrorCount = 3
+
+func (r *sweepRun) saveCalibrations() {
+	for _, event := range r.executor.TakeCalibrations() {
+		r.saveEvent(measurement.Event{Calibration: event}, func(time.Time) {
+			r.executor.ApplyCalibration(event)
+			r.runtime.Logger.Info("calibration saved", "peer_count", len(event.Peers), "ready", event.Ready, "budget", event.Budget,
+				"jitter", event.Jitter, "shortest_expiry", event.ShortestExpiry, "longest_expiry", event.LongestExpiry)
+		})
+	}
+}
+
+// listDialErrors returns the commonest causes first.
+func (l *Leader) listDialErrors() []measurement.DialError {
+	var causes []measurement.DialError
+	for cause, count := range l.fleet.CountDialErrors() {
+		causes = append(causes, measurement.DialError{Cause: cause, ConnectionCount: count})
+	}
+	slices.SortFunc(causes, func(a, b measurement.DialError) int {
+		return cmp.Or(b.ConnectionCount-a.ConnectionCount, cmp.Compare(a.Cause, b.Cause))
+	})
+	return causes[:min(len(causes), maxDialErrorCount)]
+}

@@ -1,0 +1,105 @@
+package execute
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"gossipmap/gossip"
+	"gossipmap/internal/control"
+	"gossipmap/internal/leader/budget"
+	"gossipmap/internal/leader/grant"
+	"gossipmap/internal/leader/state"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
+	"gossipmap/internal/sweep/calibrate"
+	"gossipmap/internal/timing"
+)
+
+// calibrationHost runs the exchanges of a Calibrator under grants. It implements calibrate.Host.
+type calibrationHost struct {
+	*pipeline
+	calibrator *calibrate.Calibrator
+	// events have not been saved.
+	events []*measurement.Calibration
+
+	// The fields below belong to the current step.
+	now    time.Time
+	group  *grant.Group
+	tokens map[measurement.PeerIndex]calibrate.Token
+	// seedCredits counts for every peer, because an origin of a seed can be an alias of any.
+	seedCredits int
+}
+
+func (h *calibrationHost) startCalibrator(config Config, now time.Time) error {
+	if h.record.FirstTestChannel == 0 {
+		h.record.FirstTestChannel = h.allocateChannels(calibrate.ChannelCount)
+	}
+	calibration := calibrate.Config{
+		Sweep: h.sweep, MinBudget: budget.MinLimit, FirstChannel: h.record.FirstTestChannel, Roster: &h.placement.Roster, Events: config.Calibrations,
+	}
+	err := state.DecodeValue(config.State, state.CalibrationKey, &calibration.State)
+	h.calibrator = calibrate.New(calibration, h, h.anchor.Convert(now))
+	h.stagedVersions = h.calibrator.ListCommonVersions()
+	return err
+}
+
+func (h *calibrationHost) stepCalibrator(now time.Time) {
+	tokens := map[measurement.PeerIndex]calibrate.Token{}
+	h.now, h.tokens, h.seedCredits = now, tokens, 0
+	h.group = h.issuer.NewGroup(0, func(result grant.Result) { h.calibrator.HandleAnswer(h.buildAnswer(result, tokens[result.Peer], now)) }, now)
+	if h.needsSeed() || slices.ContainsFunc(h.batches, func(b *batch) bool {
+		return b.isSeed() && (b.state != batchFinished || now.Sub(b.lastWriteEndAt) < timing.CreditReturn)
+	}) {
+		h.seedCredits = 1
+	}
+	event, refusal := h.calibrator.Step(h.anchor.Convert(now))
+	if h.refusal = cmp.Or(h.refusal, refusal); event != nil {
+		h.events, h.rules.budget = append(h.events, event), event.Budget
+	}
+}
+
+func (h *calibrationHost) buildAnswer(result grant.Result, token calibrate.Token, grantedAt time.Time) calibrate.Answer {
+	if result.Status != grant.Answered {
+		return calibrate.Answer{Peer: result.Peer, Token: token}
+	}
+	return calibrate.Answer{
+		Peer: result.Peer, Token: token, IsAnswered: true, Held: result.Answer.Held, Prober: result.Grant.Prober, RoundTrip: result.Answer.RoundTrip,
+		EarliestAt: h.anchor.Convert(clock.GetLater(result.EarliestAt, grantedAt.Add(result.Answer.RoundTrip))), LatestAt: h.anchor.Convert(result.LatestAt),
+	}
+}
+
+func (h *calibrationHost) IsAvailable(peer measurement.PeerIndex) bool {
+	return h.placement.Available.Test(uint(peer))
+}
+
+func (h *calibrationHost) IsConnecting() bool { return !h.placement.IsStable(h.now) }
+
+func (h *calibrationHost) CountUsedCredits(peer measurement.PeerIndex) int {
+	return h.seedCredits + h.issuer.Ledger.Limit - h.issuer.Ledger.GetAllowance(peer, 0, h.now)
+}
+
+func (h *calibrationHost) SendExchange(peer measurement.PeerIndex, messages, query []gossip.Message, token calibrate.Token) bool {
+	write := control.Write{Peer: peer, FrameSize: len(messages), Allowance: h.calibrator.GetBudget()}
+	if h.rules.tested.Test(uint(peer)) { // the witness needs a credit for releases
+		write.Allowance--
+	}
+	senders := h.placement.ListSenders(peer)
+	if len(senders) == 0 || h.group.AddExchange(senders[0], write, &control.Payload{Messages: messages, Query: query}) == nil {
+		return false
+	}
+	h.tokens[peer] = token
+	return true
+}
+
+func (h *calibrationHost) SaveState(current calibrate.State) {
+	h.changes[state.CalibrationKey] = current
+}
+
+// TakeCalibrations returns the events since the last call. The caller saves each, and then
+// calls ApplyCalibration.
+func (e *Executor) TakeCalibrations() []*measurement.Calibration {
+	events := e.calibration.events
+	e.calibration.events = nil
+	return events
+}

@@ -1,0 +1,90 @@
+package execute
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"gossipmap/gossip"
+	"gossipmap/internal/control"
+	"gossipmap/internal/leader/grant"
+	"gossipmap/internal/measurement"
+)
+
+// beaconOriginCount makes it unlikely that all origins of a beacon are silent.
+const beaconOriginCount = 8
+
+// GetRefusal returns the reason for which the executor has stopped itself, or nil.
+func (e *Executor) GetRefusal() *measurement.RefusalError { return e.refusal }
+
+// IsBackingOff reports whether the sweep is waiting for another cluster's traffic to end.
+func (e *Executor) IsBackingOff(now time.Time) bool { return e.backoff.IsActive(now) }
+
+// handleAnomalies reacts to the signs of another cluster, and of harm to the network.
+func (e *Executor) handleAnomalies(now time.Time) {
+	for _, anomalies := range e.fleet.Anomalies {
+		if anomalies.HasForeignEcho {
+			e.handleForeignEcho(anomalies.HasForeignLayers, now)
+		}
+		if peer := anomalies.StagedEchoPeer; peer != nil && uint(*peer) < uint(len(e.rules.bumps)) {
+			e.calibration.calibrator.HandleEcho(*peer)
+		}
+		e.breaker.RecordIncompleteWrites(anomalies.IncompleteWriteCount, now)
+	}
+	e.fleet.Anomalies = nil
+	e.placement.SetSuspended(e.backoff.IsDisconnected(now), now)
+	if burstTime, isKnown := e.guard.GetBurstTime(); e.isBeaconDue && isKnown && now.After(burstTime) {
+		e.sendBeacon(now)
+	}
+	e.refusal = cmp.Or(e.refusal, e.backoff.CheckTimeout(now), e.breaker.CheckPeers(int(e.rules.tested.Count()), e.countClosedPeers(now)))
+}
+
+// countClosedPeers counts the tested peers that are listed and reject working probers.
+func (e *Executor) countClosedPeers(now time.Time) (count int) {
+	for peer := range e.rules.tested.Difference(&e.placement.Available).EachSet() {
+		if e.placement.Roster.Listed[peer] && e.placement.IsLost(measurement.PeerIndex(peer), now) {
+			count++
+		}
+	}
+	return count
+}
+
+func (e *Executor) handleForeignEcho(hasLayers bool, now time.Time) {
+	isEstablished := e.sweep.BatchCount > 0 || e.record.LastHorizonBatch != 0 ||
+		slices.ContainsFunc(e.batches, func(b *batch) bool { return b.release != nil && !b.isSeed() })
+	if !e.backoff.IsActive(now) {
+		e.logger.Warn("another cluster is probing the network; backing off", "sweep", e.sweep.ID, "established", isEstablished)
+	}
+	e.isBeaconDue = e.backoff.RecordForeignEcho(hasLayers, isEstablished, now) || e.isBeaconDue
+	for _, b := range e.batches {
+		// The foreign messages may have pushed a marker over a flood limit. A batch whose check
+		// has started is not affected, because the echoes of its bursts came before this one.
+		if !b.isSeed() && (b.state == batchSpreading || b.state == batchAwaitingHits) {
+			b.enterState(batchFinished, now)
+			b.IsVoid, e.outcomes = true, append(e.outcomes, Outcome{Batch: b.Batch.ID})
+			e.saveBatch(b)
+		} else if !isEstablished && b.state <= batchStaging {
+			e.abandonBatch(b, now)
+		}
+		b.providesChannel = b.providesChannel && isEstablished
+	}
+	if !isEstablished {
+		e.pool.RemoveAllChannels(now)
+		e.hasSeed = false
+	}
+}
+
+// sendBeacon injects a lone release, which makes a sweep that is not established yield.
+func (e *Executor) sendBeacon(now time.Time) {
+	if e.isBeaconDue = false; !e.backoff.IsActive(now.Add(e.guard.Spacing)) {
+		return // the next batch has the same effect
+	}
+	payload := &control.Payload{Messages: []gossip.Message{measurement.Slot{Channel: e.allocateChannels(1)}.NewRelease()}}
+	group := e.issuer.NewGroup(0, func(grant.Result) {}, now)
+	_, origins := e.placement.Available.Intersection(&e.rules.tested).NextSetMany(0, make([]uint, beaconOriginCount))
+	for _, origin := range origins {
+		if senders := e.placement.ListSenders(measurement.PeerIndex(origin)); len(senders) > 0 {
+			group.AddExchange(senders[len(senders)-1], control.Write{Peer: measurement.PeerIndex(origin), Allowance: 1}, payload)
+		}
+	}
+}
