@@ -24,7 +24,8 @@ import (
 
 // newConfig returns a configuration whose directory lists two peers.
 func newConfig(t *testing.T) Config {
-	config := Config{Config: *leader.NewConfig(new(pflag.FlagSet), protocol.Capabilities{}), OpenDirectory: func() leader.DirectoryReader {
+	capabilities := protocol.Capabilities{ExpiresChannels: true}
+	config := Config{Config: *leader.NewConfig(new(pflag.FlagSet), capabilities), OpenDirectory: func() leader.DirectoryReader {
 		return func(context.Context) (*gossip.Directory, error) {
 			return &gossip.Directory{Peers: []gossip.DirectoryEntry{{ID: "a", Address: "a.invalid:1"}, {ID: "b", Address: "b.invalid:1"}}}, nil
 		}

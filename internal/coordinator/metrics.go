@@ -8,11 +8,13 @@ import (
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/serve/status"
+	"gossipmap/internal/sweep"
+	"gossipmap/internal/sweep/calibrate"
 )
 
 type metrics struct {
-	observations, layers prometheus.Counter
-	sweeps               *prometheus.CounterVec
+	observations, layers, breakerTrips prometheus.Counter
+	sweeps                             *prometheus.CounterVec
 }
 
 func newMetrics(controller status.Controller, registerer prometheus.Registerer) *metrics {
@@ -48,6 +50,7 @@ func newMetrics(controller status.Controller, registerer prometheus.Registerer) 
 	return &metrics{
 		observations: factory.NewCounter(prometheus.CounterOpts{Name: "gossipmap_observations_saved_total", Help: "Observations saved as leader."}),
 		layers:       factory.NewCounter(prometheus.CounterOpts{Name: "gossipmap_layers_total", Help: "Layers completed as leader."}),
+		breakerTrips: factory.NewCounter(prometheus.CounterOpts{Name: "gossipmap_circuit_breaker_trips_total", Help: "Sweeps stopped on signs of harm."}),
 		sweeps:       factory.NewCounterVec(prometheus.CounterOpts{Name: "gossipmap_sweeps_total", Help: "Sweeps ended as leader."}, []string{"outcome"}),
 	}
 }
@@ -60,4 +63,7 @@ func (m *metrics) countEvent(event measurement.Event) {
 
 func (m *metrics) countOutcome(record measurement.Sweep) {
 	m.sweeps.WithLabelValues(string(record.Outcome)).Inc()
+	if record.ReasonCode == calibrate.RefusalCircuitBreaker || record.ReasonCode == sweep.RefusalExclusion {
+		m.breakerTrips.Inc()
+	}
 }

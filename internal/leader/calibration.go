@@ -6,10 +6,18 @@ import (
 	"time"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/calibrate"
 )
 
 // maxDialErrorCount is the number of causes that the status and a refusal show.
 const maxDialErrorCount = 3
+
+func (l *Leader) checkDefense() *measurement.RefusalError {
+	if l.config.Capabilities.ExpiresChannels || !l.config.Settings.ExclusiveChannels {
+		return nil
+	}
+	return measurement.NewRefusal(calibrate.RefusalExpiry, "the peer protocol does not expire channels. %s", calibrate.WaiverAdvice)
+}
 
 func (r *sweepRun) saveCalibrations() {
 	for _, event := range r.executor.TakeCalibrations() {

@@ -48,7 +48,7 @@ func (l *Leader) stepRequests(now time.Time) {
 	case l.run != nil, now.Sub(l.startedAt) < timing.RegistrationTime, refusal != nil && now.Before(request.deadline):
 		return
 	default:
-		l.createSweep(request, refusal, now)
+		l.createSweep(request, cmp.Or(l.checkDefense(), refusal), now)
 	}
 	l.requests = l.requests[1:]
 }

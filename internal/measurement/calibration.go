@@ -3,6 +3,8 @@ package measurement
 import (
 	"fmt"
 	"time"
+
+	"gossipmap/gossip"
 )
 
 // PeerRules are the rules that tests of one peer have shown. A zero field was not shown.
@@ -43,6 +45,13 @@ type Calibration struct {
 	ShortestExpiry time.Duration `cbor:",omitempty"`
 	// LongestExpiry is an upper bound of the tested peers' channel expiry, or 0 while unknown.
 	LongestExpiry time.Duration `cbor:",omitempty"`
+}
+
+// DirectoryStatus describes the entries of the directory that a sweep cannot use.
+type DirectoryStatus struct {
+	gossip.DirectoryOmissions
+	// DialErrors has the commonest causes.
+	DialErrors []DialError `json:"dial_errors,omitempty"`
 }
 
 // DialError counts the connections whose latest attempt failed for one cause.

@@ -40,8 +40,8 @@ func (b *binder) defineAll(s *measurement.Settings, capabilities protocol.Capabi
 	if f == nil {
 		return
 	}
-	f.BoolVar(&s.ExclusiveChannels, "exclusive-channels", capabilities.ExpiresChannels,
-		"prove links on channels that have expired at hidden relays; needs peers that expire channels")
+	f.BoolVar(&s.ExclusiveChannels, "exclusive-channels", capabilities.ExpiresChannels || !capabilities.Receipts,
+		"prove links on channels that have expired at hidden relays; false waives that defense where peers expire no channel")
 	f.BoolVar(&s.StrictProofs, "strict-proofs", false, "accept no rechecked star as a link's second proof")
 	f.StringVar(&s.Planner, "planner", "", "planning strategy (default: adaptive)")
 	f.StringVar(&s.RelayModel, "relay-model", capabilities.RelayModel, "how peers relay, for delay estimates (default: immediately)")

@@ -27,6 +27,9 @@ const (
 	maxQueryDelay = 40 * time.Second
 )
 
+// WaiverAdvice ends the reason for refusing a network without expiry.
+const WaiverAdvice = "A hidden relay can then pass for a link; --exclusive-channels=false waives that defense"
+
 type expiryTest struct {
 	// shortest and longest are the fields of the event.
 	shortest, longest time.Duration
@@ -156,11 +159,10 @@ func (c *Calibrator) updateExpiry() {
 	if c.previous.sentinelCount == 0 && t.lastExpiredAge > 0 {
 		t.surveyAge = min(t.surveyAge, t.lastExpiredAge+sentinelPollInterval)
 	}
-	const advice = "A hidden relay can then pass for a link. --exclusive-channels=false waives that defense"
 	switch {
 	case c.previous.longestHeldAge > maxExpiry:
 		c.refuseSweep(RefusalExpiry, "peers do not expire channels: %d still hold one that has been idle for %s. %s",
-			c.previous.awaitedExpiryCount, maxExpiry, advice)
+			c.previous.awaitedExpiryCount, maxExpiry, WaiverAdvice)
 	case c.previous.awaitedExpiryCount > 0 || 2*t.resultCount <= min(t.startedCount, c.previous.availableCount):
 	case c.host.IsConnecting() && 10*t.resultCount < 8*t.startedCount, c.previous.availableCount == 0:
 	case t.upperBound < minExpiry:
