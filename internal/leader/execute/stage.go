@@ -7,6 +7,7 @@ import (
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/grant"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/failpoint"
 	"gossipmap/internal/timing"
 )
 
@@ -104,10 +105,14 @@ func (s stager) stagePeer(b *batch, group, farGroup *grant.Group, peer measureme
 	// The witness needs a credit for the release, if the peer can spare one.
 	missing, capacity := b.getAllLayers()&^progress.delivered, s.issuer.GetCapacity(peer)
 	if count := min(missing.Count(), capacity); count > 0 {
+		write := control.Write{Peer: peer, Layers: b.selectLayers(peer, missing, count), Allowance: max(count, capacity-1)}
+		if failpoint.IsActive("no-credit-reserve") && len(senders) > 1 && b.grantWrite(group, senders[1:], write) {
+			progress.pending = nil // only the ledger would keep the owner from repeating the write
+		}
 		if progress.pending == nil {
 			senders = senders[:min(1, len(senders))]
 		}
-		b.grantWrite(group, senders, control.Write{Peer: peer, Layers: b.selectLayers(peer, missing, count), Allowance: max(count, capacity-1)})
+		b.grantWrite(group, senders, write)
 	}
 }
 

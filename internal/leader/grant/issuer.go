@@ -12,7 +12,6 @@ import (
 	"gossipmap/internal/leader/fleet"
 	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/platform/failpoint"
 	"gossipmap/internal/timing"
 )
 
@@ -171,9 +170,6 @@ func (g *Grant) hasMessages() bool { return slices.Max(g.MessageCounts) > 0 }
 
 // GetCapacity returns the credits of peer that stalled writes do not keep.
 func (i *Issuer) GetCapacity(peer measurement.PeerIndex) int {
-	if failpoint.IsActive("no-credit-reserve") {
-		return i.Ledger.Limit
-	}
 	return i.Ledger.Limit - i.stalledCredits[peer]
 }
 
