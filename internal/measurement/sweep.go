@@ -101,10 +101,11 @@ type Event struct {
 type Progress struct {
 	Phase string `json:"phase"`
 	// Fraction estimates the elapsed share of the sweep's duration, from 0 to 1.
-	Fraction       float64 `json:"fraction"`
-	PeerCount      int     `json:"peer_count"`
-	UndecidedPairs int64   `json:"undecided_pairs"`
-	CandidateLinks int     `json:"candidate_links"`
-	ProvedOnce     int     `json:"proved_once"`
-	ProvedTwice    int     `json:"proved_twice"`
+	Fraction       float64          `json:"fraction"`
+	PeerCount      int              `json:"peer_count"`
+	UndecidedPairs int64            `json:"undecided_pairs"`
+	CandidateLinks int              `json:"candidate_links"`
+	ProvedOnce     int              `json:"proved_once"`
+	ProvedTwice    int              `json:"proved_twice"`
+	Directory      *DirectoryStatus `json:"directory,omitempty"`
 }

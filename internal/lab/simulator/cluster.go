@@ -30,6 +30,8 @@ type Cluster struct {
 	Store leader.Store
 	// HandleEvent, if set, is called after the engine has applied a new event.
 	HandleEvent func(measurement.Event)
+	// EditDirectory, if set, is applied to each changed listing. It must not modify its argument.
+	EditDirectory func(gossip.Directory) gossip.Directory
 
 	config  leader.Config
 	network *virtual.Network
@@ -96,7 +98,9 @@ func (c *Cluster) openDirectory() leader.DirectoryReader {
 		if len(previous) > 0 && len(previous) == len(current.Peers) && &previous[0] == &current.Peers[0] { // every change replaces the slice
 			return nil, nil
 		}
-		previous = current.Peers
+		if previous = current.Peers; c.EditDirectory != nil {
+			current = c.EditDirectory(current)
+		}
 		return &current, nil
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"gossipmap/gossip"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/score"
 	"gossipmap/internal/lab/simulator/virtual"
@@ -40,6 +41,8 @@ type Options struct {
 	TimeLimit time.Duration
 	// MaxWindow is the duration after which the mapper refuses a sweep.
 	MaxWindow time.Duration
+	// EditDirectory is that of the Cluster.
+	EditDirectory func(gossip.Directory) gossip.Directory
 	// Log, if set, gets the leader's log, with virtual times.
 	Log io.Writer
 	// MapperFlags are further flags of the coordinator.
@@ -99,6 +102,7 @@ func Run(ctx context.Context, config *scenario.Scenario, options Options) (*Resu
 	}
 	s := &simulation{options: options, network: network, faults: slices.Clone(config.Faults)}
 	s.cluster = StartCluster(network, *mapperConfig, config.Network.AssignRegions(config.Mapper.Probers), rand.New(rand.NewPCG(config.Seed, 2)), s.newLogger())
+	s.cluster.EditDirectory = options.EditDirectory
 	network.AdvanceTime(startupTime)
 	result := &Result{Simulated: true, Scenario: config.Name, Seed: config.Seed}
 	for index := range config.Mapper.Sweeps {

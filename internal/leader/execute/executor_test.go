@@ -97,11 +97,11 @@ func TestPeerThatMissedAReleaseGetsNoLaterOneFirst(t *testing.T) {
 	s.awaitExclusiveChannels()
 	missed := s.addBatch(1)
 	s.advanceTime(timing.LeaderTick)
-	s.disconnected.Set(3)
-	s.advanceTime(2 * time.Second)
+	s.unanswering.Set(3)
 	next := s.addBatch(1)
-	s.advanceTime(timing.LeaderTick)
-	next.peers[3].isStaged = true // by a write that arrived just before the connection failed again
+	s.advanceTime(time.Second)
+	s.disconnected.Set(3)
+	next.peers[3].isStaged = true // by a write that arrived just before the connection failed
 	s.advanceTime(time.Second)
 	require.Empty(t, missed.Unstaged)
 	require.Equal(t, []measurement.PeerIndex{3}, next.Unstaged)

@@ -404,6 +404,14 @@ components:
       type: object
       properties:
         phase: {type: string}
+        directory:
+          type: object
+          properties:
+            skipped_count: {type: integer}
+            skip_reason: {type: string}
+            opt_out_count: {type: integer}
+            dropped_attribute_count: {type: integer}
+            dial_errors: {type: array, items: {type: object, properties: {cause: {type: string}, connection_count: {type: integer}}}}
         fraction: {type: number, minimum: 0, maximum: 1}
         peer_count: {type: integer}
         undecided_pairs: {type: integer, format: int64}
