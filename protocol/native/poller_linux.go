@@ -9,18 +9,14 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"gossipmap/gossip/wire"
 	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/platform/rawsocket"
 )
 
-const (
-	// pollInterval trades CPU time for latency: a wake-up costs more than ten reads, but a longer
-	// interval delays the leader and makes more frames share a timestamp. The poller never blocks
-	// in epoll_wait, because each arrival would then wake it. See journal/echo-timing.md.
-	pollInterval   = 10 * time.Millisecond
-	readBufferSize = 64 << 10
-)
+// pollInterval trades CPU time for latency: a wake-up costs more than ten reads, but a longer
+// interval delays the leader and makes more frames share a timestamp. The poller never blocks
+// in epoll_wait, because each arrival would then wake it. See journal/echo-timing.md.
+const pollInterval = 10 * time.Millisecond
 
 // poller reads sockets with a level-triggered epoll instance. That instance and its goroutine
 // exist only while there are sockets. The zero value is ready for use.
@@ -94,8 +90,7 @@ func (p *poller) closeIfEmpty() int {
 // pollSockets runs until no socket is left. No unread input arrived before emptyAt.
 func (p *poller) pollSockets(epollDescriptor int, emptyAt time.Time) {
 	var events []unix.EpollEvent
-	var frame wire.Frame
-	buffer := make([]byte, readBufferSize)
+	var buffers readBuffers
 	for socketCount := p.closeIfEmpty(); socketCount > 0; socketCount = p.closeIfEmpty() {
 		if len(events) < socketCount {
 			events = make([]unix.EpollEvent, 2*socketCount)
@@ -104,7 +99,9 @@ func (p *poller) pollSockets(epollDescriptor int, emptyAt time.Time) {
 		readyCount, _ := rawsocket.PollEvents(epollDescriptor, events) // fails only for invalid arguments
 		for _, event := range events[:readyCount] {
 			if s := p.findSocket(event.Fd); s != nil {
-				s.readInput(buffer, &frame, emptyAt)
+				if err := s.readInput(&buffers, emptyAt); err != nil && !errors.Is(err, unix.EAGAIN) {
+					s.closeWithError(err)
+				}
 			}
 		}
 		emptyAt = polledAt

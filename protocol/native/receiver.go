@@ -42,7 +42,10 @@ func (r *receiver) waitForHandshake(ctx context.Context) error {
 	return <-r.handshakeResult
 }
 
-// handleData dispatches the frames that one read completed, and uses frame as scratch space.
+// hasPartialFrame may be called only by the goroutine that calls handleData.
+func (r *receiver) hasPartialFrame() bool { return len(r.partialFrame) > 0 }
+
+// handleData dispatches the frames that data completes, and uses frame as scratch space.
 // receivedAt is the arrival of the last byte of data, and so only bounds that of earlier frames.
 func (r *receiver) handleData(data []byte, receivedAt protocol.Timestamp, frame *wire.Frame) error {
 	r.mutex.Lock()

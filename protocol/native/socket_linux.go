@@ -1,6 +1,7 @@
 package native
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net"
@@ -25,30 +26,68 @@ type socket struct {
 	isClosed bool
 }
 
-// readInput reads once. buffer and frame are scratch space, and the input arrived after emptyAt.
-func (s *socket) readInput(buffer []byte, frame *wire.Frame, emptyAt time.Time) {
-	size, kernelTime, err := s.readData(buffer)
-	switch {
-	case errors.Is(err, unix.EAGAIN):
-		return
-	case err == nil && size == 0:
-		err = io.EOF
-	case err == nil:
-		now := time.Now()
-		err = s.input.handleData(buffer[:size], convertKernelTime(kernelTime, emptyAt, now, measureClockStep(emptyAt, now)), frame)
-	}
-	if err != nil {
-		s.closeWithError(err)
-	}
+// readBuffers is the scratch space of one poller.
+type readBuffers struct {
+	data     [64 << 10]byte
+	segments []segment
+	frame    wire.Frame
 }
 
-func (s *socket) readData(buffer []byte) (int, time.Time, error) {
+// segment is input that the kernel has given one timestamp. It ends at readBuffers.data[end].
+type segment struct {
+	end        int
+	kernelTime time.Time
+}
+
+// readInput passes the pending input, which arrived after emptyAt, to the receiver.
+func (s *socket) readInput(buffers *readBuffers, emptyAt time.Time) error {
+	if err := s.readSegments(buffers); err != nil {
+		return err
+	}
+	start, now := 0, time.Now()
+	for _, next := range buffers.segments {
+		receivedAt := convertKernelTime(next.kernelTime, emptyAt, now, measureClockStep(emptyAt, now))
+		if err := s.input.handleData(buffers.data[start:next.end], receivedAt, &buffers.frame); err != nil {
+			return err
+		}
+		start = next.end
+	}
+	return nil
+}
+
+// readSegments reads each frame by itself, because a read returns only the time of its last
+// byte. The kernel gives frames the same time if it has merged their packets. On a loopback
+// interface it merges only acknowledged packets, so acknowledgements wait for the read.
+func (s *socket) readSegments(buffers *readBuffers) error {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if s.isClosed {
-		return 0, time.Time{}, net.ErrClosed
+		return net.ErrClosed
 	}
-	return rawsocket.ReceiveData(s.descriptor, buffer)
+	size, lastTime, err := rawsocket.PeekData(s.descriptor, buffers.data[:])
+	if size == 0 {
+		return cmp.Or(err, io.EOF)
+	}
+	rawsocket.AcknowledgeInput(s.descriptor)
+	buffers.segments = buffers.segments[:0]
+	for end := 0; end < size; {
+		unread := buffers.data[end:size]
+		if !s.input.hasPartialFrame() {
+			unread = unread[:wire.FindFrameEnd(unread)]
+		}
+		count, kernelTime, err := rawsocket.ReceiveData(s.descriptor, unread)
+		if count == 0 {
+			return cmp.Or(err, io.ErrUnexpectedEOF)
+		}
+		if end += count; end == size && kernelTime.After(lastTime) {
+			kernelTime = lastTime // a packet that arrived after the peek was merged
+		}
+		if last := len(buffers.segments) - 1; last >= 0 && !kernelTime.After(buffers.segments[last].kernelTime) {
+			buffers.segments = buffers.segments[:last]
+		}
+		buffers.segments = append(buffers.segments, segment{end, kernelTime})
+	}
+	return nil
 }
 
 func (s *socket) writeAll(data []byte) error {

@@ -2,6 +2,7 @@ package native
 
 import (
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,9 +43,11 @@ func TestTimestampsExcludeTheDelayOfTheRead(t *testing.T) {
 	}, 10*time.Second, time.Millisecond)
 
 	opened.socket.mutex.Lock() // blocks the read
-	peer.writeFrame(t, echo)
+	data, err := wire.AppendFrame(nil, &echo)
+	require.NoError(t, err)
 	writtenAt := time.Now()
-	peer.writeFrame(t, echo)
+	_, err = peer.socket.Write(slices.Repeat(data, 2))
+	require.NoError(t, err)
 	time.Sleep(200 * time.Millisecond)
 	unblockedAt := time.Now()
 	opened.socket.mutex.Unlock()

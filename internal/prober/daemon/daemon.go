@@ -78,9 +78,7 @@ func (d *Daemon) Run(ctx context.Context) {
 		d.background.Go(func() { d.followCoordinator(address) })
 	}
 	for ctx.Err() == nil {
-		sleepStart := time.Now()
-		time.Sleep(timing.ProberTick)
-		lag := time.Since(sleepStart) - timing.ProberTick
+		lag := clock.SleepUntilTick(timing.ProberTick)
 		d.runLocked(func() { d.core.HandleTick(lag) })
 	}
 	d.runLocked(d.core.Stop)
