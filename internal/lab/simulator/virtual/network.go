@@ -15,6 +15,7 @@ import (
 	"gossipmap/internal/lab/peer"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/truth"
+	"gossipmap/internal/platform/hugepage"
 )
 
 // Network is a running network.
@@ -52,6 +53,7 @@ type node struct {
 
 // New starts the network of a valid scenario at virtual time 0.
 func New(config *scenario.Scenario) (*Network, error) {
+	hugepage.AdviseHeap(2 * config.Network.Peers * peer.TypicalHeapSize) // the mapper needs as much as the peers
 	history, err := network.New(config)
 	if err != nil {
 		return nil, err
