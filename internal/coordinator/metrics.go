@@ -13,6 +13,7 @@ import (
 )
 
 type metrics struct {
+	failures                           failureLog
 	observations, layers, breakerTrips prometheus.Counter
 	sweeps                             *prometheus.CounterVec
 }

@@ -27,10 +27,13 @@ func (s *server) getHealth(w http.ResponseWriter, _ *http.Request) error {
 	}
 }
 
-// getReadiness requires a quorum and a replica that has caught up.
+// getReadiness requires a quorum, a replica that has caught up, and a leader core that can start.
 func (s *server) getReadiness(w http.ResponseWriter, r *http.Request) error {
 	if err := s.Node.AwaitReadIndex(r.Context()); err != nil {
 		return err
+	}
+	if err := s.Controller.CheckReady(); err != nil {
+		return &statusError{err, http.StatusServiceUnavailable}
 	}
 	return s.getHealth(w, r)
 }
@@ -45,7 +48,9 @@ func (s *server) getNode(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func (s *server) getCluster(r *http.Request, _ []byte) (any, error) {
-	return s.Controller.GetCluster(r.Context())
+	cluster, err := s.Controller.GetCluster(r.Context())
+	cluster.Coordinators = s.Node.GetStatus().Members
+	return cluster, err
 }
 
 func (s *server) setProberDrained(r *http.Request, _ []byte) (any, error) {

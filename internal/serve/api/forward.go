@@ -55,6 +55,9 @@ func (s *server) callLeader(r *http.Request, body []byte, operation leaderOperat
 		return nil, nil
 	case statusCode == http.StatusOK:
 		return json.RawMessage(responseBody), nil
+	case statusCode == http.StatusUnauthorized:
+		return nil, newStatusError(http.StatusBadGateway,
+			"the leader at %s rejected a token that this coordinator accepts: a token replacement is incomplete", notLeader.LeaderURL)
 	case json.Unmarshal(responseBody, &failure) == nil && failure.Error != "":
 		return nil, newStatusError(statusCode, "%s", failure.Error)
 	default:

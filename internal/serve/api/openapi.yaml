@@ -24,7 +24,7 @@ paths:
   /readyz:
     get:
       operationId: getReadiness
-      summary: Succeeds if this coordinator has caught up and reaches a quorum.
+      summary: Succeeds if this coordinator has caught up, reaches a quorum, and does not repeatedly fail to lead.
       x-permission: none
       security: []
       responses:
@@ -304,7 +304,8 @@ components:
       description: >-
         400 invalid parameter or body; 401 missing or invalid token; 403 insufficient token, or a cross-site request;
         404 unknown snapshot, peer, sweep, observation, prober or member; 409 a sweep is already running, or is not running;
-        413 body above 16 KiB; 422 the format cannot represent the snapshot; 503 no quorum, no leader or too many readers.
+        413 body above 16 KiB; 422 the format cannot represent the snapshot;
+        502 the leader rejected a token that this coordinator accepts; 503 no quorum, no leader or too many readers.
       content:
         application/json:
           schema: {type: object, required: [error], properties: {error: {type: string}}}
@@ -330,9 +331,15 @@ components:
         disk_full: {type: boolean}
         applied_index: {type: integer}
         compacted_index: {type: integer}
-        members:
-          type: array
-          items: {type: object, properties: {name: {type: string}, address: {type: string}, connected: {type: boolean}, disconnected_since: {$ref: "#/components/schemas/Time"}, fenced: {type: boolean}}}
+        members: {type: array, items: {$ref: "#/components/schemas/Member"}}
+    Member:
+      type: object
+      properties:
+        name: {type: string}
+        address: {type: string}
+        connected: {type: boolean}
+        disconnected_since: {$ref: "#/components/schemas/Time"}
+        fenced: {type: boolean}
     Cluster:
       type: object
       properties:
@@ -342,6 +349,10 @@ components:
         budget:
           type: object
           properties: {limit: {type: integer}, credits_in_use: {type: integer}, layers_per_batch: {type: integer}}
+        coordinators: {type: array, items: {$ref: "#/components/schemas/Member"}}
+        next_sweep_at: {$ref: "#/components/schemas/Time"}
+        schedule_paused: {type: boolean, description: True from a restore until a client requests a sweep.}
+        dial_errors: {type: object, additionalProperties: {type: integer}, description: Missing peer connections by cause.}
         sweep: {$ref: "#/components/schemas/Sweep"}
     Prober:
       type: object

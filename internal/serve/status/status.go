@@ -5,8 +5,10 @@ package status
 import (
 	"context"
 	"errors"
+	"time"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/storage/membership"
 )
 
 // Errors of a Controller. The API maps each to a status code.
@@ -39,6 +41,8 @@ type Controller interface {
 	// SetProberDrained moves all peers away from a prober, or allows them back.
 	SetProberDrained(ctx context.Context, name string, drained bool) error
 	GetCluster(ctx context.Context) (Cluster, error)
+	// CheckReady returns an error while this coordinator is elected but repeatedly fails to lead.
+	CheckReady() error
 }
 
 // SweepRequest overrides the coordinator's settings for one sweep.
@@ -56,6 +60,14 @@ type Cluster struct {
 	Term    uint64   `json:"term"`
 	Probers []Prober `json:"probers"`
 	Budget  Budget   `json:"budget"`
+	// Coordinators includes the leader.
+	Coordinators []membership.Member `json:"coordinators"`
+	// NextSweepAt is zero if no sweep is scheduled.
+	NextSweepAt time.Time `json:"next_sweep_at,omitzero"`
+	// SchedulePaused is true from a restore until a client requests a sweep.
+	SchedulePaused bool `json:"schedule_paused"`
+	// DialErrors counts the probers' missing peer connections by cause.
+	DialErrors map[string]int `json:"dial_errors,omitempty"`
 	// Sweep is nil unless a sweep is running.
 	Sweep *Sweep `json:"sweep,omitempty"`
 }

@@ -79,3 +79,5 @@ func (c *controller) GetCluster(ctx context.Context) (status.Cluster, error) {
 	}
 	return status.Cluster{Leader: "c0", Probers: []status.Prober{prober}, Sweep: c.findRunningSweep(ctx)}, nil
 }
+
+func (c *controller) CheckReady() error { return nil }
