@@ -491,6 +491,7 @@ components:
         provenance: {$ref: "#/components/schemas/Provenance"}
         peer_count: {type: integer}
         link_count: {type: integer}
+        mapped_peer_count: {type: integer, description: "The measured and partial peers. peer_count also counts aliases and unknown entries."}
         size: {type: integer, description: Bytes in the JSON document.}
         sha256: {type: string, description: Checksum of the JSON document.}
         withdrawal: {type: object, properties: {reason: {type: string}, at: {$ref: "#/components/schemas/Time"}}}
