@@ -32,7 +32,7 @@ type announceCalculator struct {
 
 func newAnnounceCalculator(fit *offsetFit) announceCalculator {
 	// The absolute difference of two exponential variables has their distribution.
-	_, residuals := fit.pairSamples()
+	residuals := listAbsoluteResiduals(fit.selectPairs())
 	c := announceCalculator{offsetFit: fit, medianProcessing: computeQuantile(residuals, 0.5), maxProcessing: math.Inf(1)}
 	if count := float64(len(residuals)); count > 0 {
 		c.maxProcessing = commonProcessingTime + c.medianProcessing + computeQuantile(residuals, tailFraction)*(1+smallSampleCount/count)

@@ -28,7 +28,7 @@ func TestAnnounceBoundsIncludeProcessingTime(t *testing.T) {
 		model.announcedShare = 0.7
 		sweep := generateSweep(model, 1)
 		addProcessingTimes(sweep.results, mean)
-		actual := sweep.measureAccuracy(sweep.buildEstimator().Estimate(sweep.links))
+		actual := sweep.measureAccuracy(sweep.estimateDelays(t))
 		t.Logf("mean processing time %g ms: %+v", mean, actual)
 		assert.GreaterOrEqual(t, actual.coverage, 0.95)
 		assert.LessOrEqual(t, actual.medianHalfWidth, 60+3*mean)

@@ -2,14 +2,16 @@ package delay
 
 import (
 	"slices"
-	"sort"
 
 	"gossipmap/internal/platform/parallel"
 )
 
-// phaseCount is the number of equal groups into which the sources of a batch are
+// phaseCount is the number of equal groups into which the peers of a batch are
 // divided by the time of their echo.
 const phaseCount = 8
+
+// phaseSampleCount bounds the number of echoes that give the boundaries of the phases.
+const phaseSampleCount = 256
 
 const (
 	// priorResidualCount is the number of zero residuals that each phase starts with.
@@ -26,37 +28,43 @@ const (
 // size of the residuals understates the error. But the error also depends on the
 // source's phase in the release, and a link's delay does not. estimateBacklog fits
 // one error per phase to the residuals, and returns the range of those errors.
-func estimateBacklog(fit *offsetFit, pairs []samplePair, noise *noiseModel) float64 {
-	sourceTimes := make([][]float64, fit.batchCount)
-	for _, link := range fit.links {
-		for index := range link.samples {
-			timing := &link.samples[index]
-			sourceTimes[timing.batchOrdinal] = append(sourceTimes[timing.batchOrdinal], timing.sourceTime)
-		}
-	}
-	parallel.ProcessIndexes(len(sourceTimes), func(index int) { slices.Sort(sourceTimes[index]) })
-	findPhase := func(timing *sample) int32 {
-		times := sourceTimes[timing.batchOrdinal]
-		return int32(sort.SearchFloat64s(times, timing.sourceTime) * phaseCount / len(times))
-	}
-	pairTerms := make([][2]term, len(pairs))
-	parallel.ProcessRanges(len(pairs), linksPerTask, func(start, end int) {
-		for index := start; index < end; index++ {
-			pairTerms[index] = [2]term{{findPhase(pairs[index].first), 1}, {findPhase(pairs[index].second), -1}}
+func estimateBacklog(fit *offsetFit, pairs []samplePair, noise *noiseModel) (float64, error) {
+	phases := make([][]uint8, len(fit.batches))
+	parallel.ProcessIndexes(len(phases), func(batch int) { phases[batch] = listPhases(fit, int32(batch)) })
+	getPhase := func(timing *sample) int32 { return int32(phases[timing.batch][timing.source.echo]) }
+	system := newLinearSystem(phaseCount, phaseCount, len(pairs))
+	limit := maxResidualPerMargin * noise.marginPerLevel
+	system.replaceEquations(func(block *equationBlock) {
+		start, end := block.selectRange(len(pairs))
+		for _, pair := range pairs[start:end] {
+			residual, level := min(max(pair.computeResidual(), -limit), limit), noise.computePairLevel(pair)
+			block.addEquation([]term{{getPhase(pair.first), 1}, {getPhase(pair.second), -1}}, residual, 1/(level*level))
 		}
 	})
-	system := linearSystem{parameterCount: phaseCount, denseCount: phaseCount}
-	for phase := range int32(phaseCount) {
-		system.addEquation([]term{{phase, 1}}, 0, priorResidualCount)
+	system.addZeroPriors(priorResidualCount)
+	phaseErrors, err := system.solveTargets()
+	if err != nil {
+		return 0, err
 	}
-	system.reserveEquations(len(pairs), 2)
-	limit := maxResidualPerMargin * noise.marginPerLevel
-	for index, pair := range pairs {
-		residual := min(max(pair.computeResidual(), -limit), limit)
-		level := noise.computeLevel(fit.links[pair.link], pair.first, pair.second)
-		system.addEquation(pairTerms[index][:], residual, 1/(level*level))
+	return slices.Max(phaseErrors) - slices.Min(phaseErrors), nil
+}
+
+// listPhases returns the phase of each peer that relayed the release of batch.
+func listPhases(fit *offsetFit, batch int32) []uint8 {
+	readings := fit.batches[batch]
+	var boundaries []float64
+	for peer := int32(0); peer < readings.peerCount; peer += 1 + readings.peerCount/phaseSampleCount {
+		if readings.echoes[peer][0].exists() {
+			boundaries = append(boundaries, fit.computeRelayTime(batch, peer, 0))
+		}
 	}
-	system.buildPreconditioner()
-	phaseErrors := system.solveTargets()
-	return slices.Max(phaseErrors) - slices.Min(phaseErrors)
+	slices.Sort(boundaries)
+	phases := make([]uint8, readings.peerCount)
+	for peer := range readings.peerCount {
+		if readings.echoes[peer][0].exists() {
+			rank, _ := slices.BinarySearch(boundaries, fit.computeRelayTime(batch, peer, 0))
+			phases[peer] = uint8(rank * phaseCount / (len(boundaries) + 1))
+		}
+	}
+	return phases
 }

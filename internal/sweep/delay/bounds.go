@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"gossipmap/internal/platform/parallel"
 	"gossipmap/snapshot"
 )
 
@@ -14,20 +13,17 @@ import (
 // share the errors of the clocks, and one error beyond the margin makes many links miss.
 const offsetMarginPerDeviation = 2.9
 
-// Jitter is skewed: it can lengthen a transit by much more than its mean. These factors
-// apply to its standard deviation.
 const (
-	lowerMarginPerDeviation = 2.6
-	upperMarginPerDeviation = 2.1
-)
-
-const (
-	// lagMarginFactor allows for the tail of the lag beyond maxMarginPerQuartile.
-	lagMarginFactor = 1.1
+	// deviationPerLagMargin converts the margin of two samples to the deviation of one. It
+	// includes 10% for the tail of the lag beyond maxMarginPerQuartile.
+	deviationPerLagMargin = 0.64
 	// jitterErrorPerLagMargin raises the upper bound, by at most the jitter. Lag inflates
 	// the measured jitter, and subtracting that jitter then makes estimates too low.
 	jitterErrorPerLagMargin = 0.4
 )
+
+// widthPerPositiveThreshold makes the threshold of mapToPositive about one standard deviation.
+const widthPerPositiveThreshold = 5
 
 // A growing queue can lengthen a transit without limit, but a draining queue can
 // shorten it at most to 0. journal/delay-bounds.md has the calibration.
@@ -35,10 +31,6 @@ const (
 	lowerMarginPerBacklog = 2.5
 	upperMarginPerBacklog = 0.5
 )
-
-// biasPerJitter is the share of the mean jitter that is subtracted. Jitter is skewed:
-// 1 gives a mean error of 0, and 0.9 a median error of 0.
-const biasPerJitter = 0.95
 
 // boundsCalculator converts the samples of a link to a delay with bounds.
 type boundsCalculator struct {
@@ -48,91 +40,37 @@ type boundsCalculator struct {
 	sizeFactor float64
 }
 
-// computeDelays returns the delay of each link of fit. A link without samples
-// gets the median estimate of the other links, and the bounds 0 and maxLinkDelay.
-func computeDelays(fit *offsetFit, maxLinkDelay float64) []snapshot.Delay {
-	computeDelay := selectCalculator(fit)
-	delays := make([]snapshot.Delay, len(fit.links))
-	parallel.ProcessRanges(len(fit.links), linksPerTask, func(start, end int) {
-		for index := start; index < end; index++ {
-			if link := fit.links[index]; len(link.samples) > 0 {
-				delays[index] = computeDelay(link)
-			}
-		}
-	})
-	estimates := make([]float64, 0, len(fit.links))
-	for index, link := range fit.links {
-		if len(link.samples) > 0 {
-			estimates = append(estimates, delays[index].Estimate)
-		}
+// computeDelay requires a link with at least one sample. Without a direct one, the
+// shortest transit gives the estimate and the upper bound.
+func (c boundsCalculator) computeDelay(link *linkSamples) snapshot.Delay {
+	if direct := c.relay.appendDirect(make([]*sample, 0, 8), *link); len(direct) > 0 {
+		return c.combineSamples(link, direct)
 	}
-	unmeasured := newDelay(0, computeQuantile(estimates, 0.5), maxLinkDelay)
-	for index, link := range fit.links {
-		if len(link.samples) == 0 {
-			delays[index] = unmeasured
-		}
-	}
-	return delays
+	shortest := slices.MinFunc(link.samples, func(a, b sample) int { return cmp.Compare(a.transit, b.transit) })
+	delay := c.combineSamples(link, []*sample{&shortest})
+	delay.Lower = 0
+	return delay
 }
 
-// selectCalculator returns the function that computes the delay of a link with samples.
-// That function is safe for concurrent use.
-func selectCalculator(fit *offsetFit) func(linkSamples) snapshot.Delay {
-	if fit.relay.hasAnnouncements() {
-		return newAnnounceCalculator(fit).computeDelay
+// combineSamples widens the posterior of samples by the errors that they share.
+func (c boundsCalculator) combineSamples(link *linkSamples, samples []*sample) snapshot.Delay {
+	values, minLevel := make([]noisyValue, 0, 8), math.Inf(1)
+	for _, timing := range samples {
+		level := c.noise.computeLevel(link, timing)
+		// Lag has a heavier tail than jitter, so sizeFactor applies to it a second time.
+		lagDeviation := deviationPerLagMargin * c.sizeFactor * c.noise.computeLagMargin(level)
+		deviation := math.Sqrt(c.jitter*c.jitter*timing.getJitterVariance() + lagDeviation*lagDeviation)
+		values, minLevel = append(values, noisyValue{timing.transit - c.jitter, deviation}), min(minLevel, level)
 	}
-	pairs, absoluteResiduals := fit.pairSamples()
-	noise := newNoiseModel(fit, pairs, absoluteResiduals)
-	calculator := boundsCalculator{fit, noise, estimateBacklog(fit, pairs, noise), computeSizeFactor(len(fit.links))}
-	return func(link linkSamples) snapshot.Delay {
-		if direct := fit.relay.appendDirect(make([]*sample, 0, len(link.samples)), link); len(direct) > 0 {
-			return calculator.computeDirectDelay(link, direct)
-		}
-		return calculator.computeIndirectDelay(link)
-	}
-}
-
-// computeDirectDelay estimates the delay as the winsorized mean of the direct samples.
-func (c boundsCalculator) computeDirectDelay(link linkSamples, direct []*sample) snapshot.Delay {
-	slices.SortStableFunc(direct, func(a, b *sample) int { return cmp.Compare(a.transit, b.transit) })
-	lowMedian, highMedian := direct[(len(direct)-1)/2].transit, direct[len(direct)/2].transit
-	lowerMargin, upperMargin := c.computeMargins(link, direct)
-	width := lowerMargin + upperMargin
-	mean := 0.0
-	for _, timing := range direct {
-		mean += min(max(timing.transit, lowMedian-width), highMedian+width) / float64(len(direct))
-	}
-	// If two samples disagree, either one can be the outlier.
-	lowerMargin = max(lowerMargin, mean-lowMedian+lowerMargin/2)
-	upperMargin = max(upperMargin, highMedian-mean+upperMargin/2)
-	backlog := c.backlog * c.noise.computeLevel(link, direct[0], direct[len(direct)-1])
-	// Jitter on the link adds to every sample, so residuals do not show it. A late echo
-	// of the source can make the mean negative, and the upper margin then starts at 0.
-	estimate := max(0, mean-biasPerJitter*c.jitter)
+	lower, mean, upper := summarizePosterior(values)
+	estimate := mapToPositive(mean, (upper-lower)/widthPerPositiveThreshold)
+	offsetMargin, backlog := offsetMarginPerDeviation*c.computeOffsetDeviation(samples), c.backlog*minLevel
+	// In a small map, the residuals can understate the lag by chance.
+	jitterError := min(jitterErrorPerLagMargin*c.noise.computeLagMargin(minLevel)+(c.sizeFactor-1)*c.jitter, c.jitter)
+	lowerMargin := c.sizeFactor * math.Hypot(estimate-lower, offsetMargin)
+	upperMargin := c.sizeFactor * (math.Hypot(upper-mean, offsetMargin) + jitterError)
 	return newDelay(estimate-math.Hypot(lowerMargin, lowerMarginPerBacklog*backlog), estimate,
 		estimate+math.Hypot(upperMargin, upperMarginPerBacklog*backlog))
-}
-
-// computeIndirectDelay bounds the delay of a link without direct samples from
-// its shortest transit.
-func (c boundsCalculator) computeIndirectDelay(link linkSamples) snapshot.Delay {
-	shortest := slices.MinFunc(link.samples, func(a, b sample) int { return cmp.Compare(a.transit, b.transit) })
-	_, upperMargin := c.computeMargins(link, []*sample{&shortest})
-	return newDelay(0, shortest.transit, max(0, shortest.transit)+upperMargin)
-}
-
-// computeMargins combines the jitter, the lag and the offset error of the mean of samples.
-func (c boundsCalculator) computeMargins(link linkSamples, samples []*sample) (lower, upper float64) {
-	// Lag has a heavier tail than jitter, so sizeFactor applies to it a second time.
-	lagMargin := lagMarginFactor * c.sizeFactor * c.noise.computeLagMargin(link, samples)
-	if len(samples) == 1 {
-		lagMargin *= 2 // no second sample halves an outlier
-	}
-	symmetric := math.Hypot(lagMargin, offsetMarginPerDeviation*c.computeOffsetDeviation(samples))
-	jitterDeviation := c.jitter * computeDeviationPerJitter(samples)
-	lower = c.sizeFactor * math.Hypot(symmetric, lowerMarginPerDeviation*jitterDeviation)
-	upper = c.sizeFactor * math.Hypot(symmetric, upperMarginPerDeviation*jitterDeviation)
-	return lower, upper + min(jitterErrorPerLagMargin*lagMargin, c.jitter)
 }
 
 // newDelay rounds to microseconds and enforces 0 <= lower <= estimate <= upper.

@@ -24,7 +24,7 @@ func TestSmallMapsReachRequiredCoverage(t *testing.T) {
 			var failedSeeds []uint64
 			for seed := range uint64(100) {
 				sweep := generateSweep(model, seed)
-				if sweep.measureAccuracy(sweep.buildEstimator().Estimate(sweep.links)).coverage < 0.95 {
+				if sweep.measureAccuracy(sweep.estimateDelays(t)).coverage < 0.95 {
 					failedSeeds = append(failedSeeds, seed)
 				}
 			}
@@ -46,7 +46,7 @@ func TestJitterIsUnbiasedWithFewConnections(t *testing.T) {
 func TestProofsOfOneFrameAreOneSample(t *testing.T) {
 	const layerOffset = 6 // generateSweep uses the layers below it
 	sweep := generateSweep(newSparseModel(), 1)
-	expected := sweep.buildEstimator().Estimate(sweep.links)
+	expected := sweep.estimateDelays(t)
 	for _, result := range sweep.results {
 		for _, observation := range result.Observations {
 			for _, hit := range slices.Clone(observation.Hits) {
@@ -60,10 +60,10 @@ func TestProofsOfOneFrameAreOneSample(t *testing.T) {
 		repeated.Layer += layerOffset
 		sweep.links[index] = append(transits, repeated)
 	}
-	require.Equal(t, expected, sweep.buildEstimator().Estimate(sweep.links))
+	require.Equal(t, expected, sweep.estimateDelays(t))
 }
 
-func TestNegativeTransitsKeepAnUpperMargin(t *testing.T) {
+func TestNegativeTransitsGiveWideBoundsAndAPositiveEstimate(t *testing.T) {
 	sweep := generateSweep(newSweepModel(), 1)
 	for _, transit := range sweep.links[0] {
 		for _, observation := range sweep.results[transit.Batch].Observations {
@@ -74,7 +74,8 @@ func TestNegativeTransitsKeepAnUpperMargin(t *testing.T) {
 			}
 		}
 	}
-	delay := sweep.buildEstimator().Estimate(sweep.links)[0]
+	delay := sweep.estimateDelays(t)[0]
 	assert.Zero(t, delay.Lower)
-	assert.Greater(t, delay.Upper, sweep.jitter)
+	assert.Greater(t, delay.Estimate, sweep.jitter)
+	assert.Greater(t, delay.Upper, sweep.delays[0])
 }

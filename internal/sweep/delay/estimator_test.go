@@ -8,13 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/measurement"
-	"gossipmap/snapshot"
 )
 
-func TestLinkWithoutReadingsGetsWidestBounds(t *testing.T) {
+func TestLinkWithoutReadingsGetsNoEstimate(t *testing.T) {
 	estimator := NewEstimator(measurement.Settings{MaxLinkDelay: 3 * time.Second})
-	require.Empty(t, estimator.Estimate(nil))
-	require.Equal(t, []snapshot.Delay{{Upper: 3000}}, estimator.Estimate([][]Transit{{{Batch: 7, Source: 1, Sink: 2}}}))
+	require.Empty(t, estimateDelays(t, estimator, nil))
+	result, err := estimator.EstimateLinks([][]Transit{{{Batch: 7, Source: 1, Sink: 2}}}, time.Time{})
+	require.NoError(t, err)
+	require.Equal(t, []Link{{Status: StatusUnmeasured}}, result.Links)
 }
 
 func TestAccuracy(t *testing.T) {
@@ -56,7 +57,7 @@ func TestAccuracy(t *testing.T) {
 			testCase.configure(&model)
 			for seed := range uint64(3) {
 				sweep := generateSweep(model, seed)
-				delays := sweep.buildEstimator().Estimate(sweep.links)
+				delays := sweep.estimateDelays(t)
 				for _, delay := range delays {
 					require.True(t, 0 <= delay.Lower && delay.Lower <= delay.Estimate && delay.Estimate <= delay.Upper, "%+v", delay)
 				}
@@ -77,7 +78,7 @@ func TestEstimatesAreUnbiased(t *testing.T) {
 	model.batchCount = 20
 	sweep := generateSweep(model, 1)
 	signedErrors := make([]float64, model.linkCount)
-	for index, delay := range sweep.buildEstimator().Estimate(sweep.links) {
+	for index, delay := range sweep.estimateDelays(t) {
 		signedErrors[index] = delay.Estimate - sweep.delays[index]
 	}
 	assert.InDelta(t, 0, computeQuantile(signedErrors, 0.5), 0.1)
@@ -86,9 +87,9 @@ func TestEstimatesAreUnbiased(t *testing.T) {
 func TestEstimateIsDeterministic(t *testing.T) {
 	sweep := generateSweep(newSweepModel(), 1)
 	estimator := sweep.buildEstimator()
-	expected := estimator.Estimate(sweep.links)
-	require.Equal(t, expected, estimator.Estimate(sweep.links))
-	require.Equal(t, expected, sweep.buildEstimator().Estimate(sweep.links))
+	expected := estimateDelays(t, estimator, sweep.links)
+	require.Equal(t, expected, estimateDelays(t, estimator, sweep.links))
+	require.Equal(t, expected, sweep.estimateDelays(t))
 }
 
 func TestUnconfirmedSourceGivesOnlyAnUpperBound(t *testing.T) {
@@ -96,20 +97,20 @@ func TestUnconfirmedSourceGivesOnlyAnUpperBound(t *testing.T) {
 	for _, transit := range sweep.links[0] {
 		sweep.results[transit.Batch].Batch.Unconfirmed = []measurement.PeerIndex{transit.Source}
 	}
-	delay := sweep.buildEstimator().Estimate(sweep.links)[0]
+	delay := sweep.estimateDelays(t)[0]
 	assert.Zero(t, delay.Lower)
 	assert.InDelta(t, sweep.delays[0]+10, delay.Upper, 10)
 }
 
 func TestPeerIndexesOutsideTheBatchAreIgnored(t *testing.T) {
 	sweep := generateSweep(newSweepModel(), 1)
-	expected := sweep.buildEstimator().Estimate(sweep.links)
+	expected := sweep.estimateDelays(t)
 	observation := sweep.results[0].Observations[0]
 	for _, peer := range []measurement.PeerIndex{-1, 1 << 30} {
 		observation.Peers = append(observation.Peers, measurement.PeerRecord{Peer: peer, EchoAt: 1, RoundTrip: 1})
 		observation.Hits = append(observation.Hits, measurement.Hit{Peer: peer}, measurement.Hit{Source: peer})
 	}
-	require.Equal(t, expected, sweep.buildEstimator().Estimate(sweep.links))
+	require.Equal(t, expected, sweep.estimateDelays(t))
 }
 
 func BenchmarkFullSize(b *testing.B) {
@@ -125,7 +126,7 @@ func BenchmarkFullSize(b *testing.B) {
 	b.Run("Estimate", func(b *testing.B) {
 		estimator := sweep.buildEstimator()
 		for b.Loop() {
-			b.ReportMetric(sweep.measureAccuracy(estimator.Estimate(sweep.links)).coverage, "coverage")
+			b.ReportMetric(sweep.measureAccuracy(estimateDelays(b, estimator, sweep.links)).coverage, "coverage")
 		}
 	})
 }

@@ -1,6 +1,8 @@
 package delay
 
 import (
+	"cmp"
+	"iter"
 	"math"
 	"slices"
 
@@ -16,9 +18,6 @@ const (
 	// divided by the link count, within these limits. A draw costs one solution of the system.
 	minErrorDrawCount, maxErrorDrawCount = 8, 128
 	errorDrawBudget                      = 100_000
-	// echoPeriodCount is the number of periods of a sweep in which the echoes of one
-	// pair of connections are averaged. Two or more reveal clock drift.
-	echoPeriodCount = 2
 	// minJitter, in ms, keeps weights finite on input without noise.
 	minJitter = 0.01
 	// maxLeverage keeps margins finite if the fit leaves no residual.
@@ -28,78 +27,70 @@ const (
 // offsetFit fits an offsetModel to two kinds of equation: both readings of an
 // echo have the same relay time, and two samples of a link have the same transit.
 type offsetFit struct {
-	sampleSet
+	links   []linkSamples
+	batches []*batchReadings
+	// waits holds the queue wait of each reading, by batch and echo. It is nil without queues.
+	waits  [][][2]float32
 	model  *offsetModel
 	relay  relayModel
 	jitter float64
-	system linearSystem
-	// firstLinkEquation is the index in system.equations at which the link equations start.
-	firstLinkEquation int
-	// pairedEchoes lists the echoes with two readings.
-	pairedEchoes   []pairedEcho
-	echoGroupCount int
+	system *linearSystem
 	// errorDraws holds random draws from the error distribution of model.parameters.
 	errorDraws [][]float64
 }
 
-// pairedEcho assigns an echo to the group with the same connections and period.
-type pairedEcho struct {
-	*echo
-	group int32
-}
-
 // fitOffsets fits the offsets and sets sample.transit in all samples.
-func fitOffsets(source *registry, samples sampleSet, relay relayModel, jitter float64) *offsetFit {
-	model := newOffsetModel(source)
+func (e *Estimator) fitOffsets(links []linkSamples) (*offsetFit, error) {
+	model := newOffsetModel(&e.registry)
 	fit := &offsetFit{
-		sampleSet: samples, model: model, relay: relay, jitter: max(jitter, minJitter),
-		system: linearSystem{parameterCount: len(model.parameters), denseCount: model.knotCount},
+		links: links, batches: e.batches, model: model, relay: getRelayModel(e.settings.RelayModel),
+		jitter: max(e.estimateJitter(), minJitter), system: newLinearSystem(len(model.parameters), model.knotCount, len(links)),
 	}
-	fit.groupEchoes()
 	fit.alignSamples()
 	for range fitRoundCount {
-		fit.system.clearEquations()
-		model.addPriors(&fit.system, fit.jitter)
-		fit.addEchoEquations()
-		fit.addLinkEquations()
-		fit.system.buildPreconditioner()
-		floats.Add(model.parameters, fit.system.solveTargets())
-		fit.alignSamples()
+		if err := fit.refineOffsets(); err != nil {
+			return nil, err
+		}
 	}
-	fit.errorDraws = make([][]float64, min(max(errorDrawBudget/max(1, len(fit.links)), minErrorDrawCount), maxErrorDrawCount))
-	parallel.ProcessIndexes(len(fit.errorDraws), func(index int) { fit.errorDraws[index] = fit.system.solveNoise(uint64(index)) })
-	return fit
+	fit.errorDraws = make([][]float64, min(max(errorDrawBudget/max(1, len(links)), minErrorDrawCount), maxErrorDrawCount))
+	failures := make([]error, len(fit.errorDraws))
+	parallel.ProcessIndexes(len(fit.errorDraws), func(index int) { fit.errorDraws[index], failures[index] = fit.system.solveNoise(uint64(index)) })
+	return fit, cmp.Or(failures...)
 }
 
-func (f *offsetFit) groupEchoes() {
-	type groupEntry struct{ connection, period, group int32 }
-	groups := make([][]groupEntry, len(f.model.registry.connections)) // by the lower connection index
-	f.pairedEchoes = make([]pairedEcho, 0, 2*f.countSamples())
-	addEcho := func(readings *echo, period int32) {
-		if !readings.hasTwoReadings() {
-			return
-		}
-		lower, higher := readings.connections[0], readings.connections[1]
-		index := slices.IndexFunc(groups[lower], func(entry groupEntry) bool {
-			return entry.connection == higher && entry.period == period
-		})
-		if index < 0 {
-			index = len(groups[lower])
-			groups[lower] = append(groups[lower], groupEntry{higher, period, int32(f.echoGroupCount)})
-			f.echoGroupCount++
-		}
-		f.pairedEchoes = append(f.pairedEchoes, pairedEcho{readings, groups[lower][index].group})
+// refineOffsets runs one round of the fit.
+func (f *offsetFit) refineOffsets() error {
+	gaps, gapChanges := f.sampleEchoGaps()
+	f.limitJitter(gapChanges)
+	echoDeviation := max(estimateDeviation(gaps), math.Sqrt2*f.jitter)
+	linkDeviation := f.estimateLinkDeviation()
+	f.system.replaceEquations(func(block *equationBlock) {
+		f.addEchoEquations(block, echoDeviation)
+		f.addLinkEquations(block, linkDeviation)
+	})
+	f.model.addPriors(&f.system.blocks[0], f.jitter)
+	corrections, err := f.system.solveTargets()
+	if err != nil {
+		return err
 	}
-	for _, link := range f.links {
-		for index := range link.samples {
-			timing := &link.samples[index]
-			period := timing.batchOrdinal * echoPeriodCount / int32(f.batchCount)
-			addEcho(&timing.sink, period)
-			if !timing.sharesSourceEcho {
-				addEcho(&timing.source, period)
-			}
-		}
+	floats.Add(f.model.parameters, corrections)
+	f.alignSamples()
+	return nil
+}
+
+// getClockTime returns the time of a reading of batch on its prober's clock.
+func (f *offsetFit) getClockTime(batch int32, timed reading) float64 {
+	return f.batches[batch].epochs[f.model.registry.connections[timed.getConnection()].clock] + float64(timed.at)/1000
+}
+
+// computeRelayTime returns the time of a relay according to one reading of its echo.
+func (f *offsetFit) computeRelayTime(batch, echoIndex int32, readingIndex uint8) float64 {
+	timed := f.batches[batch].echoes[echoIndex][readingIndex]
+	relayTime := f.model.convertClockTime(timed.getConnection(), f.getClockTime(batch, timed)) - f.model.getLeg(timed.getConnection())
+	if f.waits != nil {
+		relayTime -= float64(f.waits[batch][echoIndex][readingIndex])
 	}
+	return relayTime
 }
 
 // alignSamples computes all transits under the current model.
@@ -108,120 +99,105 @@ func (f *offsetFit) alignSamples() {
 		for _, link := range f.links[start:end] {
 			for index := range link.samples {
 				timing := &link.samples[index]
-				timing.sourceTime = f.alignEcho(&timing.source)
-				timing.transit = f.alignEcho(&timing.sink) - timing.sourceTime
+				timing.transit = f.alignEnd(timing.batch, &timing.sink) - f.alignEnd(timing.batch, &timing.source)
 			}
 		}
 	})
 }
 
-// alignEcho estimates the time of a relay. Noise only adds, so it uses the reading
-// with the earlier time, and moves that reading to element 0.
-func (f *offsetFit) alignEcho(readings *echo) float64 {
-	first := f.model.computeRelayTime(readings.connections[0], readings.times[0])
-	if !readings.hasTwoReadings() {
+// alignEnd estimates the time of a relay. Noise only adds, so it selects the reading with the earlier time.
+func (f *offsetFit) alignEnd(batch int32, end *sampleEnd) float64 {
+	first := f.computeRelayTime(batch, end.echo, 0)
+	if !end.hasTwoReadings {
 		return first - f.jitter
 	}
-	second := f.model.computeRelayTime(readings.connections[1], readings.times[1])
-	if second < first {
-		slices.Reverse(readings.connections[:])
-		slices.Reverse(readings.times[:])
+	second := f.computeRelayTime(batch, end.echo, 1)
+	if end.reading = 0; second < first {
+		end.reading = 1
 	}
-	readings.spread = math.Abs(second - first)
 	return min(first, second) - f.jitter/2 // the mean of the smaller of two jitters
 }
 
-// addEchoEquations adds one equation for the weighted mean of each echo group.
-func (f *offsetFit) addEchoEquations() {
-	type weightedSum struct {
-		echo
-		residual, weight float64
-	}
-	spreads := make([]float64, len(f.pairedEchoes))
-	for index, paired := range f.pairedEchoes {
-		spreads[index] = paired.spread
-	}
-	deviation := max(estimateDeviation(spreads), math.Sqrt2*f.jitter)
-	sums := make([]weightedSum, f.echoGroupCount)
-	for _, paired := range f.pairedEchoes {
-		lower, residual := 0, paired.spread
-		if paired.connections[0] > paired.connections[1] {
-			lower, residual = 1, -residual
-		}
-		sum, weight := &sums[paired.group], computeRobustWeight(residual, deviation)
-		sum.connections = [2]int32{paired.connections[lower], paired.connections[1-lower]}
-		sum.times[0] += weight * paired.times[lower]
-		sum.times[1] += weight * paired.times[1-lower]
-		sum.residual += weight * residual
-		sum.weight += weight
-	}
-	f.system.reserveEquations(len(sums), 2*offsetTermCount)
-	var terms []term
-	for _, sum := range sums {
-		terms = f.model.appendOffsetTerms(terms[:0], sum.connections[0], sum.times[0]/sum.weight, -1)
-		terms = f.model.appendOffsetTerms(terms, sum.connections[1], sum.times[1]/sum.weight, 1)
-		f.system.addEquation(terms, sum.residual/sum.weight, sum.weight)
-	}
+func (f *offsetFit) getSelectedReading(batch int32, end sampleEnd) reading {
+	return f.batches[batch].echoes[end.echo][end.reading]
 }
 
-// samplePair is two direct samples of the link with index link.
-type samplePair struct {
-	link          int
-	first, second *sample
+// appendSampleTerms appends the sink's offset minus the source's, multiplied by sign.
+func (f *offsetFit) appendSampleTerms(terms []term, timing *sample, sign float32) []term {
+	sink, source := f.getSelectedReading(timing.batch, timing.sink), f.getSelectedReading(timing.batch, timing.source)
+	terms = f.model.appendOffsetTerms(terms, sink.getConnection(), f.getClockTime(timing.batch, sink), sign)
+	return f.model.appendOffsetTerms(terms, source.getConnection(), f.getClockTime(timing.batch, source), -sign)
 }
 
-func (p samplePair) computeResidual() float64 { return p.first.transit - p.second.transit }
-
-// pairSamples returns all pairs of consecutive direct samples, and their absolute residuals.
-func (f *offsetFit) pairSamples() (pairs []samplePair, absoluteResiduals []float64) {
-	pairCount := max(0, f.countSamples()-len(f.links))
-	pairs, absoluteResiduals = make([]samplePair, 0, pairCount), make([]float64, 0, pairCount)
-	var direct []*sample
-	for linkIndex, link := range f.links {
-		direct = f.relay.appendDirect(direct[:0], link)
-		for index := range len(direct) - 1 {
-			pair := samplePair{linkIndex, direct[index], direct[index+1]}
-			pairs, absoluteResiduals = append(pairs, pair), append(absoluteResiduals, math.Abs(pair.computeResidual()))
+// iteratePairs yields the pairs of consecutive direct samples of every step-th element of links.
+func (f *offsetFit) iteratePairs(links []linkSamples, step int) iter.Seq[samplePair] {
+	return func(yield func(samplePair) bool) {
+		var direct []*sample
+		for linkIndex := 0; linkIndex < len(links); linkIndex += step {
+			direct = f.relay.appendDirect(direct[:0], links[linkIndex])
+			for index := range len(direct) - 1 {
+				if !yield(samplePair{&links[linkIndex], direct[index], direct[index+1]}) {
+					return
+				}
+			}
 		}
 	}
-	return pairs, absoluteResiduals
 }
 
-func (f *offsetFit) addLinkEquations() {
-	pairs, absoluteResiduals := f.pairSamples()
-	deviation := estimateDeviation(absoluteResiduals)
-	f.firstLinkEquation = len(f.system.equations)
-	f.system.reserveEquations(len(pairs), 4*offsetTermCount)
+// selectPairs returns the pairs of enough links for a quantile or a mean.
+func (f *offsetFit) selectPairs() []samplePair {
+	return slices.Collect(f.iteratePairs(f.links, 1+len(f.links)/maxQuantileSampleCount))
+}
+
+func listAbsoluteResiduals(pairs []samplePair) []float64 {
+	residuals := make([]float64, len(pairs))
+	for index, pair := range pairs {
+		residuals[index] = math.Abs(pair.computeResidual())
+	}
+	return residuals
+}
+
+// estimateLinkDeviation returns the standard deviation of the difference between two samples of a link.
+func (f *offsetFit) estimateLinkDeviation() float64 {
+	return estimateDeviation(listAbsoluteResiduals(f.selectPairs()))
+}
+
+func (f *offsetFit) addLinkEquations(block *equationBlock, deviation float64) {
+	start, end := block.selectRange(len(f.links))
 	var terms []term
-	for _, pair := range pairs {
-		terms = f.model.appendSampleTerms(terms[:0], pair.first, 1)
-		terms = f.model.appendSampleTerms(terms, pair.second, -1)
+	for pair := range f.iteratePairs(f.links[start:end], 1) {
+		terms = f.appendSampleTerms(f.appendSampleTerms(terms[:0], pair.first, 1), pair.second, -1)
 		residual := pair.computeResidual()
-		// The difference of two samples has twice the deviation of their mean.
-		jitterDeviation := 2 * f.jitter * computeDeviationPerJitter([]*sample{pair.first, pair.second})
-		f.system.addEquation(terms, residual, computeRobustWeight(residual, max(deviation, jitterDeviation)))
+		jitterDeviation := f.jitter * math.Sqrt(pair.first.getJitterVariance()+pair.second.getJitterVariance())
+		block.addEquation(terms, residual, computeRobustWeight(residual, max(deviation, jitterDeviation)))
 	}
 }
 
 // computeOffsetDeviation returns the standard deviation that the error of the
 // fit contributes to the mean transit of samples.
 func (f *offsetFit) computeOffsetDeviation(samples []*sample) float64 {
-	terms := make([]term, 0, 12)
+	terms := make([]term, 0, 8*offsetTermCount)
 	for _, timing := range samples {
-		terms = f.model.appendSampleTerms(terms, timing, 1)
+		terms = mergeTerms(f.appendSampleTerms(terms, timing, 1))
 	}
 	return math.Sqrt(f.computeErrorVariance(terms)) / float64(len(samples))
+}
+
+// computePairVariance returns the variance that the error of the fit contributes to a residual.
+func (f *offsetFit) computePairVariance(pair samplePair) float64 {
+	terms := make([]term, 0, 4*offsetTermCount)
+	return f.computeErrorVariance(f.appendSampleTerms(f.appendSampleTerms(terms, pair.first, 1), pair.second, -1))
 }
 
 // computeLeverage returns the share of the variance of the link equations that the fit
 // absorbs, and that their residuals therefore lack. It grows as the mean degree falls.
 func (f *offsetFit) computeLeverage() float64 {
-	equations := f.system.equations[f.firstLinkEquation:]
-	sum := 0.0
-	for _, row := range equations {
-		sum += row.weight * f.computeErrorVariance(f.system.terms[row.start:row.end])
+	pairs, sum := f.selectPairs(), 0.0
+	deviation := max(f.estimateLinkDeviation(), f.jitter*math.Sqrt(2*minSampleVariance))
+	for _, pair := range pairs {
+		sum += computeRobustWeight(pair.computeResidual(), deviation) * f.computePairVariance(pair)
 	}
-	return min(sum/float64(max(1, len(equations))), maxLeverage)
+	return min(sum/float64(max(1, len(pairs))), maxLeverage)
 }
 
 // computeErrorVariance returns the variance of the fit's error in a linear function of the parameters.

@@ -10,6 +10,8 @@ const (
 	// quietBatchBias, divided by the square root of a batch's change count, is the amount by
 	// which sampling error lowers the logarithm of that quantile: 1.28 standard errors.
 	quietBatchBias = 1.8
+	// minGapChangeCount changes give the jitter with a standard error of 2%.
+	minGapChangeCount = 4000
 )
 
 // changeSummary describes, for one batch, the absolute differences between each
@@ -32,18 +34,25 @@ func (e *Estimator) estimateJitter() float64 {
 	return min(computeQuantile(corrected, quietBatchFraction), computeQuantile(medians, 0.5)) / medianChangePerJitter
 }
 
-// computeDeviationPerJitter returns the standard deviation of the mean transit of samples
-// under exponential jitter of mean 1, which applies to the link and to both echoes.
-func computeDeviationPerJitter(samples []*sample) float64 {
-	getEchoVariance := func(readings *echo) float64 {
-		if readings.hasTwoReadings() {
+// limitJitter lowers the jitter to what the changes of the echo gaps show, if they are enough.
+// Their noise is that of round trips, without a lag that is common to both readings.
+func (f *offsetFit) limitJitter(gapChanges []float64) {
+	if len(gapChanges) >= minGapChangeCount {
+		f.jitter = max(min(f.jitter, computeQuantile(gapChanges, 0.5)/medianChangePerJitter), minJitter)
+	}
+}
+
+// minSampleVariance is the result of getJitterVariance if both echoes have two readings.
+const minSampleVariance = 1.5
+
+// getJitterVariance returns the variance of the transit under exponential jitter of mean 1,
+// which applies to the link and to both echoes.
+func (s *sample) getJitterVariance() float64 {
+	getEndVariance := func(end sampleEnd) float64 {
+		if end.hasTwoReadings && end.isExact {
 			return 0.25 // the smaller of two jitters
 		}
 		return 1
 	}
-	variance := 0.0
-	for _, timing := range samples {
-		variance += 1 + getEchoVariance(&timing.source) + getEchoVariance(&timing.sink)
-	}
-	return math.Sqrt(variance) / float64(len(samples))
+	return 1 + getEndVariance(s.source) + getEndVariance(s.sink)
 }

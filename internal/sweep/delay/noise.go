@@ -19,35 +19,43 @@ const (
 	smallSampleCount = 20
 )
 
-// noiseModel predicts the noise in the mean of two samples of a link.
+// noiseModel predicts the noise of each sample.
 //
 // If two samples have independent, symmetric errors a and b, the error (a+b)/2 of
 // their mean has the distribution of (a-b)/2, which is observed. A quantile of
 // the residuals is therefore a margin with that coverage. Residuals are divided
-// by the noise level of their peers and observations first, so that the margin is
-// wide only where the noise is high. The level of an undisturbed link is 1.
+// by the noise level of their samples first, so that the margin is wide only where
+// the noise is high. The level of an undisturbed sample is 1.
 type noiseModel struct {
-	registry                      *registry
-	peerLevels, observationLevels []float64
-	marginPerLevel, jitterMargin  float64
+	fit *offsetFit
+	// levels is indexed by the results of listGroups.
+	levels         []float64
+	marginPerLevel float64
 }
 
-func newNoiseModel(fit *offsetFit, pairs []samplePair, residuals []float64) *noiseModel {
-	model := &noiseModel{registry: fit.model.registry, jitterMargin: marginPerJitter * fit.jitter}
-	byPeer, byObservation := make([][]float64, fit.peerCount), make([][]float64, fit.batchCount*len(model.registry.clocks))
-	for index, pair := range pairs {
-		for _, peer := range fit.links[pair.link].peers {
-			byPeer[peer] = append(byPeer[peer], residuals[index])
-		}
-		for _, observation := range model.listObservations(pair.first, pair.second) {
-			byObservation[observation] = append(byObservation[observation], residuals[index])
+// The groups of samples that share a noise level are these two, then one for each peer,
+// and then one for each observation.
+const (
+	exactGroup = iota
+	inexactGroup
+	firstPeerGroup
+)
+
+func newNoiseModel(fit *offsetFit, pairs []samplePair) *noiseModel {
+	model, registry := &noiseModel{fit: fit}, fit.model.registry
+	groups := make([][]float64, firstPeerGroup+len(registry.peerConnections)+len(fit.batches)*len(registry.clocks))
+	for _, pair := range pairs {
+		first, second := model.listGroups(pair.link, pair.first), model.listGroups(pair.link, pair.second)
+		residual := math.Abs(pair.computeResidual())
+		for _, group := range [...]int{max(first[0], second[0]), first[1], first[2], first[3], first[4], second[3], second[4]} {
+			groups[group] = append(groups[group], residual)
 		}
 	}
-	medianResidual := max(computeQuantile(residuals, 0.5), fit.jitter)
-	model.peerLevels, model.observationLevels = computeLevels(byPeer, medianResidual), computeLevels(byObservation, medianResidual)
-	scores := make([]float64, len(pairs))
-	for index, pair := range pairs {
-		scores[index] = residuals[index] / 2 / model.computeLevel(fit.links[pair.link], pair.first, pair.second)
+	selected := fit.selectPairs()
+	scores := listAbsoluteResiduals(selected)
+	model.levels = computeLevels(groups, max(computeQuantile(scores, 0.5), fit.jitter))
+	for index, pair := range selected {
+		scores[index] /= 2 * model.computePairLevel(pair)
 	}
 	model.marginPerLevel = min(computeQuantile(scores, targetCoverage), maxMarginPerQuartile*computeQuantile(scores, 0.75))
 	model.marginPerLevel *= (1 + smallSampleCount/float64(max(1, len(pairs)))) / math.Sqrt(1-fit.computeLeverage())
@@ -64,24 +72,32 @@ func computeLevels(groups [][]float64, medianResidual float64) []float64 {
 	return levels
 }
 
-// listObservations returns an index for the prober and batch of each reading that two samples use.
-func (m *noiseModel) listObservations(first, second *sample) [4]int {
-	getIndex := func(timing *sample, readings *echo) int {
-		return int(timing.batchOrdinal)*len(m.registry.clocks) + int(m.registry.connections[readings.connections[0]].clock)
+// listGroups returns the groups of a sample: its exactness, its two peers and its two observations.
+func (m *noiseModel) listGroups(link *linkSamples, timing *sample) [5]int {
+	registry, exactness := m.fit.model.registry, inexactGroup
+	if timing.isExact() {
+		exactness = exactGroup
 	}
-	return [4]int{getIndex(first, &first.source), getIndex(first, &first.sink), getIndex(second, &second.source), getIndex(second, &second.sink)}
+	firstObservation := firstPeerGroup + len(registry.peerConnections) + int(timing.batch)*len(registry.clocks)
+	getObservation := func(end sampleEnd) int {
+		return firstObservation + int(registry.connections[m.fit.getSelectedReading(timing.batch, end).getConnection()].clock)
+	}
+	return [5]int{exactness, firstPeerGroup + int(link.peers[0]), firstPeerGroup + int(link.peers[1]), getObservation(timing.source), getObservation(timing.sink)}
 }
 
-func (m *noiseModel) computeLevel(link linkSamples, first, second *sample) float64 {
-	level := max(m.peerLevels[link.peers[0]], m.peerLevels[link.peers[1]])
-	for _, observation := range m.listObservations(first, second) {
-		level = max(level, m.observationLevels[observation])
+func (m *noiseModel) computeLevel(link *linkSamples, timing *sample) (level float64) {
+	for _, group := range m.listGroups(link, timing) {
+		level = max(level, m.levels[group])
 	}
 	return level
 }
 
-// computeLagMargin returns the part of the margin for the mean of samples that jitter does not explain.
-func (m *noiseModel) computeLagMargin(link linkSamples, samples []*sample) float64 {
-	margin := m.marginPerLevel * m.computeLevel(link, samples[0], samples[len(samples)-1])
-	return math.Sqrt(max(0, margin*margin-m.jitterMargin*m.jitterMargin))
+func (m *noiseModel) computePairLevel(pair samplePair) float64 {
+	return max(m.computeLevel(pair.link, pair.first), m.computeLevel(pair.link, pair.second))
+}
+
+// computeLagMargin returns the part of the margin at level that jitter does not explain.
+func (m *noiseModel) computeLagMargin(level float64) float64 {
+	margin, jitterMargin := m.marginPerLevel*level, marginPerJitter*m.fit.jitter
+	return math.Sqrt(max(0, margin*margin-jitterMargin*jitterMargin))
 }

@@ -72,35 +72,36 @@ func newOffsetModel(source *registry) *offsetModel {
 // offsetTermCount is the number of terms that appendOffsetTerms appends.
 const offsetTermCount = 3
 
-// appendOffsetTerms appends the offset of a reading, multiplied by sign, as a
-// linear function of the parameters.
-func (m *offsetModel) appendOffsetTerms(terms []term, connectionIndex int32, clockTime float64, sign float32) []term {
+// locateKnot returns the knot before a time on a connection's clock, and the weight of the next knot.
+func (m *offsetModel) locateKnot(connectionIndex int32, clockTime float64) (knot int32, fraction float32) {
 	spline := &m.splines[m.registry.connections[connectionIndex].clock]
 	position := clockTime / spline.interval
 	segment := min(max(int32(position), 0), spline.segmentCount-1)
-	// A multiple of 2^-20 and its complement are exact in float32.
-	fraction := float32(int64((position-float64(segment))*(1<<20))) / (1 << 20)
-	return append(terms,
-		term{spline.firstKnot + segment, sign * (1 - fraction)},
-		term{spline.firstKnot + segment + 1, sign * fraction},
-		term{int32(m.knotCount) + connectionIndex, sign})
+	// A multiple of 2^-16 and its complement are exact in float32, also in sums.
+	return spline.firstKnot + segment, float32(int64((position-float64(segment))*(1<<16))) / (1 << 16)
 }
 
-// appendSampleTerms appends the sink's offset minus the source's, multiplied by sign.
-func (m *offsetModel) appendSampleTerms(terms []term, timing *sample, sign float32) []term {
-	terms = m.appendOffsetTerms(terms, timing.sink.connections[0], timing.sink.times[0], sign)
-	return m.appendOffsetTerms(terms, timing.source.connections[0], timing.source.times[0], -sign)
+// appendOffsetTerms appends the offset of a reading, multiplied by sign, as a
+// linear function of the parameters.
+func (m *offsetModel) appendOffsetTerms(terms []term, connectionIndex int32, clockTime float64, sign float32) []term {
+	knot, fraction := m.locateKnot(connectionIndex, clockTime)
+	return append(terms, term{knot, sign * (1 - fraction)}, term{knot + 1, sign * fraction}, term{int32(m.knotCount) + connectionIndex, sign})
 }
 
-func (m *offsetModel) computeRelayTime(connectionIndex int32, clockTime float64) float64 {
-	var buffer [3]term
-	return clockTime - evaluateTerms(m.appendOffsetTerms(buffer[:0], connectionIndex, clockTime, 1), m.parameters)
+// convertClockTime moves a time on a connection's clock to the common time scale.
+func (m *offsetModel) convertClockTime(connectionIndex int32, clockTime float64) float64 {
+	knot, fraction := m.locateKnot(connectionIndex, clockTime)
+	return clockTime - m.parameters[knot] - float64(fraction)*(m.parameters[knot+1]-m.parameters[knot])
+}
+
+func (m *offsetModel) getLeg(connectionIndex int32) float64 {
+	return m.parameters[m.knotCount+int(connectionIndex)]
 }
 
 // addPriors adds the prior of each parameter, as an equation for its correction.
-func (m *offsetModel) addPriors(system *linearSystem, jitter float64) {
+func (m *offsetModel) addPriors(block *equationBlock, jitter float64) {
 	addPrior := func(mean, deviation float64, terms ...term) {
-		system.addEquation(terms, mean-evaluateTerms(terms, m.parameters), 1/(deviation*deviation))
+		block.addEquation(terms, mean-evaluateTerms(terms, m.parameters), 1/(deviation*deviation))
 	}
 	for _, spline := range m.splines {
 		first := spline.firstKnot

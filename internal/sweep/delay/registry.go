@@ -17,6 +17,8 @@ type registry struct {
 	connections   []connection
 	// peerConnections holds the connection indexes of each peer, oldest first.
 	peerConnections [][]int32
+	// addresses holds the directory address of each peer.
+	addresses []string
 }
 
 type clockKey struct {

@@ -2,8 +2,10 @@ package delay
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"gossipmap/internal/platform/parallel"
 	"gossipmap/snapshot"
 )
 
@@ -11,6 +13,8 @@ const (
 	// A half-width is wide above maxHalfWidthPerJitter times the jitter, or times minAccuracy, in ms, if that is more.
 	maxHalfWidthPerJitter = 3
 	minAccuracy           = 2
+	// minGradedLinkCount exempts small maps, whose margins are wider without any lag.
+	minGradedLinkCount = 1000
 )
 
 // Status tells whether a link has a delay that can be published.
@@ -42,29 +46,53 @@ type Result struct {
 	DegradedReasons []string
 }
 
-// EstimateLinks returns the delay of each link, given all of its proofs.
-func (e *Estimator) EstimateLinks(links [][]Transit, _ time.Time) (*Result, error) {
-	result, halfWidths := &Result{Links: make([]Link, len(links))}, make([]float64, len(links))
-	limit := maxHalfWidthPerJitter * max(minAccuracy, e.estimateJitter())
-	for index, delay := range e.Estimate(links) {
-		halfWidths[index] = (delay.Upper - delay.Lower) / 2
-		if len(e.findLinkSamples(links[index]).samples) > 0 {
-			result.Links[index] = Link{Delay: delay, Status: StatusMeasured, IsWide: halfWidths[index] > limit}
-		}
+// EstimateLinks returns the delay of each link, given all of its proofs in release order.
+// It fails only if the solver does.
+func (e *Estimator) EstimateLinks(links [][]Transit, instant time.Time) (*Result, error) {
+	fit, err := e.fitOffsets(e.collectSamples(links))
+	if err != nil {
+		return nil, fmt.Errorf("fit the clock offsets: %w", err)
 	}
-	if median := computeQuantile(halfWidths, 0.5); len(links) >= 1000 && median > limit {
-		result.DegradedReasons = []string{fmt.Sprintf("timing was noisy: the median half-width of the delay bounds is %.1f ms, above the limit of %.1f ms", median, limit)}
+	estimateLink, err := selectCalculator(fit, instant)
+	if err != nil {
+		return nil, fmt.Errorf("fit the backlog: %w", err)
+	}
+	result, halfWidths := &Result{Links: make([]Link, len(links))}, make([]float64, len(links))
+	limit := maxHalfWidthPerJitter * max(minAccuracy, fit.jitter)
+	parallel.ProcessRanges(len(links), linksPerTask, func(start, end int) {
+		for index := start; index < end; index++ {
+			if link := &result.Links[index]; len(fit.links[index].samples) > 0 {
+				link.Delay, link.Status = estimateLink(&fit.links[index])
+				halfWidths[index] = (link.Delay.Upper - link.Delay.Lower) / 2
+				link.IsWide = halfWidths[index] > limit
+			}
+		}
+	})
+	if median := computeQuantile(halfWidths, 0.5); len(links) >= minGradedLinkCount && median > limit {
+		result.DegradedReasons = []string{
+			fmt.Sprintf("timing was noisy: the median half-width of the delay bounds is %.1f ms, above the limit of %.1f ms", median, limit),
+		}
 	}
 	return result, nil
 }
 
-// GetWeight returns the relative precision of a transit's timing: 0 if it gives at most a bound
-// of the delay, and 1 if two probers timed both of its ends.
-func (e *Estimator) GetWeight(transit Transit) float64 {
-	timing, ok := e.findSample(transit)
-	if !ok || timing.isUpperBound {
-		return 0
+// selectCalculator returns the function that estimates a link with samples. That function
+// is safe for concurrent use.
+func selectCalculator(fit *offsetFit, instant time.Time) (func(*linkSamples) (snapshot.Delay, Status), error) {
+	if fit.relay.hasAnnouncements() {
+		calculator := newAnnounceCalculator(fit)
+		return func(link *linkSamples) (snapshot.Delay, Status) {
+			return calculator.computeDelay(*link), StatusMeasured
+		}, nil
 	}
-	deviation := computeDeviationPerJitter([]*sample{&timing})
-	return 1.5 / (deviation * deviation)
+	pairs := slices.Collect(fit.iteratePairs(fit.links, 1))
+	noise := newNoiseModel(fit, pairs)
+	backlog, err := estimateBacklog(fit, pairs, noise)
+	calculator, detector := boundsCalculator{fit, noise, backlog, computeSizeFactor(len(fit.links))}, newChangeDetector(noise, pairs, instant)
+	return func(link *linkSamples) (snapshot.Delay, Status) {
+		if detector.hasChanged(link) {
+			return calculator.computeDelay(link), StatusChanged
+		}
+		return calculator.computeDelay(link), StatusMeasured
+	}, err
 }

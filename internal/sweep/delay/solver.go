@@ -1,42 +1,34 @@
 package delay
 
 import (
+	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 
 	"gonum.org/v1/gonum/blas"
 	"gonum.org/v1/gonum/blas/blas64"
 	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/lapack/lapack64"
+
+	"gossipmap/internal/platform/parallel"
 )
 
 const (
-	maxSolverIterations = 200
+	maxSolverIterations = 5000
 	// solverTolerance is the mean square of the preconditioned gradient at which the
 	// solver stops. Its unit is the conditional variance of a parameter.
 	solverTolerance = 1e-3
+	// diagonalLoading keeps rounding errors from making the preconditioner indefinite.
+	diagonalLoading = 1e-11
+	// The number of blocks is independent of the number of cores, so that sums are reproducible.
+	equationsPerBlock, maxBlockCount = 8192, 16
 )
 
-// term is one nonzero coefficient of an equation.
-type term struct {
-	parameter   int32
-	coefficient float32
-}
-
-func evaluateTerms(terms []term, parameters []float64) float64 {
-	sum := 0.0
-	for _, entry := range terms {
-		sum += float64(entry.coefficient) * parameters[entry.parameter]
-	}
-	return sum
-}
-
-// equation states that linearSystem.terms[start:end] sum to target, with variance 1/weight.
-type equation struct {
-	start, end     int32
-	target, weight float64
-}
+var (
+	errFactorization = errors.New("the Cholesky factorization failed")
+	errNoConvergence = errors.New("the solver did not converge")
+)
 
 // linearSystem is a sparse weighted least-squares problem, solved by conjugate
 // gradients. The first denseCount parameters (the clocks) have combinations that
@@ -44,115 +36,137 @@ type equation struct {
 // the other parameters it uses the diagonal.
 type linearSystem struct {
 	parameterCount, denseCount int
-	terms                      []term
-	equations                  []equation
+	blocks                     []equationBlock
 	diagonal                   []float64
-	// denseFactor is the Cholesky factor of the dense block. Its size is 0 if the
-	// factorization failed, and the diagonal then applies to all parameters.
+	// denseFactor is the Cholesky factor of the dense block.
 	denseFactor blas64.Triangular
 }
 
-func (s *linearSystem) clearEquations() {
-	s.terms, s.equations = s.terms[:0], s.equations[:0]
+// newLinearSystem returns an empty system that is to have roughly equationCount equations.
+func newLinearSystem(parameterCount, denseCount, equationCount int) *linearSystem {
+	blocks := make([]equationBlock, min(1+equationCount/equationsPerBlock, maxBlockCount))
+	for index := range blocks {
+		blocks[index].index, blocks[index].blockCount = index, len(blocks)
+	}
+	return &linearSystem{parameterCount: parameterCount, denseCount: denseCount, blocks: blocks}
 }
 
-// reserveEquations allocates capacity for count more equations of termCount terms each.
-func (s *linearSystem) reserveEquations(count, termCount int) {
-	s.terms, s.equations = slices.Grow(s.terms, count*termCount), slices.Grow(s.equations, count)
+// replaceEquations empties the blocks, and calls fillBlock for each in parallel.
+func (s *linearSystem) replaceEquations(fillBlock func(*equationBlock)) {
+	parallel.ProcessIndexes(len(s.blocks), func(index int) {
+		block := s.blocks[index] // a copy, because adjacent blocks share a cache line
+		block.terms, block.equations = block.terms[:0], block.equations[:0]
+		fillBlock(&block)
+		s.blocks[index] = block
+	})
 }
 
-func (s *linearSystem) addEquation(terms []term, target, weight float64) {
-	start := len(s.terms)
-	s.terms = append(s.terms, terms...)
-	s.equations = append(s.equations, equation{int32(start), int32(len(s.terms)), target, weight})
+// addZeroPriors adds, for each parameter, an equation with weight which states that it is 0.
+func (s *linearSystem) addZeroPriors(weight float64) {
+	for parameter := range int32(s.parameterCount) {
+		s.blocks[0].addEquation([]term{{parameter, 1}}, 0, weight)
+	}
 }
 
-// buildPreconditioner must be called between addEquation and the solve methods.
-func (s *linearSystem) buildPreconditioner() {
+// blockSums holds one vector for each block.
+type blockSums [][]float64
+
+func (s *linearSystem) newBlockSums(length int) blockSums {
+	sums := make(blockSums, len(s.blocks))
+	for index := range sums {
+		sums[index] = make([]float64, length)
+	}
+	return sums
+}
+
+// sumBlocks calls accumulate for each block in parallel, and returns the total, which aliases sums.
+func (s *linearSystem) sumBlocks(sums blockSums, accumulate func(*equationBlock, []float64)) []float64 {
+	parallel.ProcessIndexes(len(s.blocks), func(index int) {
+		clear(sums[index])
+		accumulate(&s.blocks[index], sums[index])
+	})
+	parallel.ProcessRanges(len(sums[0]), equationsPerBlock, func(start, end int) {
+		for _, partial := range sums[1:] {
+			floats.Add(sums[0][start:end], partial[start:end])
+		}
+	})
+	return sums[0]
+}
+
+func (s *linearSystem) buildPreconditioner() error {
 	size := s.denseCount
-	block := blas64.Symmetric{Uplo: blas.Upper, N: size, Stride: max(size, 1), Data: make([]float64, size*size)}
-	s.diagonal = make([]float64, s.parameterCount)
-	for index := range s.equations {
-		row := &s.equations[index]
-		terms := mergeTerms(s.terms[row.start:row.end])
-		row.end = row.start + int32(len(terms))
-		for position, first := range terms {
-			weighted := row.weight * float64(first.coefficient)
-			s.diagonal[first.parameter] += weighted * float64(first.coefficient)
-			if int(first.parameter) < size {
-				for _, second := range terms[:position+1] {
-					block.Data[int(second.parameter)*size+int(first.parameter)] += weighted * float64(second.coefficient)
+	total := s.sumBlocks(s.newBlockSums(s.parameterCount+size*size), func(block *equationBlock, sums []float64) {
+		diagonal, dense := sums[:s.parameterCount], sums[s.parameterCount:]
+		for row, terms := range block.iterateEquations {
+			for position, first := range terms {
+				weighted := float64(row.weight) * float64(first.coefficient)
+				diagonal[first.parameter] += weighted * float64(first.coefficient)
+				if int(first.parameter) < size {
+					accumulateTerms(dense[int(first.parameter)*size:], terms[:position+1], weighted)
 				}
 			}
 		}
+	})
+	dense := blas64.Symmetric{Uplo: blas.Lower, N: size, Stride: max(size, 1), Data: total[s.parameterCount:]}
+	for index := range size {
+		dense.Data[index*size+index] *= 1 + diagonalLoading
 	}
-	var ok bool
-	if s.denseFactor, ok = lapack64.Potrf(block); !ok {
-		s.denseFactor.N = 0
+	factor, ok := lapack64.Potrf(dense)
+	if !ok {
+		return fmt.Errorf("%w for a block of %d parameters", errFactorization, size)
 	}
-}
-
-// mergeTerms sorts a short slice by parameter and sums the coefficients of equal parameters, in place.
-func mergeTerms(terms []term) []term {
-	for end := 1; end < len(terms); end++ {
-		for index := end; index > 0 && terms[index].parameter < terms[index-1].parameter; index-- {
-			terms[index], terms[index-1] = terms[index-1], terms[index]
-		}
-	}
-	merged := terms[:1]
-	for _, next := range terms[1:] {
-		if last := &merged[len(merged)-1]; last.parameter == next.parameter {
-			last.coefficient += next.coefficient
-		} else {
-			merged = append(merged, next)
-		}
-	}
-	return merged
+	s.diagonal, s.denseFactor = total[:s.parameterCount], factor
+	return nil
 }
 
 // solveTargets returns the parameters that minimize the weighted squared error.
-func (s *linearSystem) solveTargets() []float64 {
-	return s.solveFor(func(row equation) float64 { return row.target })
-}
-
-// solveNoise replaces each target by noise with the equation's variance. The
-// solution is a random draw from the error distribution of solveTargets.
-func (s *linearSystem) solveNoise(seed uint64) []float64 {
-	random := rand.New(rand.NewPCG(seed, 0))
-	return s.solveFor(func(row equation) float64 { return random.NormFloat64() / math.Sqrt(row.weight) })
-}
-
-func (s *linearSystem) solveFor(getTarget func(equation) float64) []float64 {
-	newVector := func() []float64 { return make([]float64, s.parameterCount) }
-	solution, gradient, preconditioned, direction, product := newVector(), newVector(), newVector(), newVector(), newVector()
-	for _, row := range s.equations {
-		s.accumulateRow(gradient, row, getTarget(row))
+func (s *linearSystem) solveTargets() ([]float64, error) {
+	if err := s.buildPreconditioner(); err != nil {
+		return nil, err
 	}
-	previousNorm := math.Inf(1)
-	for range maxSolverIterations {
+	return s.solveFor(func(block *equationBlock, gradient []float64) {
+		for row, terms := range block.iterateEquations {
+			accumulateTerms(gradient, terms, float64(row.weight)*float64(row.target))
+		}
+	})
+}
+
+// solveNoise follows solveTargets, and replaces each target by noise with the equation's
+// variance. The solution is a random draw from the error distribution of solveTargets.
+func (s *linearSystem) solveNoise(seed uint64) ([]float64, error) {
+	return s.solveFor(func(block *equationBlock, gradient []float64) {
+		random := rand.New(rand.NewPCG(seed, uint64(block.index)))
+		for row, terms := range block.iterateEquations {
+			accumulateTerms(gradient, terms, random.NormFloat64()*math.Sqrt(float64(row.weight)))
+		}
+	})
+}
+
+func (s *linearSystem) solveFor(accumulateGradient func(*equationBlock, []float64)) ([]float64, error) {
+	newVector := func() []float64 { return make([]float64, s.parameterCount) }
+	solution, gradient, preconditioned, direction := newVector(), newVector(), newVector(), newVector()
+	sums := s.newBlockSums(s.parameterCount)
+	copy(gradient, s.sumBlocks(sums, accumulateGradient))
+	previousNorm, tolerance := math.Inf(1), solverTolerance*float64(s.parameterCount)
+	for iteration := 0; ; iteration++ {
 		s.applyPreconditioner(preconditioned, gradient)
 		norm := floats.Dot(gradient, preconditioned)
-		if norm <= solverTolerance*float64(s.parameterCount) {
-			break
+		if norm <= tolerance {
+			return solution, nil
+		}
+		if iteration == maxSolverIterations || math.IsNaN(norm) {
+			return nil, fmt.Errorf("%w: the gradient norm is %g after %d iterations, expected at most %g", errNoConvergence, norm, iteration, tolerance)
 		}
 		floats.AddScaledTo(direction, preconditioned, norm/previousNorm, direction)
-		clear(product)
-		for _, row := range s.equations {
-			s.accumulateRow(product, row, evaluateTerms(s.terms[row.start:row.end], direction))
-		}
+		product := s.sumBlocks(sums, func(block *equationBlock, product []float64) {
+			for row, terms := range block.iterateEquations {
+				accumulateTerms(product, terms, float64(row.weight)*evaluateTerms(terms, direction))
+			}
+		})
 		step := norm / floats.Dot(direction, product)
 		floats.AddScaled(solution, step, direction)
 		floats.AddScaled(gradient, -step, product)
 		previousNorm = norm
-	}
-	return solution
-}
-
-// accumulateRow adds the row's coefficients, multiplied by its weight and by value, to sums.
-func (s *linearSystem) accumulateRow(sums []float64, row equation, value float64) {
-	value *= row.weight
-	for _, entry := range s.terms[row.start:row.end] {
-		sums[entry.parameter] += value * float64(entry.coefficient)
 	}
 }
 
@@ -160,6 +174,6 @@ func (s *linearSystem) applyPreconditioner(result, gradient []float64) {
 	floats.DivTo(result, gradient, s.diagonal)
 	dense := blas64.Vector{N: s.denseFactor.N, Inc: 1, Data: result[:s.denseFactor.N]}
 	copy(dense.Data, gradient)
-	blas64.Trsv(blas.Trans, s.denseFactor, dense)
 	blas64.Trsv(blas.NoTrans, s.denseFactor, dense)
+	blas64.Trsv(blas.Trans, s.denseFactor, dense)
 }

@@ -6,7 +6,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/measurement"
 	"gossipmap/snapshot"
@@ -161,7 +164,7 @@ func (s *syntheticSweep) generateResult(batch int, proofs [][2]int) *measurement
 		sentAt := addQueueing(relayTimes[transit.Source]+duration+s.drawJitter()) + drawLag(int(transit.Sink))
 		hits[transit.Sink] = append(hits[transit.Sink], syntheticHit{transit, sentAt})
 	}
-	result := &measurement.Result{Batch: &measurement.Batch{ID: measurement.BatchID(batch), PeerCount: s.peerCount}}
+	result := &measurement.Result{Batch: &measurement.Batch{ID: measurement.BatchID(batch), PeerCount: s.peerCount, ReleasedAt: time.Unix(int64(batch), 0)}}
 	for prober := range s.regionCount * probersPerRegion {
 		result.Observations = append(result.Observations, s.generateObservation(batch, prober, echoTimes, hits))
 	}
@@ -218,6 +221,22 @@ func (s *syntheticSweep) buildEstimator() *Estimator {
 		estimator.AddResult(result)
 	}
 	return estimator
+}
+
+func (s *syntheticSweep) estimateDelays(t testing.TB) []snapshot.Delay {
+	t.Helper()
+	return estimateDelays(t, s.buildEstimator(), s.links)
+}
+
+func estimateDelays(t testing.TB, estimator *Estimator, links [][]Transit) []snapshot.Delay {
+	t.Helper()
+	result, err := estimator.EstimateLinks(links, time.Time{})
+	require.NoError(t, err)
+	delays := make([]snapshot.Delay, len(links))
+	for index, link := range result.Links {
+		delays[index] = link.Delay
+	}
+	return delays
 }
 
 type accuracy struct{ coverage, medianError, medianHalfWidth float64 }

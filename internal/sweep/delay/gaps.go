@@ -1,0 +1,87 @@
+package delay
+
+import (
+	"iter"
+	"math"
+)
+
+// echoPeriodCount is the number of periods of a sweep in which the gaps of one
+// pair of connections are averaged. Two or more reveal clock drift.
+const echoPeriodCount = 2
+
+// echoGap is the disagreement between two exact readings of a peer's relay of the release.
+type echoGap struct {
+	batch    int32
+	readings echo
+	// residual is the relay time of reading 1 minus that of reading 0 under the current fit.
+	residual float64
+}
+
+func (g echoGap) getConnections() [2]int32 {
+	return [2]int32{g.readings[0].getConnection(), g.readings[1].getConnection()}
+}
+
+// iterateGaps yields the gaps of peer in release order.
+func (f *offsetFit) iterateGaps(peer int32) iter.Seq[echoGap] {
+	return func(yield func(echoGap) bool) {
+		for index, batch := range f.batches {
+			if peer >= batch.peerCount || !batch.echoes[peer][1].isExact() {
+				continue
+			}
+			residual := f.computeRelayTime(int32(index), peer, 1) - f.computeRelayTime(int32(index), peer, 0)
+			if !yield(echoGap{int32(index), batch.echoes[peer], residual}) {
+				return
+			}
+		}
+	}
+}
+
+// sampleEchoGaps returns, for enough peers to compute a quantile, the absolute residuals and
+// their absolute changes from one batch to the next.
+func (f *offsetFit) sampleEchoGaps() (residuals, changes []float64) {
+	peerCount := len(f.model.registry.peerConnections)
+	for peer := 0; peer < peerCount; peer += 1 + 2*(peerCount/1000) {
+		var previous echoGap
+		for gap := range f.iterateGaps(int32(peer)) {
+			if residuals = append(residuals, math.Abs(gap.residual)); gap.getConnections() == previous.getConnections() {
+				changes = append(changes, math.Abs(gap.residual-previous.residual))
+			}
+			previous = gap
+		}
+	}
+	return residuals, changes
+}
+
+// gapSum accumulates the gaps with the same connections and period.
+type gapSum struct {
+	connections      [2]int32
+	period           int
+	times            [2]float64
+	residual, weight float64
+}
+
+// addEchoEquations adds one equation for the weighted mean of each gapSum.
+func (f *offsetFit) addEchoEquations(block *equationBlock, deviation float64) {
+	var sums []gapSum
+	var terms []term
+	start, end := block.selectRange(len(f.model.registry.peerConnections))
+	for peer := start; peer < end; peer++ {
+		sums = sums[:0]
+		for gap := range f.iterateGaps(int32(peer)) {
+			period := int(gap.batch) * echoPeriodCount / len(f.batches)
+			if last := len(sums) - 1; last < 0 || sums[last].period != period || sums[last].connections != gap.getConnections() {
+				sums = append(sums, gapSum{connections: gap.getConnections(), period: period})
+			}
+			sum, weight := &sums[len(sums)-1], computeRobustWeight(gap.residual, deviation)
+			sum.times[0] += weight * f.getClockTime(gap.batch, gap.readings[0])
+			sum.times[1] += weight * f.getClockTime(gap.batch, gap.readings[1])
+			sum.residual += weight * gap.residual
+			sum.weight += weight
+		}
+		for _, sum := range sums {
+			terms = f.model.appendOffsetTerms(terms[:0], sum.connections[0], sum.times[0]/sum.weight, -1)
+			terms = f.model.appendOffsetTerms(terms, sum.connections[1], sum.times[1]/sum.weight, 1)
+			block.addEquation(terms, sum.residual/sum.weight, sum.weight)
+		}
+	}
+}

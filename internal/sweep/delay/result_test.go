@@ -1,0 +1,85 @@
+package delay
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/measurement"
+)
+
+// lengthenTransit adds extra to both readings of the hit of transit.
+func (s *syntheticSweep) lengthenTransit(transit Transit, extra measurement.Microseconds) {
+	for _, observation := range s.results[transit.Batch].Observations {
+		for index, hit := range observation.Hits {
+			if hit.Peer == transit.Sink && hit.Source == transit.Source {
+				observation.Hits[index].At += extra
+			}
+		}
+	}
+}
+
+func TestOnlyAChangeAtTheInstantMarksALink(t *testing.T) {
+	model := newSweepModel()
+	model.proofCount = 4
+	sweep := generateSweep(model, 1)
+	sweep.lengthenTransit(sweep.links[0][2], 80_000)
+	sweep.lengthenTransit(sweep.links[0][3], 80_000)
+	sweep.lengthenTransit(sweep.links[1][3], 25_000)
+	result, err := sweep.buildEstimator().EstimateLinks(sweep.links, sweep.results[model.batchCount/2].Batch.ReleasedAt)
+	require.NoError(t, err)
+	require.Equal(t, StatusChanged, result.Links[0].Status)
+	for _, link := range result.Links[1:] {
+		require.Equal(t, StatusMeasured, link.Status)
+	}
+	assert.InDelta(t, sweep.delays[1], result.Links[1].Delay.Estimate, 3, "one late sample of four")
+}
+
+func TestLagDegradesTheResultAndJitterDoesNot(t *testing.T) {
+	for _, testCase := range []struct {
+		jitter, hostLag float64
+		reasonCount     int
+	}{{2, 0.2, 0}, {60, 0.2, 0}, {2, 5, 1}} {
+		model := newSweepModel()
+		model.jitter, model.hostLag = testCase.jitter, testCase.hostLag
+		sweep := generateSweep(model, 1)
+		result, err := sweep.buildEstimator().EstimateLinks(sweep.links, time.Time{})
+		require.NoError(t, err)
+		require.Len(t, result.DegradedReasons, testCase.reasonCount, "%+v", testCase)
+		for _, link := range result.Links {
+			require.True(t, link.Status == StatusUnmeasured || link.Delay.Estimate > 0.1, "%+v", link)
+		}
+	}
+}
+
+func TestUpperBoundsAreNotUsedAsExactTimes(t *testing.T) {
+	sweep := generateSweep(newSweepModel(), 1)
+	for _, result := range sweep.results {
+		for _, observation := range result.Observations {
+			for index := range observation.Hits {
+				if sweep.random.Float64() < 0.3 {
+					observation.Hits[index].At += measurement.Microseconds(sweep.random.IntN(200_000))
+					observation.InexactHits = append(observation.InexactHits, int32(index))
+				}
+			}
+		}
+	}
+	measured := sweep.measureAccuracy(sweep.estimateDelays(t))
+	assert.GreaterOrEqual(t, measured.coverage, 0.95)
+	assert.LessOrEqual(t, measured.medianError, 1.5)
+	assert.LessOrEqual(t, measured.medianHalfWidth, 7.0)
+}
+
+func TestSolverReportsFailures(t *testing.T) {
+	system := newLinearSystem(2, 2, 1)
+	system.blocks[0].addEquation([]term{{0, 1}}, 1, 1)
+	_, err := system.solveTargets()
+	require.ErrorIs(t, err, errFactorization, "parameter 1 is undetermined")
+
+	system.blocks[0].addEquation([]term{{1, 1}}, math.NaN(), 1)
+	_, err = system.solveTargets()
+	require.ErrorIs(t, err, errNoConvergence)
+}
