@@ -74,7 +74,7 @@ func (c *Coordinator) Run(ctx context.Context, listener net.Listener) error {
 		}
 		c.logger.Info("leadership started", "term", term.Term)
 		err = c.runLeadership(ctx, term)
-		c.logger.Info("leadership ended", "term", term.Term, "cause", err)
+		c.reportLeadershipEnd(ctx, term, err)
 		if err := sleep(ctx, restartDelay); err != nil {
 			return err
 		}

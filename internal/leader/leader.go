@@ -91,7 +91,7 @@ func New(config Config, runtime Runtime, now time.Time) *Leader {
 		return err
 	}, func(now time.Time) {
 		l.restoreFleet(saved)
-		if l.isLoaded = true; latest.Outcome == measurement.OutcomeRunning {
+		if l.isLoaded, l.schedule.isPaused = true, isPaused; latest.Outcome == measurement.OutcomeRunning {
 			l.run = &sweepRun{Leader: l, record: latest, isResumed: true, state: sweepCreating}
 			if l.run.loadSweep(now); isPaused { // the cluster of the backup may still be running it
 				l.run.endSweep(measurement.OutcomeCancelled, &measurement.RefusalError{Reason: "the store was restored from a backup"}, nil, now)

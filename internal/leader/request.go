@@ -78,7 +78,7 @@ func (l *Leader) createSweep(request sweepRequest, refusal *measurement.RefusalE
 		if err != nil {
 			return err
 		}
-		if !request.isColdStart {
+		if !request.isColdStart && latest.Withdrawal.Reason == "" {
 			record.WarmStart = latest.Number
 		}
 		record, err = l.runtime.Store.CreateSweep(ctx, record)
@@ -90,6 +90,7 @@ func (l *Leader) createSweep(request sweepRequest, refusal *measurement.RefusalE
 			l.run = nil
 			l.reportOutcome(record)
 		}
+		l.schedule.isPaused = false
 		request.reply(record, nil)
 	})
 }
@@ -125,6 +126,13 @@ func (l *Leader) SetProberDrained(name string, isDrained bool, now time.Time, re
 // GetCluster returns the leader's view of the mapper, without its own name.
 func (l *Leader) GetCluster(now time.Time) status.Cluster {
 	cluster := status.Cluster{Term: l.runtime.Term, Probers: l.fleet.ListProbers(now), Budget: status.Budget{Limit: l.config.Settings.Budget}}
+	cluster.DialErrors, cluster.SchedulePaused = l.fleet.CountDialErrors(), l.schedule.isPaused
+	if !l.schedule.isPaused && l.config.SweepInterval > 0 {
+		cluster.NextSweepAt = l.schedule.startAt
+		if clusterTime := l.readClusterTime(now); l.run != nil && cluster.NextSweepAt.Before(clusterTime) {
+			cluster.NextSweepAt = clusterTime.Truncate(l.config.SweepInterval).Add(l.config.SweepInterval)
+		}
+	}
 	slices.SortFunc(cluster.Probers, func(a, b status.Prober) int { return cmp.Compare(a.Name, b.Name) })
 	if r := l.run; r != nil && r.record.Outcome == measurement.OutcomeRunning {
 		cluster.Sweep = &status.Sweep{Sweep: r.record, Progress: r.view.progress}

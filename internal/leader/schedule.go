@@ -54,6 +54,8 @@ type schedule struct {
 	// startAt is that of the latest decision.
 	startAt              time.Time
 	nextPollAt, prunedAt time.Time
+	// isPaused is true from a restore until a client requests a sweep.
+	isPaused bool
 }
 
 // stepSchedule starts scheduled sweeps and applies the retention period, between sweeps.
@@ -72,18 +74,15 @@ func (l *Leader) stepSchedule(now time.Time) {
 	}
 	isStartingUp := now.Sub(l.startedAt) < timing.CapacityTimeout && l.checkProberCount(0, now) != nil
 	wait := s.startAt.Sub(clusterTime) // exceeds the interval only if the clock was corrected
-	if l.config.SweepInterval == 0 || isStartingUp || (wait > 0 && wait <= l.config.SweepInterval) {
+	if l.config.SweepInterval == 0 || s.isPaused || isStartingUp || (wait > 0 && wait <= l.config.SweepInterval) {
 		return
 	}
 	var history []measurement.Sweep
-	var isPaused bool
 	l.startJob(&l.recordJobs, JobStore, func(ctx context.Context) (err error) {
-		if isPaused, err = l.runtime.Store.IsSchedulePaused(ctx); err == nil && !isPaused {
-			history, err = l.runtime.Store.ListSweeps(ctx)
-		}
+		history, err = l.runtime.Store.ListSweeps(ctx)
 		return err
 	}, func(now time.Time) {
-		if !isPaused && l.run == nil && len(l.requests) == 0 {
+		if l.run == nil && len(l.requests) == 0 {
 			l.followSchedule(history, now)
 		}
 	})
