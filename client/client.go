@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"gossipmap/internal/platform/security"
+	"gossipmap/snapshot"
 )
 
 const (
@@ -43,16 +44,20 @@ type Config struct {
 	// Timeout is how long a coordinator may be silent before the next is tried.
 	// Zero selects DefaultTimeout.
 	Timeout time.Duration
+	// HandleWithdrawal is called, before a method returns, for each response about a withdrawn
+	// snapshot. Nil logs a warning with slog's default logger.
+	HandleWithdrawal func(number uint64, withdrawal snapshot.Withdrawal)
 }
 
 // Client is safe for concurrent use. Each call tries every coordinator at most
 // once, starting with the one that answered last.
 type Client struct {
-	urls           []string
-	token          string
-	timeout        time.Duration
-	transport      *http.Transport
-	preferredIndex atomic.Int64
+	urls             []string
+	token            string
+	timeout          time.Duration
+	transport        *http.Transport
+	handleWithdrawal func(uint64, snapshot.Withdrawal)
+	preferredIndex   atomic.Int64
 }
 
 // New validates config. It opens no connection.
@@ -64,8 +69,9 @@ func New(config Config) (*Client, error) {
 		return nil, fmt.Errorf("timeout %s is negative", config.Timeout)
 	}
 	c := &Client{
-		token:   config.Token,
-		timeout: cmp.Or(config.Timeout, DefaultTimeout),
+		token:            config.Token,
+		handleWithdrawal: config.HandleWithdrawal,
+		timeout:          cmp.Or(config.Timeout, DefaultTimeout),
 		transport: &http.Transport{
 			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 			TLSClientConfig:     config.TLS,

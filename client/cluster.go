@@ -7,9 +7,7 @@ import (
 	"net/url"
 	"strings"
 
-	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/status"
-	"gossipmap/internal/storage/replica"
+	"gossipmap/snapshot"
 )
 
 // escapeSegment makes text one path segment, even if it is "." or "..".
@@ -21,13 +19,13 @@ func (c *Client) CheckReady(ctx context.Context) error {
 }
 
 // GetCluster returns the leader's view of the cluster.
-func (c *Client) GetCluster(ctx context.Context) (status.Cluster, error) {
-	return fetchJSON[status.Cluster](ctx, c, request{path: "/v1/cluster"})
+func (c *Client) GetCluster(ctx context.Context) (Cluster, error) {
+	return fetchJSON[Cluster](ctx, c, request{path: "/v1/cluster"})
 }
 
 // GetNode returns the local view of the coordinator that answers. It needs no quorum.
-func (c *Client) GetNode(ctx context.Context) (replica.Status, error) {
-	return fetchJSON[replica.Status](ctx, c, request{path: "/v1/node"})
+func (c *Client) GetNode(ctx context.Context) (Node, error) {
+	return fetchJSON[Node](ctx, c, request{path: "/v1/node"})
 }
 
 // SetMemberAddress makes all coordinators connect to the named one at a new Raft address.
@@ -46,8 +44,8 @@ func (c *Client) SetProberDrained(ctx context.Context, name string, drained bool
 }
 
 // GetObservation returns a saved observation.
-func (c *Client) GetObservation(ctx context.Context, id measurement.ObservationID) (*measurement.Observation, error) {
-	return fetchJSON[*measurement.Observation](ctx, c, request{path: "/v1/observations/" + escapeSegment(string(id))})
+func (c *Client) GetObservation(ctx context.Context, id snapshot.ObservationID) (*Observation, error) {
+	return fetchJSON[*Observation](ctx, c, request{path: "/v1/observations/" + escapeSegment(string(id))})
 }
 
 // DownloadBackup streams a backup to w. After an error, discard what was written.

@@ -107,6 +107,9 @@ func (c *Client) sendTo(ctx context.Context, baseURL string, r request, output *
 		return err
 	}
 	defer func() { _ = response.Body.Close() }()
+	if err := c.reportWithdrawals(response.Header); err != nil {
+		return err
+	}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		return readStatusError(response)
 	}

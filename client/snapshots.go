@@ -9,9 +9,6 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"gossipmap/internal/serve/export"
-	"gossipmap/internal/serve/export/evidence"
-	"gossipmap/internal/serve/query"
 	"gossipmap/snapshot"
 )
 
@@ -61,9 +58,9 @@ func (c *Client) DownloadSnapshot(ctx context.Context, number uint64) ([]byte, e
 
 // DownloadExport writes a snapshot to w in any format. It starts to write once the
 // transfer is complete and matches its checksum.
-func (c *Client) DownloadExport(ctx context.Context, number uint64, options export.Options, w io.Writer) error {
+func (c *Client) DownloadExport(ctx context.Context, number uint64, options ExportOptions, w io.Writer) error {
 	parameters := url.Values{"format": {string(options.Format)}, "table": {string(options.Table)}}
-	if options.Format != export.FormatParquet { // Parquet compresses its own pages.
+	if options.Format != FormatParquet { // Parquet compresses its own pages.
 		parameters.Set("compression", "zstd")
 	}
 	r, err := c.prepareSlowRequest(ctx, number, "?"+parameters.Encode())
@@ -107,21 +104,21 @@ func (c *Client) DownloadEvidence(ctx context.Context, number uint64, w io.Write
 }
 
 // GetNeighborhood returns a peer and its neighbors.
-func (c *Client) GetNeighborhood(ctx context.Context, number uint64, id string) (query.Neighborhood, error) {
-	return fetchJSON[query.Neighborhood](ctx, c, request{path: getSnapshotPath(number) + "/peers/" + escapeSegment(id)})
+func (c *Client) GetNeighborhood(ctx context.Context, number uint64, id string) (Neighborhood, error) {
+	return fetchJSON[Neighborhood](ctx, c, request{path: getSnapshotPath(number) + "/peers/" + escapeSegment(id)})
 }
 
 // GetPair returns the state of two peers.
-func (c *Client) GetPair(ctx context.Context, number uint64, a, b string) (query.Pair, error) {
-	return fetchJSON[query.Pair](ctx, c, request{path: getSnapshotPath(number) + "/pairs/" + escapeSegment(a) + "/" + escapeSegment(b)})
+func (c *Client) GetPair(ctx context.Context, number uint64, a, b string) (Pair, error) {
+	return fetchJSON[Pair](ctx, c, request{path: getSnapshotPath(number) + "/pairs/" + escapeSegment(a) + "/" + escapeSegment(b)})
 }
 
 // GetDiff returns the changes from one snapshot to another.
-func (c *Client) GetDiff(ctx context.Context, from, to uint64) (query.Diff, error) {
-	return fetchComputed[query.Diff](ctx, c, from, "/diff/"+formatNumber(to))
+func (c *Client) GetDiff(ctx context.Context, from, to uint64) (Diff, error) {
+	return fetchComputed[Diff](ctx, c, from, "/diff/"+formatNumber(to))
 }
 
 // VerifySnapshot makes a coordinator check the snapshot against its saved observations.
-func (c *Client) VerifySnapshot(ctx context.Context, number uint64) (evidence.Report, error) {
-	return fetchComputed[evidence.Report](ctx, c, number, "/verify")
+func (c *Client) VerifySnapshot(ctx context.Context, number uint64) (Verification, error) {
+	return fetchComputed[Verification](ctx, c, number, "/verify")
 }

@@ -10,31 +10,16 @@ import (
 )
 
 func newAnalyzeCommand() *cobra.Command {
-	var options analysis.Options
-	run := func(ctx context.Context, call *invocation) error {
-		// A coordinator gives an analysis a quarter of its cores, so a download is faster.
-		index, err := call.loadIndex(ctx, call.getOptionalArgument())
-		if err != nil {
-			return err
-		}
-		report, err := analysis.Analyze(ctx, index.Snapshot, options)
-		if err != nil {
-			return err
-		}
-		return printResult(call, report, formatAnalysis)
-	}
-	command := newClientCommand("analyze [NUMBER|latest|FILE]", "Compare a map's robustness with a random graph's; --json adds the curves", cobra.MaximumNArgs(1), run)
-	flags := command.Flags()
-	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the samples and of the random graph")
-	flags.IntVar(&options.SourceCount, "source-count", analysis.DefaultSourceCount, "peers sampled for betweenness and broadcast time")
-	flags.IntVar(&options.TrialCount, "trial-count", analysis.DefaultTrialCount, "random removal orders to average")
+	var flags analysisFlags
+	compute := func(ctx context.Context, a *analysis.Analyzer) (*analysis.Report, error) { return a.ComputeReport(ctx) }
+	command := newFindingCommand("analyze", "Compare a map's robustness with a random graph's; --json adds the curves", &flags, compute, formatAnalysis)
+	flags.addSampleFlags(command, analysis.DefaultSourceCount)
+	flags.addTrialFlag(command)
 	return command
 }
 
 func formatAnalysis(t *table, report *analysis.Report) {
-	t.addRow("snapshot", report.Snapshot)
-	t.addRow("peers", fmt.Sprintf("%d (%d partial; %d unmeasured peers excluded)", report.PeerCount, report.PartialPeerCount, report.ExcludedPeerCount))
-	t.addRow("links", fmt.Sprintf("%d (%d pairs undecided)", report.LinkCount, report.UndecidedPairCount))
+	formatBasis(t, report.Basis)
 	t.addRow()
 	t.addRow("METRIC", "MAP", "RANDOM GRAPH")
 	random := listMetrics(&report.Random)
@@ -42,7 +27,11 @@ func formatAnalysis(t *table, report *analysis.Report) {
 		t.addRow(measured.name, measured.formatValue(), random[i].formatValue())
 	}
 	t.addRow()
-	t.addRow("CENTRAL PEER", "REGION", "DEGREE", "BETWEENNESS")
+	method := "exact"
+	if centrality := report.Map.Betweenness; !centrality.Exact {
+		method = fmt.Sprintf("estimate from %d of %d sources", centrality.SourceCount, report.PeerCount)
+	}
+	t.addRow("CENTRAL PEER", "REGION", "DEGREE", "BETWEENNESS ("+method+")")
 	for _, peer := range report.Map.Betweenness.Top {
 		t.addRow(peer.ID, peer.Region, peer.Degree, fmt.Sprintf("%.4g", peer.Betweenness))
 	}
@@ -70,8 +59,8 @@ func listMetrics(m *analysis.Metrics) []metric {
 		{"mean degree", m.Degrees.Mean},
 		{"components", m.Components.Count},
 		{"largest component", m.Components.LargestSize},
-		{"bridges", len(m.Bridges)},
-		{"articulation points", len(m.ArticulationPoints)},
+		{"bridges among measured peers", len(m.Bridges)},
+		{"articulation points among measured peers", len(m.ArticulationPoints)},
 		{"max core number", m.Cores.MaxCoreNumber},
 		{"average clustering", m.Clustering.Average},
 		{"assortativity", assortativity},
@@ -81,7 +70,7 @@ func listMetrics(m *analysis.Metrics) []metric {
 		{"robustness, removal by region", m.Removal.ByRegion.Robustness},
 	}
 	for _, broadcast := range m.Broadcast {
-		metrics = append(metrics, metric{fmt.Sprintf("broadcast to %d%% (ms)", broadcast.ReachedPercent), broadcast.MeanMilliseconds})
+		metrics = append(metrics, metric{fmt.Sprintf("broadcast to %d%% (ms)", broadcast.ReachedPercent), formatBroadcast(broadcast)})
 	}
 	return metrics
 }

@@ -64,7 +64,7 @@ func TestClusterAndFilesGiveEqualResults(t *testing.T) {
 		"pair b/?#% .. --snapshot SOURCE":              `(?s)linked.*1-\d+-p\d +strict`,
 		"pair c .. --snapshot SOURCE --json":           `"state": "absent"`,
 		"diff SOURCE latest":                           `(?s)gone +1 .*peer left +1 `,
-		"analyze SOURCE":                               `bridges +2 +2`,
+		"analyze SOURCE":                               `bridges among measured peers +2 +2`,
 		"analyze SOURCE --seed 3 --json":               `"seed": 3`,
 		"snapshot export SOURCE --format csv -o -":     `^a,b,delay_ms`,
 		"snapshot export SOURCE --format graphml -o -": `</graphml>`,

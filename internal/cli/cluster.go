@@ -3,15 +3,18 @@ package cli
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"gossipmap/internal/serve/status"
+	"gossipmap/internal/storage/membership"
 )
 
 func newClusterCommand() *cobra.Command {
 	return newParentCommand("cluster", "Show the cluster's status and drain probers",
-		newClientCommand("status", "Show the leader, the budget in use and each prober's load", cobra.NoArgs, runClusterStatus),
+		newClientCommand("status", "Show the coordinators, the schedule, the budget in use and each prober's load", cobra.NoArgs, runClusterStatus),
 		newDrainCommand("drain PROBER", "Move all peers away from a prober", true),
 		newDrainCommand("undrain PROBER", "Allow peers back on a drained prober", false),
 	)
@@ -30,10 +33,47 @@ func formatCluster(t *table, cluster status.Cluster) {
 	t.addRow("leader", fmt.Sprintf("%s (term %d)", cluster.Leader, cluster.Term))
 	t.addRow("budget", fmt.Sprintf("%d of %d credits in use, %d layers a batch", budget.CreditsInUse, budget.Limit, budget.LayersPerBatch))
 	t.addRow("sweep", describeRunningSweep(cluster.Sweep))
+	t.addRow("next sweep", describeSchedule(cluster))
+	t.addRow()
+	t.addRow("COORDINATOR", "ADDRESS", "STATE")
+	for _, member := range cluster.Coordinators {
+		t.addRow(member.Name, member.Address, describeMember(member, cluster.Leader))
+	}
 	t.addRow()
 	t.addRow("PROBER", "REGION", "STATE", "OWNED", "WITNESSED", "CONNECTIONS", "LAG")
 	for _, p := range cluster.Probers {
 		t.addRow(p.Name, p.Region, p.State, p.OwnedPeers, p.WitnessedPeers, p.Connections, fmt.Sprintf("%.1f ms", p.LagMilliseconds))
+	}
+	if len(cluster.DialErrors) > 0 {
+		t.addRow()
+		t.addRow("MISSING CONNECTIONS", "DIAL ERROR")
+		for _, cause := range slices.Sorted(maps.Keys(cluster.DialErrors)) {
+			t.addRow(cluster.DialErrors[cause], cause)
+		}
+	}
+}
+
+func describeSchedule(cluster status.Cluster) string {
+	switch {
+	case cluster.SchedulePaused:
+		return "paused after a restore, until `gossipmap sweep start`"
+	case cluster.NextSweepAt.IsZero():
+		return "none scheduled"
+	default:
+		return formatTime(cluster.NextSweepAt)
+	}
+}
+
+func describeMember(member membership.Member, leaderName string) string {
+	switch {
+	case member.Name == leaderName:
+		return "leader"
+	case member.Connected:
+		return "connected"
+	case member.DisconnectedSince.IsZero():
+		return "disconnected"
+	default:
+		return "disconnected since " + formatTime(member.DisconnectedSince)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"gossipmap/client"
 	"gossipmap/internal/platform/security"
+	"gossipmap/snapshot"
 )
 
 // defaultAPIAddress is the default of the coordinator's --api-listen.
@@ -23,13 +24,15 @@ type invocation struct {
 	arguments      []string
 	stdout, stderr io.Writer
 	printsJSON     bool
+	// withdrawals holds those that coordinators have reported, by snapshot number.
+	withdrawals map[uint64]snapshot.Withdrawal
 }
 
 // newClientCommand returns a command with the flags that all clients share.
 func newClientCommand(usage, summary string, checkArguments cobra.PositionalArgs, run func(context.Context, *invocation) error) *cobra.Command {
-	var config client.Config
 	var credentialsDirectory string
-	call := &invocation{}
+	call := &invocation{withdrawals: map[uint64]snapshot.Withdrawal{}}
+	config := client.Config{HandleWithdrawal: call.reportWithdrawal}
 	command := &cobra.Command{Use: usage, Short: summary, Args: addUsageToError(checkArguments)}
 	flags := command.Flags()
 	flags.StringSliceVar(&config.URLs, "api", []string{defaultAPIAddress}, "API addresses or URLs of the coordinators")
@@ -55,6 +58,14 @@ func newClientCommand(usage, summary string, checkArguments cobra.PositionalArgs
 		return err
 	}
 	return command
+}
+
+// reportWithdrawal warns once of each nonzero withdrawal.
+func (call *invocation) reportWithdrawal(number uint64, withdrawal snapshot.Withdrawal) {
+	if withdrawal.Reason != "" && call.withdrawals[number] != withdrawal {
+		call.withdrawals[number] = withdrawal
+		fmt.Fprintf(call.stderr, "Warning: snapshot %d was withdrawn at %s: %q\n", number, formatTime(withdrawal.At.Time()), withdrawal.Reason)
+	}
 }
 
 func addUsageToError(checkArguments cobra.PositionalArgs) cobra.PositionalArgs {

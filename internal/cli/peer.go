@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -30,6 +32,15 @@ func formatNeighborhood(t *table, n query.Neighborhood) {
 	t.addRow("SNAPSHOT", "PEER", "REGION", "STATUS", "PROVED LINKS")
 	t.addRow(n.Snapshot, n.Peer.ID, n.Peer.Region, n.Peer.Status, len(n.Neighbors))
 	t.addRow()
+	for _, alias := range n.Peer.Aliases {
+		t.addRow("alias", alias)
+	}
+	for _, name := range slices.Sorted(maps.Keys(n.Peer.Attributes)) {
+		t.addRow("attribute", name+"="+n.Peer.Attributes[name])
+	}
+	if len(n.Peer.Aliases)+len(n.Peer.Attributes) > 0 {
+		t.addRow()
+	}
 	t.addRow("NEIGHBOR", "REGION", "DELAY")
 	for _, neighbor := range n.Neighbors {
 		t.addRow(neighbor.ID, neighbor.Region, formatDelay(neighbor.Delay))

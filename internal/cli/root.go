@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -20,14 +21,24 @@ func NewRootCommand(serverCommands ...*cobra.Command) *cobra.Command {
 		Short: "Map the hidden links and link delays of a gossip network",
 		Long: "gossipmap maps the hidden links and link delays of a gossip network.\n\n" +
 			"Every flag also reads an environment variable: --api reads GOSSIPMAP_API.",
+		Version:      GetVersion(),
 		SilenceUsage: true,
 	}
-	addSection(root, "Maps:", newSweepCommand(), newSnapshotCommand(), newPeerCommand(), newPairCommand(), newDiffCommand(), newAnalyzeCommand())
+	addSection(root, "Maps:", newSweepCommand(), newSnapshotCommand(), newPeerCommand(), newPairCommand(), newDiffCommand())
+	addSection(root, "Findings:", newAnalyzeCommand(), newWhatIfCommand(), newRankCommand(), newCutCommand(), newTrendCommand())
 	addSection(root, "Evidence:", newObservationCommand(), newEvidenceCommand(), newVerifyCommand())
 	addSection(root, "Administration:", newClusterCommand(), newMemberCommand(), newCertificatesCommand(), newBackupCommand(), newRestoreCommand())
 	addSection(root, "Servers:", serverCommands...)
 	environment.Bind(root, "GOSSIPMAP")
 	return root
+}
+
+// GetVersion returns the version that the Go toolchain derived from the tag or the commit of the build.
+func GetVersion() string {
+	if info, exists := debug.ReadBuildInfo(); exists && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
 }
 
 func addSection(root *cobra.Command, title string, commands ...*cobra.Command) {

@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"path/filepath"
 	"strings"
@@ -10,14 +12,17 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"gossipmap/client"
 	"gossipmap/internal/serve/export"
 	"gossipmap/snapshot"
 )
 
 func newSnapshotCommand() *cobra.Command {
-	command := newParentCommand("snapshot", "List, download and convert published maps",
+	command := newParentCommand("snapshot", "List, download, convert and withdraw published maps",
 		newClientCommand("list", "List every snapshot", cobra.NoArgs, runSnapshotList),
+		newClientCommand("show [NUMBER|latest|FILE]", "Show a snapshot's provenance, grade and coverage", cobra.MaximumNArgs(1), runSnapshotShow),
 		newSnapshotDownloadCommand(),
+		newSnapshotWithdrawCommand(),
 	)
 	command.SuggestFor = []string{"download", "export", "map"}
 	return command
@@ -39,33 +44,63 @@ func formatManifests(t *table, manifests []snapshot.Manifest) {
 	}
 }
 
-func newSnapshotDownloadCommand() *cobra.Command {
-	var format, tableName, path string
+func runSnapshotShow(ctx context.Context, call *invocation) error {
+	analyzer, err := new(analysisFlags).loadAnalyzer(ctx, call)
+	if err != nil {
+		return err
+	}
+	return printResult(call, analyzer.GetBasis(), formatBasis)
+}
+
+func newSnapshotWithdrawCommand() *cobra.Command {
+	var reason string
 	run := func(ctx context.Context, call *invocation) error {
-		options, err := export.ParseOptions(cmp.Or(format, inferFormat(path)), tableName)
+		number, isRemote := parseSnapshotNumber(call.arguments[0])
+		if !isRemote || number == client.Latest {
+			return fmt.Errorf("snapshot %q is not a positive integer", call.arguments[0])
+		}
+		if err := call.client.WithdrawSnapshot(ctx, number, reason); err != nil {
+			return err
+		}
+		return call.printMessage("snapshot %d is withdrawn", number)
+	}
+	command := newClientCommand("withdraw NUMBER", "Mark a snapshot as unreliable, permanently; its bytes stay", cobra.ExactArgs(1), run)
+	command.Flags().StringVar(&reason, "reason", "", "text that every reader of the snapshot sees (required)")
+	cobra.CheckErr(command.MarkFlagRequired("reason"))
+	return command
+}
+
+func newSnapshotDownloadCommand() *cobra.Command {
+	var format, tableName, path, attributesPath string
+	run := func(ctx context.Context, call *invocation) error {
+		options, err := parseExportOptions(format, tableName, path)
 		if err != nil {
 			return err
 		}
-		if number, isRemote := parseSnapshotNumber(call.getOptionalArgument()); isRemote {
+		if attributesPath != "" && options.Format != export.FormatGraphML && options.Table != export.TablePeers {
+			return errors.New("--attributes-file requires --format graphml or --table peers")
+		}
+		if number, isRemote := parseSnapshotNumber(call.getOptionalArgument()); isRemote && attributesPath == "" {
 			return downloadSnapshot(ctx, call, number, options, path)
 		}
-		return convertSnapshot(ctx, call, options, path)
+		return convertSnapshot(ctx, call, options, path, attributesPath)
 	}
 	command := newClientCommand("download [NUMBER|latest|FILE]", "Save a snapshot, or convert a JSON file, in any format", cobra.MaximumNArgs(1), run)
 	command.Aliases = []string{"export"}
 	command.Flags().StringVar(&format, "format", "", "json, csv, graphml or parquet (default: the extension of --output, or json)")
 	command.Flags().StringVar(&tableName, "table", "", "rows of a csv or parquet file: links (default), peers, evidence or undecided")
+	addAttributesFlag(command, &attributesPath)
 	addOutputFlag(command, &path, "snapshot-NUMBER[-TABLE].FORMAT")
 	return command
 }
 
-// inferFormat returns the format that the extension of path names, or "".
-func inferFormat(path string) string {
+// parseExportOptions takes an empty format from the extension of path.
+func parseExportOptions(format, tableName, path string) (export.Options, error) {
 	extension := strings.ToLower(strings.TrimPrefix(filepath.Ext(path), "."))
-	if export.Format(extension).GetContentType() == "" {
-		return ""
+	if format == "" && extension != "" && export.Format(extension).GetContentType() == "" {
+		return export.Options{}, fmt.Errorf("the extension of --output %q is not json, csv, graphml or parquet: change it or pass --format", path)
 	}
-	return extension
+	return export.ParseOptions(cmp.Or(format, extension), tableName)
 }
 
 func downloadSnapshot(ctx context.Context, call *invocation, number uint64, options export.Options, path string) error {
@@ -78,12 +113,12 @@ func downloadSnapshot(ctx context.Context, call *invocation, number uint64, opti
 	})
 }
 
-func convertSnapshot(ctx context.Context, call *invocation, options export.Options, path string) error {
-	index, err := call.loadIndex(ctx, call.getOptionalArgument())
+func convertSnapshot(ctx context.Context, call *invocation, options export.Options, path, attributesPath string) error {
+	index, err := call.loadLabelledIndex(ctx, attributesPath)
 	if err != nil {
 		return err
 	}
 	return call.saveOutput(cmp.Or(path, options.GetFileName(index.Snapshot.Number)), sharedFileMode, func(w io.Writer) error {
-		return export.Write(w, index.Snapshot, options)
+		return export.Write(w, index.Snapshot, index.Withdrawal, options)
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/lab/truth"
 	"gossipmap/internal/serve/analysis"
+	"gossipmap/internal/serve/query"
 	"gossipmap/snapshot"
 )
 
@@ -64,7 +65,9 @@ func TestFindingsOfRun(t *testing.T) {
 
 func compareFindings(t *testing.T, mapped *snapshot.Snapshot, history *truth.Truth) {
 	computeMetrics := func(source *snapshot.Snapshot) analysis.Metrics {
-		report, err := analysis.Analyze(t.Context(), source, analysis.Options{})
+		analyzer, err := analysis.NewAnalyzer(query.NewIndex(source), analysis.Options{})
+		require.NoError(t, err)
+		report, err := analyzer.ComputeReport(t.Context())
 		require.NoError(t, err)
 		return report.Map
 	}
@@ -78,6 +81,10 @@ func compareFindings(t *testing.T, mapped *snapshot.Snapshot, history *truth.Tru
 			delta = max(delta, linkToleranceMs)
 		}
 		assert.InDelta(t, trueValue, mappedValue, delta, name)
+	}
+	for index, interval := range actual.Broadcast {
+		trueValue := expected.Broadcast[index].MeanMilliseconds
+		assert.IsNonDecreasing(t, []float64{interval.MeanLowerMilliseconds, trueValue, interval.MeanUpperMilliseconds}, interval.ReachedPercent)
 	}
 	// These values can be near 0, so their tolerance is absolute.
 	t.Logf("%-32s truth %-12.6g map %.6g", "assortativity", *expected.Assortativity, *actual.Assortativity)
@@ -100,23 +107,9 @@ func buildTrueSnapshot(history *truth.Truth, instant snapshot.Time) *snapshot.Sn
 }
 
 func listFindings(metrics analysis.Metrics) map[string]float64 {
-	findings := map[string]float64{
-		"mean degree":           metrics.Degrees.Mean,
-		"max degree":            float64(metrics.Degrees.Max),
-		"components":            float64(metrics.Components.Count),
-		"largest component":     float64(metrics.Components.LargestSize),
-		"bridges":               float64(len(metrics.Bridges)),
-		"articulation points":   float64(len(metrics.ArticulationPoints)),
-		"max core number":       float64(metrics.Cores.MaxCoreNumber),
-		"max core size":         float64(metrics.Cores.MaxCoreSize),
-		"average clustering":    metrics.Clustering.Average,
-		"transitivity":          metrics.Clustering.Transitivity,
-		"mean betweenness":      metrics.Betweenness.Mean,
-		"max betweenness":       metrics.Betweenness.Max,
-		"robustness, random":    metrics.Removal.Random.Robustness,
-		"robustness, by degree": metrics.Removal.ByDegree.Robustness,
-		"robustness, by region": metrics.Removal.ByRegion.Robustness,
-	}
+	findings := metrics.ListScalars()
+	delete(findings, "assortativity")
+	findings["max_core_size"], findings["max_betweenness"] = float64(metrics.Cores.MaxCoreSize), metrics.Betweenness.Max
 	for _, broadcast := range metrics.Broadcast {
 		findings[fmt.Sprintf("broadcast to %d%%", broadcast.ReachedPercent)] = broadcast.MeanMilliseconds
 	}

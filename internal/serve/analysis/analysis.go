@@ -1,5 +1,5 @@
-// Package analysis computes the robustness metrics of a snapshot, and of a random
-// graph with the same degrees. docs/analysis.md defines each metric.
+// Package analysis computes the robustness metrics of a snapshot, the effect of removing
+// peers, minimum cuts and trends over snapshots. docs/analysis.md defines each result.
 //
 // A report depends only on the set of peers, the set of links and the options.
 // Random samples are drawn by hashing peer IDs, so two snapshots of one network
@@ -15,25 +15,27 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"gossipmap/snapshot"
+	"gossipmap/internal/serve/query"
 )
 
 // Defaults and limits of Options.
 const (
 	DefaultSourceCount = 256
 	DefaultTrialCount  = 20
-	maxTrialCount      = 10_000
+	// DefaultSeriesSourceCount applies to a ranking and a trend, which evaluate many graphs.
+	DefaultSeriesSourceCount = 64
+	maxTrialCount            = 10_000
 )
 
 // ErrInvalidOptions is wrapped by the error for an option that is out of range.
 var ErrInvalidOptions = errors.New("invalid analysis options")
 
-// Options configures Analyze. A zero field selects its default.
+// Options configures an analysis. A zero field selects its default.
 type Options struct {
 	// Seed selects the sampled peers, the removal orders and the random graph.
 	Seed uint64 `json:"seed"`
-	// SourceCount is the number of peers from which betweenness and broadcast time
-	// are computed. A value of at least the peer count makes both exact.
+	// SourceCount is the number of peers from which broadcast time is computed, and the
+	// minimum for betweenness. A value of at least the peer count makes both exact.
 	SourceCount int `json:"source_count"`
 	// TrialCount is the number of random removal orders that are averaged.
 	TrialCount int `json:"trial_count"`
@@ -57,73 +59,80 @@ func (o Options) applyDefaults() (Options, error) {
 	return o, nil
 }
 
-// Analyze computes the report of a snapshot. It returns ctx's error if ctx ends first.
-func Analyze(ctx context.Context, source *snapshot.Snapshot, options Options) (*Report, error) {
-	options, err := options.applyDefaults()
+// runTasks calls run for each index below taskCount. If ctx ends, it skips tasks and returns ctx's error.
+func (o Options) runTasks(ctx context.Context, taskCount int, run func(index int)) error {
+	var group errgroup.Group
+	group.SetLimit(o.WorkerCount)
+	for index := 0; index < taskCount && ctx.Err() == nil; index++ {
+		group.Go(func() error {
+			run(index)
+			return nil
+		})
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// Analyzer computes the findings of one snapshot. Its methods return ctx's error if ctx ends first.
+type Analyzer struct {
+	index   *query.Index
+	graph   *graph
+	basis   Basis
+	options Options
+	// seriesOptions has DefaultSeriesSourceCount as its default.
+	seriesOptions Options
+}
+
+// NewAnalyzer validates options and builds the graph of index.
+func NewAnalyzer(index *query.Index, options Options) (*Analyzer, error) {
+	resolved, err := options.applyDefaults()
 	if err != nil {
 		return nil, err
 	}
-	mapped, err := buildGraph(source)
+	g, err := buildGraph(index.Snapshot)
 	if err != nil {
 		return nil, err
 	}
-	report := &Report{
-		FormatVersion:      FormatVersion,
-		Snapshot:           source.Number,
-		Options:            options,
-		PeerCount:          len(mapped.peers),
-		LinkCount:          len(mapped.edges),
-		ExcludedPeerCount:  len(source.Peers) - len(mapped.peers),
-		UndecidedPairCount: source.Coverage.UndecidedPairCount,
-	}
-	for _, peer := range mapped.peers {
-		if peer.Status != snapshot.StatusMeasured {
-			report.PartialPeerCount++
-		}
-	}
-	if report.Map, err = computeMetrics(ctx, mapped, options); err != nil {
-		return nil, err
-	}
-	random, err := rewireGraph(ctx, mapped, options.Seed)
+	a := &Analyzer{index: index, graph: g, basis: newBasis(index, g), options: resolved, seriesOptions: resolved}
+	a.seriesOptions.SourceCount = cmp.Or(options.SourceCount, DefaultSeriesSourceCount)
+	return a, nil
+}
+
+// GetBasis describes the snapshot.
+func (a *Analyzer) GetBasis() Basis { return a.basis }
+
+// ComputeReport returns the metrics of the snapshot and of a random graph with the same degrees.
+func (a *Analyzer) ComputeReport(ctx context.Context) (*Report, error) {
+	report := &Report{FormatVersion: FormatVersion, Basis: a.basis, Options: a.options}
+	sourceCount := countBetweennessSources(len(a.graph.peers), len(a.graph.edges), a.options.SourceCount)
+	random, err := rewireGraph(ctx, a.graph, a.options.Seed)
 	if err != nil {
 		return nil, err
 	}
-	if report.Random, err = computeMetrics(ctx, random, options); err != nil {
+	if report.Map, err = computeMetrics(ctx, a.graph, sourceCount, a.options); err != nil {
+		return nil, err
+	}
+	if report.Random, err = computeMetrics(ctx, random, sourceCount, a.options); err != nil {
 		return nil, err
 	}
 	return report, nil
 }
 
-func computeMetrics(ctx context.Context, g *graph, options Options) (Metrics, error) {
-	var metrics Metrics
-	var inLargestComponent []bool
-	metrics.Components, inLargestComponent = findComponents(g)
+func computeMetrics(ctx context.Context, g *graph, betweennessSourceCount int, options Options) (metrics Metrics, err error) {
 	order := g.shufflePeers(options.Seed, 0)
-	betweenness := newBetweennessJob(g, order, options.SourceCount)
-	broadcast := newBroadcastJob(g, order, inLargestComponent, options.SourceCount)
 	tasks := []func(){
-		func() { metrics.Cores = findCores(g) },
 		func() { metrics.Removal = computeRemoval(ctx, g, order, options) },
+		func() { metrics.Components, _ = findComponents(g) },
+		func() { metrics.Cores = findCores(g) },
 		func() { metrics.Clustering = computeClustering(g) },
 		func() { metrics.Bridges, metrics.ArticulationPoints = findCuts(g) },
 		func() { metrics.Degrees, metrics.Assortativity = summarizeDegrees(g), computeAssortativity(g) },
 	}
-	for shard := range shardCount {
-		tasks = append(tasks, func() { broadcast.runShard(ctx, shard) }, func() { betweenness.runShard(ctx, shard) })
+	if err = options.runTasks(ctx, len(tasks), func(index int) { tasks[index]() }); err != nil {
+		return metrics, err
 	}
-	var group errgroup.Group
-	group.SetLimit(options.WorkerCount)
-	for _, task := range tasks {
-		group.Go(func() error {
-			if ctx.Err() == nil {
-				task()
-			}
-			return ctx.Err()
-		})
+	if metrics.Broadcast, err = computeBroadcast(ctx, g, order, options); err != nil {
+		return metrics, err
 	}
-	if err := group.Wait(); err != nil {
-		return Metrics{}, err
-	}
-	metrics.Betweenness, metrics.Broadcast = betweenness.buildSummary(), broadcast.buildSummary()
-	return metrics, nil
+	metrics.Betweenness, err = computeBetweenness(ctx, g, order[:min(betweennessSourceCount, len(order))], options)
+	return metrics, err
 }

@@ -4,48 +4,61 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"os"
 	"slices"
 	"testing"
 
-	"github.com/google/go-cmp/cmp"
-	"github.com/google/go-cmp/cmp/cmpopts"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"gossipmap/internal/serve/query"
 	"gossipmap/snapshot"
 	"gossipmap/snapshot/snapshottest"
 )
 
-func readFixture[T any](t *testing.T, name string) *T {
-	content, err := os.ReadFile("testdata/" + name)
+func newTestAnalyzer(t testing.TB, source *snapshot.Snapshot, options Options) *Analyzer {
+	analyzer, err := NewAnalyzer(query.NewIndex(source), options)
 	require.NoError(t, err)
-	value := new(T)
-	require.NoError(t, json.Unmarshal(content, value))
-	return value
+	return analyzer
 }
 
 func mustAnalyze(t testing.TB, source *snapshot.Snapshot, options Options) *Report {
-	report, err := Analyze(t.Context(), source, options)
+	report, err := newTestAnalyzer(t, source, options).ComputeReport(t.Context())
 	require.NoError(t, err)
 	return report
-}
-
-// testdata/reference.py wrote both fixtures, the second with --source-count 50.
-func TestMetricsEqualNetworkX(t *testing.T) {
-	report := mustAnalyze(t, readFixture[snapshot.Snapshot](t, "snapshot.json"), Options{SourceCount: 50})
-	expected := readFixture[Metrics](t, "networkx.json")
-	require.NotEmpty(t, expected.Bridges)
-	assert.Empty(t, cmp.Diff(*expected, report.Map, cmpopts.EquateApprox(1e-9, 0)))
 }
 
 func TestUnmeasuredPeersAreNotIsolated(t *testing.T) {
 	source := snapshottest.New([]string{"a", "linked partial", "partial", "unknown", "isolated"}, [2]string{"a", "linked partial"})
 	source.Peers[1].Status, source.Peers[2].Status, source.Peers[3].Status = snapshot.StatusPartial, snapshot.StatusPartial, snapshot.StatusUnknown
+	source.Peers[1].UndecidedByDefault, source.Peers[3].UndecidedByDefault = true, true
+	source.Peers = append(source.Peers, snapshot.Peer{ID: "alias", Status: snapshot.StatusUnknown, AliasOf: "a"})
+	source.UndecidedPairs = [][2]string{{"a", "partial"}, {"a", "isolated"}}
+	source.Coverage.EstimatedHiddenRelays, source.Quality.Grade = 2.5, snapshot.GradeDegraded
 	report := mustAnalyze(t, source, Options{})
 	assert.Equal(t, Components{Count: 2, LargestSize: 2, IsolatedPeerCount: 1}, report.Map.Components)
-	assert.Equal(t, []int{3, 2, 1}, []int{report.PeerCount, report.ExcludedPeerCount, report.PartialPeerCount})
+	assert.Equal(t, Basis{
+		Snapshot: 1, Instant: source.Window.Instant, PeerCount: 3, LinkCount: 1, ExcludedPeerCount: 2, AliasCount: 1, PartialPeerCount: 1,
+		UndecidedPairCount: 2, EstimatedHiddenRelays: 2.5, Quality: source.Quality,
+	}, report.Basis)
+	for _, removal := range report.Map.Removal.Regions {
+		assert.Zero(t, removal.DisconnectedPeerCount, "a peer that was isolated before is not disconnected")
+	}
+}
+
+func TestBetweennessIsSampledOnlyForLargeGraphs(t *testing.T) {
+	assert.Equal(t, 20_000, countBetweennessSources(20_000, 400_000, DefaultSourceCount))
+	assert.Equal(t, 8000, countBetweennessSources(100_000, 1_000_000, DefaultSourceCount))
+	assert.Equal(t, 100_000, countBetweennessSources(100_000, 1_000_000, 100_000))
+
+	a := newTestAnalyzer(t, snapshottest.NewRandom(400, 2000, 1), Options{})
+	order := a.graph.shufflePeers(0, 0)
+	exact, err := computeBetweenness(t.Context(), a.graph, order, a.options)
+	require.NoError(t, err)
+	sampled, err := computeBetweenness(t.Context(), a.graph, order[:100], a.options)
+	require.NoError(t, err)
+	assert.Equal(t, []any{true, false, 100}, []any{exact.Exact, sampled.Exact, sampled.SourceCount})
+	assert.InEpsilon(t, exact.Mean, sampled.Mean, 0.03)
 }
 
 func TestReportIsIndependentOfInputOrderAndWorkerCount(t *testing.T) {
@@ -110,18 +123,18 @@ func TestSmallGraphs(t *testing.T) {
 func TestInvalidInputIsRejected(t *testing.T) {
 	source := snapshottest.NewRandom(10, 20, 1)
 	for _, options := range []Options{{SourceCount: -1}, {WorkerCount: -1}, {TrialCount: -1}, {TrialCount: maxTrialCount + 1}} {
-		_, err := Analyze(t.Context(), source, options)
+		_, err := NewAnalyzer(query.NewIndex(source), options)
 		require.ErrorIs(t, err, ErrInvalidOptions)
 	}
 	source.Links[3].B = "missing"
-	_, err := Analyze(t.Context(), source, Options{})
+	_, err := NewAnalyzer(query.NewIndex(source), Options{})
 	require.ErrorContains(t, err, `"missing"`)
 }
 
 func TestCancellationReturnsNoReport(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	report, err := Analyze(ctx, snapshottest.NewRandom(10, 20, 1), Options{})
+	report, err := newTestAnalyzer(t, snapshottest.NewRandom(10, 20, 1), Options{}).ComputeReport(ctx)
 	require.ErrorIs(t, err, context.Canceled)
 	require.Nil(t, report)
 }

@@ -3,51 +3,45 @@ package analysis
 import (
 	"context"
 	"math"
+	"slices"
 )
 
-// broadcastJob computes flooding times by Dijkstra's algorithm.
-type broadcastJob struct {
-	graph    *graph
-	sources  []int32
-	percents []int
-	// times holds, for each source, the time to reach each of percents.
-	times [][]float64
-}
-
-// newBroadcastJob selects the first sourceCount peers of order that are in the largest component.
-func newBroadcastJob(g *graph, order []int32, inLargestComponent []bool, sourceCount int) *broadcastJob {
-	job := &broadcastJob{graph: g, percents: []int{50, 90, 99, 100}}
-	for _, peer := range order {
-		if inLargestComponent[peer] && len(job.sources) < sourceCount {
-			job.sources = append(job.sources, peer)
+// computeBroadcast computes flooding times from the first options.SourceCount peers of
+// order that are in the largest component.
+func computeBroadcast(ctx context.Context, g *graph, order []int32, options Options) ([]Broadcast, error) {
+	_, inLargestComponent := findComponents(g)
+	sources := slices.DeleteFunc(slices.Clone(order), func(peer int32) bool { return !inLargestComponent[peer] })
+	sources = sources[:min(len(sources), options.SourceCount)]
+	summary := [...]Broadcast{{ReachedPercent: 50}, {ReachedPercent: 90}, {ReachedPercent: 99}, {ReachedPercent: 100}}
+	times := make([][len(summary)][delayKindCount]float64, len(sources))
+	err := options.runTasks(ctx, len(sources), func(index int) {
+		search := floodSearch{
+			graph: g, earliest: make([]float64, len(g.peers)),
+			arrivalTimes: make([]float64, 0, len(g.peers)), queue: make(arrivalHeap, 0, 2*len(g.peers)),
+		}
+		for kind := range delayKindCount {
+			arrivalTimes := search.computeArrivalTimes(sources[index], kind)
+			for row, entry := range summary {
+				reachedCount := (len(arrivalTimes)*entry.ReachedPercent + 99) / 100
+				times[index][row][kind] = arrivalTimes[reachedCount-1]
+			}
+		}
+	})
+	for _, sourceTimes := range times {
+		for row := range summary {
+			summary[row].addSource(sourceTimes[row], float64(len(sources)))
 		}
 	}
-	job.times = make([][]float64, len(job.sources))
-	return job
+	return summary[:], err
 }
 
-func (j *broadcastJob) runShard(ctx context.Context, shard int) {
-	search := floodSearch{graph: j.graph, earliest: make([]float64, len(j.graph.peers))}
-	for index := shard; index < len(j.sources) && ctx.Err() == nil; index += shardCount {
-		arrivalTimes := search.computeArrivalTimes(j.sources[index])
-		for _, percent := range j.percents {
-			reachedCount := (len(arrivalTimes)*percent + 99) / 100
-			j.times[index] = append(j.times[index], arrivalTimes[reachedCount-1])
-		}
-	}
-}
-
-func (j *broadcastJob) buildSummary() []Broadcast {
-	summary := make([]Broadcast, len(j.percents))
-	for index, percent := range j.percents {
-		entry := Broadcast{ReachedPercent: percent}
-		for _, times := range j.times {
-			entry.MeanMilliseconds += times[index] / float64(len(j.times))
-			entry.MaxMilliseconds = max(entry.MaxMilliseconds, times[index])
-		}
-		summary[index] = entry
-	}
-	return summary
+func (b *Broadcast) addSource(times [delayKindCount]float64, sourceCount float64) {
+	b.MeanMilliseconds += times[delayEstimate] / sourceCount
+	b.MeanLowerMilliseconds += times[delayLower] / sourceCount
+	b.MeanUpperMilliseconds += times[delayUpper] / sourceCount
+	b.MaxMilliseconds = max(b.MaxMilliseconds, times[delayEstimate])
+	b.MaxLowerMilliseconds = max(b.MaxLowerMilliseconds, times[delayLower])
+	b.MaxUpperMilliseconds = max(b.MaxUpperMilliseconds, times[delayUpper])
 }
 
 // floodSearch holds the buffers of Dijkstra's algorithm.
@@ -60,7 +54,7 @@ type floodSearch struct {
 
 // computeArrivalTimes returns the arrival time at each reachable peer, in
 // ascending order. The next call overwrites the result.
-func (s *floodSearch) computeArrivalTimes(source int32) []float64 {
+func (s *floodSearch) computeArrivalTimes(source int32, kind delayKind) []float64 {
 	for peer := range s.earliest {
 		s.earliest[peer] = math.Inf(1)
 	}
@@ -72,7 +66,7 @@ func (s *floodSearch) computeArrivalTimes(source int32) []float64 {
 			continue
 		}
 		s.arrivalTimes = append(s.arrivalTimes, current.time)
-		delays := s.graph.getDelays(current.peer)
+		delays := s.graph.getDelays(current.peer, kind)
 		for index, neighbor := range s.graph.getNeighbors(current.peer) {
 			if time := current.time + delays[index]; time < s.earliest[neighbor] {
 				s.earliest[neighbor] = time

@@ -40,18 +40,50 @@ func (s *subgraph) addPeer(peer int32) {
 	s.largestSize = max(s.largestSize, s.sizes[root])
 }
 
+// buildSubgraph adds all peers that are not removed. In the result, every parent is a root.
+func buildSubgraph(g *graph, isRemoved []bool) *subgraph {
+	s := newSubgraph(g)
+	for peer := range g.getPeerCount() {
+		if !isRemoved[peer] {
+			s.addPeer(peer)
+		}
+	}
+	for peer := range g.getPeerCount() {
+		if !isRemoved[peer] {
+			s.parents[peer] = s.findRoot(peer)
+		}
+	}
+	return s
+}
+
+// listDisconnectedPeers returns the IDs of the peers of s outside the largest remaining part
+// of their component in whole. Both must be results of buildSubgraph.
+func (s *subgraph) listDisconnectedPeers(whole *subgraph) []string {
+	// Both are indexed by the roots of whole.
+	largestRoots, largestSizes := make([]int32, len(s.parents)), make([]int, len(s.parents))
+	for peer, root := range s.parents {
+		if component := whole.parents[peer]; s.sizes[peer] > 0 && s.sizes[root] > largestSizes[component] {
+			largestRoots[component], largestSizes[component] = root, s.sizes[root]
+		}
+	}
+	ids := []string{}
+	for peer, root := range s.parents {
+		if s.sizes[peer] > 0 && root != largestRoots[whole.parents[peer]] {
+			ids = append(ids, s.graph.peers[peer].ID)
+		}
+	}
+	return ids
+}
+
 // findComponents also reports which peers are in the largest component. Among
 // components of equal size it selects the one with the lowest peer ID.
 func findComponents(g *graph) (components Components, inLargest []bool) {
-	whole := newSubgraph(g)
-	for peer := range g.getPeerCount() {
-		whole.addPeer(peer)
-	}
+	whole := buildSubgraph(g, make([]bool, len(g.peers)))
 	components.LargestSize = whole.largestSize
 	inLargest = make([]bool, len(g.peers))
 	largestRoot := int32(-1)
 	for peer := range g.getPeerCount() {
-		root := whole.findRoot(peer)
+		root := whole.parents[peer]
 		if root == peer {
 			components.Count++
 		}

@@ -12,10 +12,5 @@ func ComputeBroadcastTimes(source *snapshot.Snapshot, sourceCount int) ([]Broadc
 	if err != nil {
 		return nil, err
 	}
-	_, inLargestComponent := findComponents(g)
-	job := newBroadcastJob(g, g.shufflePeers(0, 0), inLargestComponent, sourceCount)
-	for shard := range shardCount {
-		job.runShard(context.Background(), shard)
-	}
-	return job.buildSummary(), nil
+	return computeBroadcast(context.Background(), g, g.shufflePeers(0, 0), Options{SourceCount: sourceCount, WorkerCount: 1})
 }

@@ -10,11 +10,21 @@ import (
 	"gossipmap/snapshot"
 )
 
-// edge is a link between the peers with indexes a and b. Its delay is in milliseconds.
+// edge is a link between the peers with indexes a and b.
 type edge struct {
 	a, b  int32
-	delay float64
+	delay snapshot.Delay
 }
+
+// delayKind selects one value of a snapshot.Delay.
+type delayKind int
+
+const (
+	delayEstimate delayKind = iota
+	delayLower
+	delayUpper
+	delayKindCount
+)
 
 // graph is an immutable undirected graph in compressed sparse row form.
 type graph struct {
@@ -24,7 +34,7 @@ type graph struct {
 	// The neighbors of peer p, and the delays to them, are at offsets[p]:offsets[p+1].
 	offsets   []int32
 	neighbors []int32
-	delays    []float64
+	delays    [delayKindCount][]float64
 }
 
 // buildGraph returns the graph of the peers that are measured or have a link.
@@ -48,7 +58,7 @@ func buildGraph(source *snapshot.Snapshot) (*graph, error) {
 		if !hasA || !hasB || a == b {
 			return nil, fmt.Errorf("links[%d] joins %q and %q: expected two different peers of the snapshot", index, link.A, link.B)
 		}
-		edges[index] = edge{min(a, b), max(a, b), link.Delay.Estimate}
+		edges[index] = edge{min(a, b), max(a, b), link.Delay}
 	}
 	slices.SortFunc(edges, func(x, y edge) int { return cmp.Compare(packPair(x.a, x.b), packPair(y.a, y.b)) })
 	return newGraph(peers, edges), nil
@@ -60,7 +70,10 @@ func packPair(a, b int32) uint64 { return uint64(min(a, b))<<32 | uint64(max(a, 
 func newGraph(peers []snapshot.Peer, edges []edge) *graph {
 	g := &graph{
 		peers: peers, edges: edges, offsets: make([]int32, len(peers)+1),
-		neighbors: make([]int32, 2*len(edges)), delays: make([]float64, 2*len(edges)),
+		neighbors: make([]int32, 2*len(edges)),
+	}
+	for kind := range g.delays {
+		g.delays[kind] = make([]float64, 2*len(edges))
 	}
 	for _, link := range edges {
 		g.offsets[link.a+1]++
@@ -70,8 +83,10 @@ func newGraph(peers []snapshot.Peer, edges []edge) *graph {
 		g.offsets[peer+1] += g.offsets[peer]
 	}
 	next := slices.Clone(g.offsets)
-	addArc := func(from, to int32, delay float64) {
-		g.neighbors[next[from]], g.delays[next[from]] = to, delay
+	addArc := func(from, to int32, delay snapshot.Delay) {
+		arc := next[from]
+		g.neighbors[arc] = to
+		g.delays[delayEstimate][arc], g.delays[delayLower][arc], g.delays[delayUpper][arc] = delay.Estimate, delay.Lower, delay.Upper
 		next[from]++
 	}
 	for _, link := range edges {
@@ -81,13 +96,32 @@ func newGraph(peers []snapshot.Peer, edges []edge) *graph {
 	return g
 }
 
+// removePeers returns the subgraph of the other peers, which keep their order.
+func (g *graph) removePeers(isRemoved []bool) *graph {
+	peers, indexes := make([]snapshot.Peer, 0, len(g.peers)), make([]int32, len(g.peers))
+	for index, peer := range g.peers {
+		if !isRemoved[index] {
+			indexes[index], peers = int32(len(peers)), append(peers, peer)
+		}
+	}
+	edges := make([]edge, 0, len(g.edges))
+	for _, link := range g.edges {
+		if !isRemoved[link.a] && !isRemoved[link.b] {
+			edges = append(edges, edge{indexes[link.a], indexes[link.b], link.delay})
+		}
+	}
+	return newGraph(peers, edges)
+}
+
 func (g *graph) getPeerCount() int32 { return int32(len(g.peers)) }
 
 func (g *graph) getNeighbors(peer int32) []int32 {
 	return g.neighbors[g.offsets[peer]:g.offsets[peer+1]]
 }
 
-func (g *graph) getDelays(peer int32) []float64 { return g.delays[g.offsets[peer]:g.offsets[peer+1]] }
+func (g *graph) getDelays(peer int32, kind delayKind) []float64 {
+	return g.delays[kind][g.offsets[peer]:g.offsets[peer+1]]
+}
 
 func (g *graph) getDegree(peer int32) int { return int(g.offsets[peer+1] - g.offsets[peer]) }
 

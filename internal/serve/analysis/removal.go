@@ -36,9 +36,12 @@ func computeRemoval(ctx context.Context, g *graph, tieOrder []int32, options Opt
 		ByRegion: computeCurve(func(a, b int32) int { return compareRegions(g.peers[a].Region, g.peers[b].Region) }),
 		Regions:  []RegionRemoval{},
 	}
+	whole := buildSubgraph(g, make([]bool, len(g.peers)))
 	for _, region := range slices.SortedFunc(maps.Keys(regionSizes), compareRegions) {
 		if ctx.Err() == nil {
-			removal.Regions = append(removal.Regions, removeRegion(g, region))
+			remaining := buildSubgraph(g, g.selectByAttribute(RegionAttribute, region))
+			removal.Regions = append(removal.Regions,
+				RegionRemoval{region, regionSizes[region], remaining.largestSize, len(remaining.listDisconnectedPeers(whole))})
 		}
 	}
 	return removal
@@ -60,19 +63,4 @@ func computeLargestShares(g *graph, order []int32) []float64 {
 		shares[percent] = computeRatio(remaining.largestSize, len(order))
 	}
 	return shares
-}
-
-func removeRegion(g *graph, region string) RegionRemoval {
-	remaining := newSubgraph(g)
-	result := RegionRemoval{Region: region}
-	for index, peer := range g.peers {
-		if peer.Region == region {
-			result.PeerCount++
-		} else {
-			remaining.addPeer(int32(index))
-		}
-	}
-	result.LargestSize = remaining.largestSize
-	result.DisconnectedPeerCount = len(g.peers) - result.PeerCount - result.LargestSize
-	return result
 }

@@ -3,20 +3,11 @@ package analysis
 // FormatVersion is the version of the report's JSON form.
 const FormatVersion = 1
 
-// Report is the result of Analyze.
+// Report is the result of ComputeReport.
 type Report struct {
-	FormatVersion int     `json:"format_version"`
-	Snapshot      uint64  `json:"snapshot"`
-	Options       Options `json:"options"`
-	// PeerCount and LinkCount are the size of the analyzed graph.
-	PeerCount int `json:"peer_count"`
-	LinkCount int `json:"link_count"`
-	// ExcludedPeerCount counts the unknown and partial peers without a link. They
-	// are not known to be isolated, so they are not in the analyzed graph.
-	ExcludedPeerCount int `json:"excluded_peer_count"`
-	// PartialPeerCount counts the analyzed peers whose degree is a lower bound.
-	PartialPeerCount   int   `json:"partial_peer_count"`
-	UndecidedPairCount int64 `json:"undecided_pair_count"`
+	FormatVersion int `json:"format_version"`
+	Basis
+	Options Options `json:"options"`
 	// Map describes the snapshot, and Random a random graph in which each peer has the same degree.
 	Map    Metrics `json:"map"`
 	Random Metrics `json:"random"`
@@ -27,7 +18,7 @@ type Metrics struct {
 	Degrees    Degrees    `json:"degrees"`
 	Components Components `json:"components"`
 	// Bridges are the links, and ArticulationPoints the peers, whose removal splits
-	// a component. Both are sorted by peer ID.
+	// a component of the measured peers. Both are sorted by peer ID.
 	Bridges            [][2]string `json:"bridges"`
 	ArticulationPoints []string    `json:"articulation_points"`
 	Cores              Cores       `json:"cores"`
@@ -79,10 +70,13 @@ type Clustering struct {
 	Transitivity float64 `json:"transitivity"`
 }
 
-// Betweenness estimates the share of shortest paths, by hop count, that pass through a peer.
+// Betweenness is the share of shortest paths, by hop count, that pass through a peer.
 type Betweenness struct {
-	Mean float64 `json:"mean"`
-	Max  float64 `json:"max"`
+	// Exact is false if the values are estimates from a sample of SourceCount peers.
+	Exact       bool    `json:"exact"`
+	SourceCount int     `json:"source_count"`
+	Mean        float64 `json:"mean"`
+	Max         float64 `json:"max"`
 	// Top lists the most central peers in descending order.
 	Top []CentralPeer `json:"top"`
 }
@@ -96,11 +90,16 @@ type CentralPeer struct {
 }
 
 // Broadcast is the time that a flooded message needs to reach ReachedPercent of
-// the largest component, over the sampled sources in that component.
+// the largest component, over the sampled sources in that component. The lower and upper
+// values result if every link has the lower, or the upper, bound of its delay.
 type Broadcast struct {
-	ReachedPercent   int     `json:"reached_percent"`
-	MeanMilliseconds float64 `json:"mean_ms"`
-	MaxMilliseconds  float64 `json:"max_ms"`
+	ReachedPercent        int     `json:"reached_percent"`
+	MeanMilliseconds      float64 `json:"mean_ms"`
+	MeanLowerMilliseconds float64 `json:"mean_lower_ms"`
+	MeanUpperMilliseconds float64 `json:"mean_upper_ms"`
+	MaxMilliseconds       float64 `json:"max_ms"`
+	MaxLowerMilliseconds  float64 `json:"max_lower_ms"`
+	MaxUpperMilliseconds  float64 `json:"max_upper_ms"`
 }
 
 // Removal describes the largest component after peers are removed.
@@ -128,6 +127,7 @@ type RegionRemoval struct {
 	Region      string `json:"region"`
 	PeerCount   int    `json:"peer_count"`
 	LargestSize int    `json:"largest_size"`
-	// DisconnectedPeerCount counts the remaining peers outside the largest component.
+	// DisconnectedPeerCount counts the peers that the removal separates from the largest
+	// remaining part of their component.
 	DisconnectedPeerCount int `json:"disconnected_peer_count"`
 }

@@ -2,13 +2,15 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"errors"
-	"fmt"
 	"math"
 	"net/http"
+	"net/url"
 	"runtime"
-	"strconv"
+	"slices"
 
+	"gossipmap/internal/directory"
 	"gossipmap/internal/serve/analysis"
 	"gossipmap/internal/serve/query"
 	"gossipmap/snapshot"
@@ -18,36 +20,126 @@ import (
 const (
 	maxSourceCount = 1024
 	maxTrialCount  = 100
-	// coresPerAnalysisWorker leaves three quarters of the cores to a running sweep.
+	maxTrendLength = 500
+	// coresPerAnalysisWorker leaves three quarters of the leader's cores to a running sweep.
 	coresPerAnalysisWorker = 4
 )
 
-func (s *server) getAnalysis(w http.ResponseWriter, r *http.Request, manifest snapshot.Manifest) error {
-	if err := checkParameterNames(r, "seed", "source_count", "trial_count"); err != nil {
+// finding is a result that an analysis.Analyzer computes from query parameters.
+type finding struct {
+	parameterNames []string
+	compute        func(context.Context, *analysis.Analyzer, url.Values) (any, error)
+}
+
+var (
+	reportFinding = finding{[]string{"seed", "source_count", "trial_count"},
+		func(ctx context.Context, a *analysis.Analyzer, _ url.Values) (any, error) {
+			return a.ComputeReport(ctx)
+		}}
+	whatIfFinding = finding{[]string{"peer", "attribute", "seed", "source_count"},
+		func(ctx context.Context, a *analysis.Analyzer, parameters url.Values) (any, error) {
+			return a.ComputeWhatIf(ctx, parseSelection(parameters, ""))
+		}}
+	rankingFinding = finding{[]string{"by", "seed", "source_count"},
+		func(ctx context.Context, a *analysis.Analyzer, parameters url.Values) (any, error) {
+			return a.RankValues(ctx, cmp.Or(parameters.Get("by"), analysis.RegionAttribute))
+		}}
+	cutFinding = finding{[]string{"from_peer", "from_attribute", "to_peer", "to_attribute"},
+		func(ctx context.Context, a *analysis.Analyzer, parameters url.Values) (any, error) {
+			return a.FindCut(ctx, parseSelection(parameters, "from_"), parseSelection(parameters, "to_"))
+		}}
+)
+
+func parseSelection(parameters url.Values, prefix string) analysis.Selection {
+	return analysis.Selection{Peers: parameters[prefix+"peer"], Attributes: parameters[prefix+"attribute"]}
+}
+
+// serveFinding returns a handler that computes f in the slot of results. The body of a POST
+// is a CSV file of attributes, and its result is not cached.
+func (s *server) serveFinding(f finding, results *cache[string, *document]) func(http.ResponseWriter, *http.Request) error {
+	return s.bindManifest(func(w http.ResponseWriter, r *http.Request, manifest snapshot.Manifest) error {
+		options, err := parseOptions(r, f.parameterNames)
+		if err != nil {
+			return err
+		}
+		evaluate := func(index *query.Index) (any, error) {
+			options.WorkerCount = s.countAnalysisWorkers(r.Context())
+			analyzer, err := analysis.NewAnalyzer(index, options)
+			if err != nil {
+				return nil, err
+			}
+			return f.compute(r.Context(), analyzer, r.URL.Query())
+		}
+		if r.Method == http.MethodPost {
+			return s.uploads.run(r.Context(), func() error { return s.serveWithAttributes(w, r, manifest, results.computations, evaluate) })
+		}
+		return serveCached(w, r, results, []snapshot.Manifest{manifest}, func() (*document, error) {
+			return s.evaluateQuery(r.Context(), manifest, evaluate)
+		})
+	})
+}
+
+func (s *server) serveWithAttributes(w http.ResponseWriter, r *http.Request, manifest snapshot.Manifest, computations limiter, evaluate indexQuery) error {
+	attributes, err := directory.ReadAttributes(r.Body)
+	if err != nil {
+		return newStatusError(http.StatusBadRequest, "invalid attributes in the request body: %w", err)
+	}
+	return s.serveLookup(w, r, manifest, func(index *query.Index) (value any, err error) {
+		if index, _, err = index.WithAttributes(attributes); err != nil {
+			return nil, err
+		}
+		err = computations.run(r.Context(), func() (err error) {
+			value, err = evaluate(index)
+			return err
+		})
+		return value, err
+	})
+}
+
+func (s *server) getTrend(w http.ResponseWriter, r *http.Request, first snapshot.Manifest) error {
+	options, err := parseOptions(r, reportFinding.parameterNames)
+	if err != nil {
 		return err
+	}
+	last, err := s.findManifest(w, r, "other")
+	if err != nil {
+		return err
+	}
+	manifests, err := s.Archive.ListManifests(r.Context())
+	if err != nil {
+		return err
+	}
+	manifests = slices.DeleteFunc(manifests, func(m snapshot.Manifest) bool { return m.Number < first.Number || m.Number > last.Number })
+	if len(manifests) == 0 || len(manifests) > maxTrendLength {
+		return newStatusError(http.StatusBadRequest,
+			"the range from %d to %d has %d snapshots, expected 1 to %d", first.Number, last.Number, len(manifests), maxTrendLength)
+	}
+	return serveCached(w, r, s.trends, manifests, func() (*document, error) {
+		options.WorkerCount = s.countAnalysisWorkers(r.Context())
+		trend, err := analysis.ComputeTrend(r.Context(), manifests, s.readIndex, options)
+		if err != nil {
+			return nil, err
+		}
+		return encodeDocument(trend)
+	})
+}
+
+func (s *server) countAnalysisWorkers(ctx context.Context) int {
+	if cluster, err := s.Controller.GetCluster(ctx); err == nil && cluster.Sweep != nil {
+		return max(1, runtime.GOMAXPROCS(0)/coresPerAnalysisWorker)
+	}
+	return max(1, runtime.GOMAXPROCS(0)-1)
+}
+
+func parseOptions(r *http.Request, parameterNames []string) (analysis.Options, error) {
+	if err := checkParameterNames(r, parameterNames...); err != nil {
+		return analysis.Options{}, err
 	}
 	seed, seedErr := parseParameter(r, "seed", math.MaxUint64)
 	sourceCount, sourceErr := parseParameter(r, "source_count", maxSourceCount)
 	trialCount, trialErr := parseParameter(r, "trial_count", maxTrialCount)
 	if err := errors.Join(seedErr, sourceErr, trialErr); err != nil {
-		return newStatusError(http.StatusBadRequest, "%w (analyze a downloaded file for larger counts)", err)
+		return analysis.Options{}, newStatusError(http.StatusBadRequest, "%w (analyze a downloaded file for larger counts)", err)
 	}
-	options := analysis.Options{
-		Seed: seed, SourceCount: int(sourceCount), TrialCount: int(trialCount),
-		WorkerCount: max(1, runtime.GOMAXPROCS(0)/coresPerAnalysisWorker),
-	}
-	key := fmt.Sprintf("analysis/%d/%d/%d", seed, sourceCount, trialCount)
-	return s.serveReport(w, r, manifest, key, func(index *query.Index) (any, error) {
-		return analysis.Analyze(r.Context(), index.Snapshot, options)
-	})
-}
-
-// parseParameter returns 0 for an absent query parameter.
-func parseParameter(r *http.Request, name string, limit uint64) (uint64, error) {
-	text := cmp.Or(r.URL.Query().Get(name), "0")
-	value, err := strconv.ParseUint(text, 10, 64)
-	if err != nil || value > limit {
-		return 0, fmt.Errorf("%s %q is not an integer from 0 to %d", name, text, limit)
-	}
-	return value, nil
+	return analysis.Options{Seed: seed, SourceCount: int(sourceCount), TrialCount: int(trialCount)}, nil
 }

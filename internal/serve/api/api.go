@@ -40,9 +40,10 @@ type server struct {
 
 	indexes *cache[uint64, *query.Index]
 	files   *cache[string, *document]
-	reports *cache[string, *document]
+	// removals holds what-ifs, rankings and cuts, which must not queue behind slower reports and trends.
+	reports, removals, trends *cache[string, *document]
 
-	downloads, scans, backups limiter
+	downloads, uploads, verifications, evidenceDownloads, backups limiter
 }
 
 // NewHandler returns the handler of the API and the web page.
@@ -52,15 +53,19 @@ func NewHandler(config Config) http.Handler {
 		config.Metrics = prometheus.NewRegistry()
 	}
 	s := &server{
-		Config:          config,
-		leaderTransport: &http.Transport{TLSClientConfig: config.Access.ForwardTLS, IdleConnTimeout: idleTimeout / 2},
-		metricsHandler:  promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{}),
-		indexes:         newCache[uint64, *query.Index](indexCacheSize),
-		files:           newCache[string, *document](fileCacheSize),
-		reports:         newCache[string, *document](reportCacheSize),
-		downloads:       newLimiter(maxConcurrentDownloads),
-		scans:           newLimiter(1),
-		backups:         newLimiter(1),
+		Config:            config,
+		leaderTransport:   &http.Transport{TLSClientConfig: config.Access.ForwardTLS, IdleConnTimeout: idleTimeout / 2},
+		metricsHandler:    promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{}),
+		indexes:           newCache[uint64, *query.Index](indexCacheSize),
+		files:             newCache[string, *document](fileCacheSize),
+		reports:           newCache[string, *document](reportCacheSize),
+		removals:          newCache[string, *document](reportCacheSize),
+		trends:            newCache[string, *document](reportCacheSize),
+		downloads:         newLimiter(maxConcurrentDownloads),
+		uploads:           newLimiter(maxConcurrentStreams),
+		verifications:     newLimiter(1),
+		evidenceDownloads: newLimiter(maxConcurrentStreams),
+		backups:           newLimiter(maxConcurrentStreams),
 	}
 	return s.newRouter()
 }

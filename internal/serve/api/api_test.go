@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -51,9 +52,17 @@ func TestReadRoutes(t *testing.T) {
 		"/v1/snapshots/1/analysis":               `"seed":0`,
 		"/v1/snapshots/1/analysis?seed=5":        `"seed":5`,
 		"/v1/snapshots/1/verify":                 `"verified":true`,
+		"/v1/snapshots/1/what-if?peer=a&peer=c":  `"removed_peer_count":2`,
+		"/v1/snapshots/1/ranking":                `"value":"europe"`,
+		"/v1/snapshots/1/trend/latest":           `"gone":2`,
 	} {
 		s.requireResponse("GET "+path, "", 200, expected)
 	}
+	s.requireResponse("GET /v1/snapshots/1/cut?from_peer=a&to_peer=b", "", 200, `"links":[["a","b"]],"peers":null`)
+	s.requireResponse("POST /v1/snapshots/1/cut?from_peer=a&to_attribute=host=x", "id,host\nc,x", 200, `"links":[],"peers":[]`)
+	s.requireResponse("POST /v1/snapshots/1/ranking?by=host", "id,host\nc,x", 200, `"unlabelled_peer_count":3`)
+	s.requireResponse("POST /v1/snapshots/1/ranking?by=host", "id,host\nc,x\nd,y", 200, `"unlabelled_peer_count":2`)
+	s.requireResponse("GET /v1/snapshots/1/ranking?by=host", "", 400, "no measured peer has the attribute")
 }
 
 func TestInvalidRequests(t *testing.T) {
@@ -73,6 +82,16 @@ func TestInvalidRequests(t *testing.T) {
 	s.requireResponse("GET /v1/snapshots/1/pairs/a/a", "", 400, "two different peers")
 	s.requireResponse("GET /v1/snapshots/1/diff/9", "", 404, "snapshot 9")
 	s.requireResponse("GET /v1/snapshots/1/analysis?source_count=99999", "", 400, "source_count")
+	s.requireResponse("GET /v1/snapshots/1/what-if", "", 400, "requires a peer or an attribute")
+	s.requireResponse("GET /v1/snapshots/1/what-if?peer=x", "", 404, "unknown peer")
+	s.requireResponse("GET /v1/snapshots/1/what-if?peer=a&peer=b;c", "", 400, "percent-encode")
+	s.requireResponse("GET /v1/snapshots/1/what-if?attribute=region", "", 400, "not NAME=VALUE")
+	s.requireResponse("GET /v1/snapshots/1/what-if?attribute=region=Europe", "", 400, "the values are")
+	s.requireResponse("GET /v1/snapshots/1/cut?from_peer=a&to_attribute=region=europe", "", 400, "in both groups")
+	s.requireResponse("POST /v1/snapshots/1/ranking", "a,x", 400, "is not a header")
+	s.requireResponse("POST /v1/snapshots/1/ranking", "id,host\nA,x", 400, "no id of the attributes is a peer")
+	s.requireResponse("PUT /v1/snapshots/latest/withdrawal", `{"reason":"r"}`, 400, "not a positive integer")
+	s.requireResponse("PUT /v1/snapshots/1/withdrawal", "", 400, "invalid reason")
 	s.requireResponse("GET /v1/observations/nonsense", "", 404, "nonsense")
 	s.requireResponse("GET /v1/sweeps/x", "", 400, "sweep id")
 	s.requireResponse("GET /v1/maps", "", 404, `{"error":"unknown path`)
@@ -133,6 +152,45 @@ func TestFollowerForwardsToLeader(t *testing.T) {
 	s.Servers[0].Close()
 	s.requireResponse("GET /v1/cluster", "", 503, "forward to the leader")
 	s.requireResponse("GET /v1/sweeps/2", "", 200, `"outcome":"running"`)
+}
+
+func TestEveryResponseStatesWithdrawal(t *testing.T) {
+	t.Parallel()
+	s := startSession(t, nil)
+	s.Publish(evidencetest.RunSweep(t, 1, "a", "b"))
+	s.Publish(evidencetest.RunSweep(t, 2, "a", "b"))
+	paths := []string{
+		"2/manifest", "latest/graph", "2/peers/a", "2/pairs/a/b", "1/diff/2", "2/diff/1", "2/analysis", "2/what-if?peer=a", "2/ranking",
+		"2/cut?from_peer=a&to_peer=b", "1/trend/2", "2?format=graphml",
+		"2?format=csv", "2?format=csv&table=peers", "2?format=csv&table=evidence",
+	}
+	for _, path := range paths {
+		before, reason := s.send("GET /v1/snapshots/"+path, ""), fmt.Sprintf("reason-%x", path)
+		require.Equal(t, http.StatusOK, before.statusCode, path)
+		s.Withdraw(2, reason)
+		after := s.send("GET /v1/snapshots/"+path, "")
+		require.Contains(t, after.body, reason, path)
+		require.Contains(t, after.header.Get("Gossipmap-Withdrawn"), "reason="+reason+"&snapshot=2", path)
+	}
+	document := s.send("GET /v1/snapshots/1", "")
+	require.Empty(t, document.header.Values("Gossipmap-Withdrawn"))
+	s.Withdraw(1, "line 1,\nline 2")
+	require.Equal(t, document.body, s.send("GET /v1/snapshots/1", "").body)
+	for _, path := range []string{"1", "1/evidence", "1/verify"} {
+		received := s.send("GET /v1/snapshots/"+path, "", "If-None-Match: "+document.header.Get("ETag"))
+		require.Contains(t, received.header.Get("Gossipmap-Withdrawn"), "reason=line+1%2C%0Aline+2", path)
+	}
+}
+
+func TestTokenRejectedOnlyByLeaderIsBadGateway(t *testing.T) {
+	t.Parallel()
+	s := startSession(t, nil)
+	s.Servers[0].Close()
+	s.Servers[0] = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"error":"invalid token"}`, http.StatusUnauthorized)
+	}))
+	defer s.Servers[0].Close()
+	s.requireResponse("GET /v1/cluster", "", 502, "token replacement is incomplete")
 }
 
 func TestIsolatedMemberServesNumbersButNotLatest(t *testing.T) {

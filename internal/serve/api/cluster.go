@@ -2,12 +2,8 @@ package api
 
 import (
 	_ "embed" // openapi.yaml
-	"errors"
 	"io"
 	"net/http"
-
-	"gossipmap/internal/serve/status"
-	"gossipmap/internal/storage/replica"
 )
 
 //go:embed openapi.yaml
@@ -67,11 +63,7 @@ func (s *server) setMemberAddress(r *http.Request, body []byte) (any, error) {
 	if err := s.Access.CheckAddress(request.Address); err != nil {
 		return nil, &statusError{err, http.StatusBadRequest}
 	}
-	err := s.Node.SetMemberAddress(r.Context(), r.PathValue("name"), request.Address)
-	if errors.Is(err, replica.ErrNotLeader) {
-		return nil, &status.NotLeaderError{LeaderURL: s.Archive.GetLeaderURL()}
-	}
-	return nil, err
+	return nil, s.convertNotLeader(s.Node.SetMemberAddress(r.Context(), r.PathValue("name"), request.Address))
 }
 
 func (s *server) getBackup(w http.ResponseWriter, r *http.Request) error {

@@ -31,9 +31,10 @@ func (s *server) getSnapshot(w http.ResponseWriter, r *http.Request, manifest sn
 	default:
 		return newStatusError(http.StatusBadRequest, "compression %q is not none or zstd", compression)
 	}
+	key := fileName + "/" + manifest.Withdrawal.Reason // exports state the reason
 	return s.downloads.run(r.Context(), func() error {
 		loadFile := func() (*document, error) {
-			return s.files.getOrCompute(r.Context(), fileName, func() (*document, error) { return buildFile(r.Context(), manifest, options) })
+			return s.files.getOrCompute(r.Context(), key, func() (*document, error) { return buildFile(r.Context(), manifest, options) })
 		}
 		mayRetainFile := len(s.downloads) <= maxRetainedFiles
 		file, err := loadFile()
@@ -83,5 +84,5 @@ func (s *server) writeExport(ctx context.Context, w io.Writer, manifest snapshot
 	if err != nil {
 		return err
 	}
-	return export.Write(w, index.Snapshot, options)
+	return export.Write(w, index.Snapshot, index.Withdrawal, options)
 }

@@ -39,7 +39,8 @@ func getStatusCode(err error) int {
 		return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
 	}
 	switch {
-	case isAny(status.ErrInvalidRequest, export.ErrInvalidOptions, query.ErrSamePeer, analysis.ErrInvalidOptions, replica.ErrInvalidMember):
+	case isAny(status.ErrInvalidRequest, export.ErrInvalidOptions, query.ErrSamePeer, analysis.ErrInvalidOptions, replica.ErrInvalidMember,
+		query.ErrNoMatchingID, archive.ErrInvalidReason):
 		return http.StatusBadRequest
 	case isAny(security.ErrUnauthenticated):
 		return http.StatusUnauthorized

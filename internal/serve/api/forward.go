@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"gossipmap/internal/serve/status"
+	"gossipmap/internal/storage/replica"
 )
 
 // forwardedHeader marks a forwarded request, which is not forwarded again.
@@ -38,6 +39,14 @@ func (s *server) runOnLeader(operation leaderOperation) func(http.ResponseWriter
 		}
 		return writeJSON(w, http.StatusOK, value)
 	}
+}
+
+// convertNotLeader turns the store's refusal of a write on a follower into the error of a leaderOperation.
+func (s *server) convertNotLeader(err error) error {
+	if errors.Is(err, replica.ErrNotLeader) {
+		return &status.NotLeaderError{LeaderURL: s.Archive.GetLeaderURL()}
+	}
+	return err
 }
 
 func (s *server) callLeader(r *http.Request, body []byte, operation leaderOperation) (any, error) {

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"io"
+	"maps"
 	"net/http"
 	"strings"
 	"testing"
@@ -36,6 +37,10 @@ func startSession(t *testing.T, credentials *security.Credentials) *session {
 	require.NoError(t, err)
 	// Clients must tolerate new fields, but the server may send only documented ones.
 	for _, schema := range specification.Components.Schemas {
+		for _, base := range schema.Value.AllOf {
+			maps.Copy(schema.Value.Properties, base.Value.Properties)
+		}
+		schema.Value.AllOf = nil
 		schema.Value.WithoutAdditionalProperties()
 	}
 	s := &session{

@@ -35,6 +35,8 @@ const (
 	maxRetainedFiles       = 8
 	downloadPieceBytes     = 2 << 20
 	maxConcurrentDownloads = 256
+	// maxConcurrentStreams applies separately to evidence archives, backups and uploaded attributes.
+	maxConcurrentStreams = 4
 )
 
 // limiter bounds the number of concurrent operations. Waiters are served in order.

@@ -266,11 +266,107 @@ paths:
       x-permission: read
       parameters:
         - {$ref: "#/components/parameters/Number"}
-        - {name: seed, in: query, schema: {type: integer, minimum: 0, default: 0}}
-        - {name: source_count, in: query, schema: {type: integer, minimum: 0, maximum: 1024, default: 256}}
-        - {name: trial_count, in: query, schema: {type: integer, minimum: 0, maximum: 100, default: 20}}
+        - {$ref: "#/components/parameters/Seed"}
+        - {$ref: "#/components/parameters/SourceCount"}
+        - {$ref: "#/components/parameters/TrialCount"}
       responses:
         "200": {description: The report., content: {application/json: {schema: {$ref: "#/components/schemas/Analysis"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots/{number}/what-if:
+    parameters:
+      - {$ref: "#/components/parameters/Number"}
+      - {name: peer, in: query, description: Peer IDs., schema: {$ref: "#/components/schemas/Strings"}}
+      - {name: attribute, in: query, description: NAME=VALUE terms., schema: {$ref: "#/components/schemas/Strings"}}
+      - {$ref: "#/components/parameters/Seed"}
+      - {$ref: "#/components/parameters/SourceCount"}
+    get:
+      operationId: getWhatIf
+      summary: Components and broadcast times before and after removing the selected peers.
+      x-permission: read
+      responses:
+        "200": {description: The result., content: {application/json: {schema: {$ref: "#/components/schemas/WhatIf"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: computeWhatIf
+      summary: The same, with further peer attributes.
+      x-permission: read
+      requestBody: {$ref: "#/components/requestBodies/Attributes"}
+      responses:
+        "200": {description: The result., content: {application/json: {schema: {$ref: "#/components/schemas/WhatIf"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots/{number}/ranking:
+    parameters:
+      - {$ref: "#/components/parameters/Number"}
+      - {name: by, in: query, schema: {type: string, default: region}}
+      - {$ref: "#/components/parameters/Seed"}
+      - {$ref: "#/components/parameters/SourceCount"}
+    get:
+      operationId: getRanking
+      summary: An attribute's values, ranked by the damage of removing their peers.
+      x-permission: read
+      responses:
+        "200": {description: The result., content: {application/json: {schema: {$ref: "#/components/schemas/Ranking"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: computeRanking
+      summary: The same, with further peer attributes.
+      x-permission: read
+      requestBody: {$ref: "#/components/requestBodies/Attributes"}
+      responses:
+        "200": {description: The result., content: {application/json: {schema: {$ref: "#/components/schemas/Ranking"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots/{number}/cut:
+    parameters:
+      - {$ref: "#/components/parameters/Number"}
+      - {name: from_peer, in: query, description: Peer IDs., schema: {$ref: "#/components/schemas/Strings"}}
+      - {name: from_attribute, in: query, description: NAME=VALUE terms., schema: {$ref: "#/components/schemas/Strings"}}
+      - {name: to_peer, in: query, description: Peer IDs., schema: {$ref: "#/components/schemas/Strings"}}
+      - {name: to_attribute, in: query, description: NAME=VALUE terms., schema: {$ref: "#/components/schemas/Strings"}}
+    get:
+      operationId: getCut
+      summary: The fewest links, and the fewest other peers, that separate two selections.
+      x-permission: read
+      responses:
+        "200": {description: The result., content: {application/json: {schema: {$ref: "#/components/schemas/Cut"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: computeCut
+      summary: The same, with further peer attributes.
+      x-permission: read
+      requestBody: {$ref: "#/components/requestBodies/Attributes"}
+      responses:
+        "200": {description: The result., content: {application/json: {schema: {$ref: "#/components/schemas/Cut"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots/{number}/trend/{other}:
+    get:
+      operationId: getTrend
+      summary: Metric series, churn and link lifetimes over the snapshots from number to other.
+      x-permission: read
+      parameters:
+        - {$ref: "#/components/parameters/Number"}
+        - {name: other, in: path, required: true, schema: {$ref: "#/components/schemas/SnapshotReference"}}
+        - {$ref: "#/components/parameters/Seed"}
+        - {$ref: "#/components/parameters/SourceCount"}
+        - {$ref: "#/components/parameters/TrialCount"}
+      responses:
+        "200": {description: The result., content: {application/json: {schema: {$ref: "#/components/schemas/Trend"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots/{number}/withdrawal:
+    put:
+      operationId: withdrawSnapshot
+      summary: Mark a snapshot as withdrawn, or replace the reason.
+      description: >-
+        Its document stays. Every response about it then has the header Gossipmap-Withdrawn,
+        with the URL-encoded fields snapshot, reason and at.
+      x-permission: admin
+      parameters: [{name: number, in: path, required: true, schema: {type: integer, minimum: 1}}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [reason], properties: {reason: {type: string, description: 1 to 1024 bytes.}}}
+      responses:
+        "204": {description: The withdrawal is saved.}
         default: {$ref: "#/components/responses/Error"}
   /v1/snapshots/{number}/evidence:
     get:
@@ -299,6 +395,18 @@ components:
   parameters:
     Number: {name: number, in: path, required: true, schema: {$ref: "#/components/schemas/SnapshotReference"}}
     SweepID: {name: id, in: path, required: true, schema: {type: integer, minimum: 1}}
+    Seed: {name: seed, in: query, schema: {type: integer, minimum: 0, default: 0}}
+    SourceCount:
+      name: source_count
+      in: query
+      description: The default is 256, or 64 for a ranking or a trend.
+      schema: {type: integer, minimum: 0, maximum: 1024}
+    TrialCount: {name: trial_count, in: query, schema: {type: integer, minimum: 0, maximum: 100, default: 20}}
+  requestBodies:
+    Attributes:
+      description: A CSV file of up to 32 MiB with the column id and one column for each attribute. It is not stored.
+      required: true
+      content: {text/csv: {}}
   responses:
     Error:
       description: >-
@@ -480,6 +588,12 @@ components:
         estimated_hidden_relays: {type: number}
         expected_false_links: {type: number}
         absence_horizon_ms: {type: number, description: The link delay up to which every absence holds.}
+    Withdrawal:
+      type: object
+      description: Present only if an operator has withdrawn the snapshot.
+      properties:
+        reason: {type: string}
+        at: {$ref: "#/components/schemas/Time"}
     Manifest:
       type: object
       properties:
@@ -494,7 +608,7 @@ components:
         mapped_peer_count: {type: integer, description: "The measured and partial peers. peer_count also counts aliases and unknown entries."}
         size: {type: integer, description: Bytes in the JSON document.}
         sha256: {type: string, description: Checksum of the JSON document.}
-        withdrawal: {type: object, properties: {reason: {type: string}, at: {$ref: "#/components/schemas/Time"}}}
+        withdrawal: {$ref: "#/components/schemas/Withdrawal"}
         evidence_digest: {type: string, description: "Covers the document and every event of its sweep, as they were at publication."}
     Snapshot:
       type: object
@@ -553,6 +667,7 @@ components:
       description: "Link i joins peers[a[i]] and peers[b[i]]."
       properties:
         snapshot: {type: integer}
+        withdrawal: {$ref: "#/components/schemas/Withdrawal"}
         peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
         a: {type: array, items: {type: integer}}
         b: {type: array, items: {type: integer}}
@@ -561,6 +676,7 @@ components:
       type: object
       properties:
         snapshot: {type: integer}
+        withdrawal: {$ref: "#/components/schemas/Withdrawal"}
         peer: {$ref: "#/components/schemas/Peer"}
         neighbors:
           type: array
@@ -571,6 +687,7 @@ components:
       type: object
       properties:
         snapshot: {type: integer}
+        withdrawal: {$ref: "#/components/schemas/Withdrawal"}
         a: {type: string}
         b: {type: string}
         state: {type: string, enum: [linked, absent, undecided]}
@@ -591,30 +708,46 @@ components:
         newly_measured: {$ref: "#/components/schemas/Pairs"}
         peer_joined: {$ref: "#/components/schemas/Pairs"}
         left_peers: {$ref: "#/components/schemas/Strings"}
+        not_measured_peers: {$ref: "#/components/schemas/Strings"}
         joined_peers: {$ref: "#/components/schemas/Strings"}
+        newly_measured_peers: {$ref: "#/components/schemas/Strings"}
+        from_withdrawal: {$ref: "#/components/schemas/Withdrawal"}
+        to_withdrawal: {$ref: "#/components/schemas/Withdrawal"}
     Verification:
       type: object
       properties:
         snapshot: {type: integer}
+        withdrawal: {$ref: "#/components/schemas/Withdrawal"}
         verified: {type: boolean}
         reason: {type: string}
         link_count: {type: integer}
         observation_count: {type: integer}
         snapshot_sha256: {type: string}
         evidence_digest: {type: string, description: The SHA-256 of the evidence archive's SHA256SUMS.}
-    Analysis:
+    Basis:
       type: object
+      description: The map behind a finding. docs/analysis.md defines these fields and those of each finding.
       properties:
-        format_version: {type: integer}
         snapshot: {type: integer}
-        options:
-          type: object
-          properties: {seed: {type: integer}, source_count: {type: integer}, trial_count: {type: integer}}
+        instant: {$ref: "#/components/schemas/Time"}
         peer_count: {type: integer}
         link_count: {type: integer}
         excluded_peer_count: {type: integer}
+        alias_count: {type: integer}
         partial_peer_count: {type: integer}
         undecided_pair_count: {type: integer, format: int64}
+        estimated_hidden_relays: {type: number}
+        quality: {$ref: "#/components/schemas/Quality"}
+        provenance: {$ref: "#/components/schemas/Provenance"}
+        withdrawal: {$ref: "#/components/schemas/Withdrawal"}
+    Analysis:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Basis"}]
+      properties:
+        format_version: {type: integer}
+        options:
+          type: object
+          properties: {seed: {type: integer}, source_count: {type: integer}, trial_count: {type: integer}}
         map: {$ref: "#/components/schemas/Metrics"}
         random: {$ref: "#/components/schemas/Metrics"}
     Metrics:
@@ -622,12 +755,113 @@ components:
       description: docs/analysis.md defines each metric.
       properties:
         degrees: {type: object}
-        components: {type: object}
+        components: {$ref: "#/components/schemas/Components"}
         bridges: {$ref: "#/components/schemas/Pairs"}
         articulation_points: {$ref: "#/components/schemas/Strings"}
         cores: {type: object}
         clustering: {type: object}
         assortativity: {type: number, nullable: true}
-        betweenness: {type: object}
-        broadcast: {type: array, items: {type: object}}
+        betweenness:
+          type: object
+          properties: {exact: {type: boolean, description: False for a sample of source_count peers.}, source_count: {type: integer}}
+        broadcast: {type: array, items: {$ref: "#/components/schemas/Broadcast"}}
         removal: {type: object}
+    Components:
+      type: object
+      properties:
+        count: {type: integer}
+        largest_size: {type: integer}
+        isolated_peer_count: {type: integer}
+    Broadcast:
+      type: object
+      properties:
+        reached_percent: {type: integer}
+        mean_ms: {type: number}
+        mean_lower_ms: {type: number}
+        mean_upper_ms: {type: number}
+        max_ms: {type: number}
+        max_lower_ms: {type: number}
+        max_upper_ms: {type: number}
+    Connectivity:
+      type: object
+      properties:
+        components: {$ref: "#/components/schemas/Components"}
+        broadcast: {type: array, items: {$ref: "#/components/schemas/Broadcast"}}
+    WhatIf:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Basis"}]
+      properties:
+        source_count: {type: integer}
+        removed_peer_count: {type: integer}
+        disconnected_peers: {$ref: "#/components/schemas/Strings"}
+        before: {$ref: "#/components/schemas/Connectivity"}
+        after: {$ref: "#/components/schemas/Connectivity"}
+    Ranking:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Basis"}]
+      properties:
+        attribute: {type: string}
+        source_count: {type: integer}
+        unlabelled_peer_count: {type: integer}
+        before: {$ref: "#/components/schemas/Connectivity"}
+        values: {type: array, items: {$ref: "#/components/schemas/Damage"}}
+    Damage:
+      type: object
+      properties:
+        value: {type: string}
+        removed_peer_count: {type: integer}
+        disconnected_peer_count: {type: integer}
+        largest_size: {type: integer}
+        broadcast: {type: array, items: {$ref: "#/components/schemas/Broadcast"}}
+    Cut:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Basis"}]
+      properties:
+        from_peer_count: {type: integer}
+        to_peer_count: {type: integer}
+        direct_link_count: {type: integer}
+        links: {$ref: "#/components/schemas/Pairs"}
+        peers: {type: array, nullable: true, items: {type: string}, description: Null if direct_link_count is positive.}
+    Trend:
+      type: object
+      properties:
+        source_count: {type: integer}
+        points: {type: array, items: {$ref: "#/components/schemas/TrendPoint"}}
+        steps: {type: array, items: {$ref: "#/components/schemas/TrendStep"}}
+        churn_per_hour: {type: number, nullable: true}
+        mean_lifetime_hours: {type: number, nullable: true}
+        lifetimes: {type: array, items: {$ref: "#/components/schemas/LifetimeRow"}}
+        withdrawn:
+          type: array
+          description: The snapshots that were left out.
+          items: {type: object, properties: {snapshot: {type: integer}, reason: {type: string}, at: {$ref: "#/components/schemas/Time"}}}
+    TrendPoint:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Basis"}]
+      properties:
+        metrics: {type: object, additionalProperties: {type: number}}
+        broadcast: {type: array, items: {$ref: "#/components/schemas/Broadcast"}}
+    TrendStep:
+      type: object
+      properties:
+        from: {type: integer}
+        to: {type: integer}
+        hours: {type: number}
+        common: {type: integer}
+        gone: {type: integer}
+        not_measured: {type: integer}
+        peer_left: {type: integer}
+        new: {type: integer}
+        newly_measured: {type: integer}
+        peer_joined: {type: integer}
+        churn_per_hour: {type: number, nullable: true}
+    LifetimeRow:
+      type: object
+      properties:
+        age_snapshots: {type: integer}
+        age_hours: {type: number}
+        linked: {type: integer}
+        gone: {type: integer}
+        not_measured: {type: integer}
+        peer_left: {type: integer}
+        survival: {type: number, nullable: true}

@@ -9,14 +9,25 @@ import (
 	"gossipmap/snapshot"
 )
 
+// loadIndex is readIndex with a cache. A snapshot can be withdrawn after it is cached.
 func (s *server) loadIndex(ctx context.Context, manifest snapshot.Manifest) (*query.Index, error) {
-	return s.indexes.getOrCompute(ctx, manifest.Number, func() (*query.Index, error) {
-		content, err := s.Archive.ReadSnapshot(ctx, manifest.Number)
-		if err != nil {
-			return nil, err
-		}
-		return query.DecodeIndex(content)
-	})
+	index, err := s.indexes.getOrCompute(ctx, manifest.Number, func() (*query.Index, error) { return s.readIndex(ctx, manifest) })
+	if err != nil {
+		return nil, err
+	}
+	return index.WithWithdrawal(manifest.Withdrawal), nil
+}
+
+func (s *server) readIndex(ctx context.Context, manifest snapshot.Manifest) (*query.Index, error) {
+	content, err := s.Archive.ReadSnapshot(ctx, manifest.Number)
+	if err != nil {
+		return nil, err
+	}
+	index, err := query.DecodeIndex(content)
+	if err != nil {
+		return nil, err
+	}
+	return index.WithWithdrawal(manifest.Withdrawal), nil
 }
 
 // indexQuery computes a response value from a snapshot.
@@ -34,7 +45,7 @@ func (s *server) evaluateQuery(ctx context.Context, manifest snapshot.Manifest, 
 	return encodeDocument(value)
 }
 
-// serveLookup answers a query that costs microseconds, without queueing.
+// serveLookup answers a query without caching its result.
 func (s *server) serveLookup(w http.ResponseWriter, r *http.Request, manifest snapshot.Manifest, evaluate indexQuery) error {
 	result, err := s.evaluateQuery(r.Context(), manifest, evaluate)
 	if err == nil {
@@ -43,11 +54,14 @@ func (s *server) serveLookup(w http.ResponseWriter, r *http.Request, manifest sn
 	return err
 }
 
-// serveReport answers a query over the whole snapshot. key identifies the query.
-func (s *server) serveReport(w http.ResponseWriter, r *http.Request, manifest snapshot.Manifest, key string, evaluate indexQuery) error {
-	report, err := s.reports.getOrCompute(r.Context(), fmt.Sprintf("%d/%s", manifest.Number, key), func() (*document, error) {
-		return s.evaluateQuery(r.Context(), manifest, evaluate)
-	})
+// serveCached answers a query over whole snapshots. Its result may depend on the route, the
+// query parameters, and the numbers and withdrawals of manifests.
+func serveCached(w http.ResponseWriter, r *http.Request, results *cache[string, *document], manifests []snapshot.Manifest, compute func() (*document, error)) error {
+	key := []byte(r.Pattern + "?" + r.URL.RawQuery)
+	for _, manifest := range manifests {
+		key = fmt.Appendf(key, " %d %q", manifest.Number, manifest.Withdrawal)
+	}
+	report, err := results.getOrCompute(r.Context(), string(key), compute)
 	if err == nil {
 		report.serve(w, r)
 	}
@@ -67,19 +81,24 @@ func (s *server) getPair(w http.ResponseWriter, r *http.Request, manifest snapsh
 }
 
 func (s *server) getGraph(w http.ResponseWriter, r *http.Request, manifest snapshot.Manifest) error {
-	return s.serveReport(w, r, manifest, "graph", func(index *query.Index) (any, error) { return index.BuildGraph(), nil })
+	return serveCached(w, r, s.reports, []snapshot.Manifest{manifest}, func() (*document, error) {
+		return s.evaluateQuery(r.Context(), manifest, func(index *query.Index) (any, error) { return index.BuildGraph(), nil })
+	})
 }
 
 func (s *server) getDiff(w http.ResponseWriter, r *http.Request, manifest snapshot.Manifest) error {
-	other, err := s.findManifest(r.Context(), r.PathValue("other"))
+	other, err := s.findManifest(w, r, "other")
 	if err != nil {
 		return err
 	}
-	return s.serveReport(w, r, manifest, fmt.Sprintf("diff/%d", other.Number), func(from *query.Index) (any, error) {
+	compare := func(from *query.Index) (any, error) {
 		to, err := s.loadIndex(r.Context(), other)
 		if err != nil {
 			return nil, err
 		}
 		return query.Compare(from, to), nil
+	}
+	return serveCached(w, r, s.reports, []snapshot.Manifest{manifest, other}, func() (*document, error) {
+		return s.evaluateQuery(r.Context(), manifest, compare)
 	})
 }

@@ -5,8 +5,10 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 
 	"gossipmap/internal/serve/export/evidence"
+	"gossipmap/internal/serve/status"
 	"gossipmap/snapshot"
 )
 
@@ -21,7 +23,7 @@ type snapshotHandler func(http.ResponseWriter, *http.Request, snapshot.Manifest)
 // even if another is published meanwhile. The meaning of "latest" is never cached.
 func (s *server) bindManifest(handle snapshotHandler) func(http.ResponseWriter, *http.Request) error {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		manifest, err := s.findManifest(r.Context(), r.PathValue("number"))
+		manifest, err := s.findManifest(w, r, "number")
 		if err != nil {
 			return err
 		}
@@ -33,7 +35,32 @@ func (s *server) bindManifest(handle snapshotHandler) func(http.ResponseWriter, 
 	}
 }
 
-func (s *server) findManifest(ctx context.Context, reference string) (snapshot.Manifest, error) {
+// findManifest returns the manifest that a path parameter names, and states its withdrawal in the response.
+func (s *server) findManifest(w http.ResponseWriter, r *http.Request, parameterName string) (snapshot.Manifest, error) {
+	manifest, err := s.resolveReference(r.Context(), r.PathValue(parameterName))
+	if manifest.Withdrawal.Reason != "" {
+		w.Header().Add(status.WithdrawalHeader, status.FormatWithdrawal(manifest.Number, manifest.Withdrawal))
+	}
+	return manifest, err
+}
+
+// withdrawSnapshot takes no "latest", which a repeated request could resolve to a newer snapshot.
+func (s *server) withdrawSnapshot(r *http.Request, body []byte) (any, error) {
+	number, err := strconv.ParseUint(r.PathValue("number"), 10, 64)
+	if err != nil {
+		return nil, newStatusError(http.StatusBadRequest, "snapshot %q is not a positive integer", r.PathValue("number"))
+	}
+	var request struct {
+		Reason string `json:"reason"`
+	}
+	if err := decodeBody(body, &request); err != nil {
+		return nil, err
+	}
+	withdrawal := snapshot.Withdrawal{Reason: request.Reason, At: snapshot.NewTime(time.Now())}
+	return nil, s.convertNotLeader(s.Archive.WithdrawSnapshot(r.Context(), number, withdrawal))
+}
+
+func (s *server) resolveReference(ctx context.Context, reference string) (snapshot.Manifest, error) {
 	if reference == latestReference {
 		return s.Archive.GetLatestManifest(ctx)
 	}
@@ -56,9 +83,9 @@ func getManifest(w http.ResponseWriter, _ *http.Request, manifest snapshot.Manif
 	return writeJSON(w, http.StatusOK, manifest)
 }
 
-// scanEvidence calls read with a snapshot's document and its sweep's events.
-func (s *server) scanEvidence(ctx context.Context, manifest snapshot.Manifest, read func([]byte, evidence.Events) error) error {
-	return s.scans.run(ctx, func() error {
+// scanEvidence calls read with a snapshot's document and its sweep's events, once slots has a free one.
+func (s *server) scanEvidence(ctx context.Context, slots limiter, manifest snapshot.Manifest, read func([]byte, evidence.Events) error) error {
+	return slots.run(ctx, func() error {
 		content, err := s.Archive.ReadSnapshot(ctx, manifest.Number)
 		if err != nil {
 			return err
@@ -69,7 +96,7 @@ func (s *server) scanEvidence(ctx context.Context, manifest snapshot.Manifest, r
 
 func (s *server) getEvidence(w http.ResponseWriter, r *http.Request, manifest snapshot.Manifest) error {
 	return streamFile(w, r, evidence.GetFileName(manifest.Number), func(output io.Writer) error {
-		return s.scanEvidence(r.Context(), manifest, func(content []byte, events evidence.Events) error {
+		return s.scanEvidence(r.Context(), s.evidenceDownloads, manifest, func(content []byte, events evidence.Events) error {
 			return evidence.WriteArchive(output, manifest, content, events)
 		})
 	})
@@ -77,7 +104,7 @@ func (s *server) getEvidence(w http.ResponseWriter, r *http.Request, manifest sn
 
 // verifySnapshot uses no cache, so that it checks what is on this replica's disk now.
 func (s *server) verifySnapshot(w http.ResponseWriter, r *http.Request, manifest snapshot.Manifest) error {
-	return s.scanEvidence(r.Context(), manifest, func(content []byte, events evidence.Events) error {
+	return s.scanEvidence(r.Context(), s.verifications, manifest, func(content []byte, events evidence.Events) error {
 		report, err := evidence.VerifyEvents(manifest, content, events)
 		if err != nil {
 			return err

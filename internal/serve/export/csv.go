@@ -20,8 +20,8 @@ func escapeFormula(text string) string {
 	return text
 }
 
-func writeCSV[Row any](w io.Writer, rows iter.Seq[Row]) error {
-	formatter := newTextFormatter[Row](escapeFormula)
+func writeCSV[Row any](w io.Writer, zeroRow Row, rows iter.Seq[Row]) error {
+	formatter := newTextFormatter(zeroRow, escapeFormula)
 	header := make([]string, len(formatter.columns))
 	for i, c := range formatter.columns {
 		header[i] = c.name
@@ -29,11 +29,11 @@ func writeCSV[Row any](w io.Writer, rows iter.Seq[Row]) error {
 	if err := csv.NewWriter(w).WriteAll([][]string{header}); err != nil {
 		return err
 	}
-	return writeBatches(w, batchRows(rows), formatCSVRows)
+	return writeBatches(w, batchRows(rows), func(text *bytes.Buffer, batch []Row) error { return formatCSVRows(text, zeroRow, batch) })
 }
 
-func formatCSVRows[Row any](text *bytes.Buffer, rows []Row) error {
-	formatter, writer := newTextFormatter[Row](escapeFormula), csv.NewWriter(text)
+func formatCSVRows[Row any](text *bytes.Buffer, zeroRow Row, rows []Row) error {
+	formatter, writer := newTextFormatter(zeroRow, escapeFormula), csv.NewWriter(text)
 	for _, row := range rows {
 		if err := writer.Write(formatter.formatRow(row)); err != nil {
 			return err

@@ -84,39 +84,37 @@ func (o Options) GetFileName(number uint64) string {
 	return fmt.Sprintf("snapshot-%d-%s.%s", number, o.Table, o.Format)
 }
 
-// Write writes the valid snapshot s to w. The output is deterministic.
-func Write(w io.Writer, s *snapshot.Snapshot, options Options) error {
+// Write writes the valid snapshot s to w. The output is deterministic. All formats but JSON
+// state withdrawal, which may be zero.
+func Write(w io.Writer, s *snapshot.Snapshot, withdrawal snapshot.Withdrawal, options Options) error {
+	common := newSnapshotColumns(s, withdrawal)
 	options, err := ParseOptions(string(options.Format), string(options.Table))
 	switch {
 	case err != nil:
 		return err
 	case options.Format == FormatJSON:
-		return writeJSON(w, s)
+		return snapshot.WriteDocument(w, s)
 	case options.Format == FormatGraphML:
-		return writeGraphML(w, s)
+		return writeGraphML(w, s, common)
 	case options.Table == TablePeers:
-		return writeTable(w, options.Format, iteratePeerRows(s))
+		peers := listDistinctPeers(s)
+		extend := newAttributeExtender[peerRow](peers)
+		return writeTable(w, options.Format, extend(peerRow{}, nil), mapRows(peers, func(peer snapshot.Peer) any {
+			return extend(peerRow{peer.ID, newPeerColumns(peer), common, newAliasColumn(peer)}, peer.Attributes)
+		}))
 	case options.Table == TableEvidence:
-		return writeTable(w, options.Format, iterateEvidenceRows(s))
+		return writeTable(w, options.Format, evidenceRow{}, iterateEvidenceRows(s, common))
 	case options.Table == TableUndecided:
-		return writeTable(w, options.Format, iterateUndecidedRows(s))
+		return writeTable(w, options.Format, undecidedRow{}, iterateUndecidedRows(s, common))
 	default:
-		return writeTable(w, options.Format, iterateLinkRows(s))
+		return writeTable(w, options.Format, linkRow{}, iterateLinkRows(s, common))
 	}
 }
 
-func writeJSON(w io.Writer, s *snapshot.Snapshot) error {
-	document, err := snapshot.Encode(s)
-	if err != nil {
-		return err
-	}
-	_, err = w.Write(document)
-	return err
-}
-
-func writeTable[Row any](w io.Writer, format Format, rows iter.Seq[Row]) error {
+// writeTable takes the columns from zeroRow, whose dynamic type all rows must have.
+func writeTable[Row any](w io.Writer, format Format, zeroRow Row, rows iter.Seq[Row]) error {
 	if format == FormatCSV {
-		return writeCSV(w, rows)
+		return writeCSV(w, zeroRow, rows)
 	}
-	return writeParquet(w, rows)
+	return writeParquet(w, zeroRow, rows)
 }

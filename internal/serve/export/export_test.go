@@ -30,6 +30,10 @@ var checkScript string
 func newSnapshotWithSpecialIDs() *snapshot.Snapshot {
 	s := snapshottest.New([]string{formulaID, markupID, "'quoted", "silent"}, [2]string{formulaID, markupID}, [2]string{"'quoted", formulaID})
 	s.Peers[3].Status = snapshot.StatusUnknown
+	s.Peers[0].Attributes, s.Peers[0].Aliases = map[string]string{"country": "NA", "status": formulaID}, []string{"alias"}
+	s.Peers[1].Attributes = map[string]string{"país, <1>": markupID}
+	s.Peers = append(s.Peers, snapshot.Peer{ID: "alias", Status: snapshot.StatusUnknown, AliasOf: formulaID})
+	s.Quality.Grade, s.Provenance = snapshot.GradeGood, snapshot.Provenance{SoftwareVersion: "v1", Network: "null", Simulated: true}
 	s.UndecidedPairs = [][2]string{{markupID, "'quoted"}}
 	s.Coverage = snapshot.Coverage{AbsentPairCount: 7, UndecidedPairCount: 4, EstimatedHiddenRelays: 1.5, ExpectedFalseLinks: 1e-9}
 	return s
@@ -46,7 +50,7 @@ func listAllOptions() []Options {
 func exportBytes(t testing.TB, s *snapshot.Snapshot, options Options) []byte {
 	t.Helper()
 	var content bytes.Buffer
-	require.NoError(t, Write(&content, s, options))
+	require.NoError(t, Write(&content, s, snapshot.Withdrawal{}, options))
 	return content.Bytes()
 }
 
@@ -73,7 +77,7 @@ func TestGraphMLKeepsMarkupAsText(t *testing.T) {
 	require.Len(t, parsed.Edges, 2)
 	require.Equal(t, markupID, parsed.Edges[0].Target)
 
-	err := Write(io.Discard, snapshottest.New([]string{"a\x01", "a\x02"}), Options{Format: FormatGraphML})
+	err := Write(io.Discard, snapshottest.New([]string{"a\x01", "a\x02"}), snapshot.Withdrawal{}, Options{Format: FormatGraphML})
 	require.ErrorIs(t, err, ErrUnrepresentable)
 }
 
@@ -83,7 +87,7 @@ func TestParquetKeepsRowsAcrossBatches(t *testing.T) {
 		content := exportBytes(t, s, Options{Format: FormatParquet})
 		rows, err := parquet.Read[linkRow](bytes.NewReader(content), int64(len(content)))
 		require.NoError(t, err)
-		require.Equal(t, slices.Collect(iterateLinkRows(s)), rows)
+		require.Equal(t, slices.Collect(iterateLinkRows(s, newSnapshotColumns(s, snapshot.Withdrawal{}))), rows)
 	}
 }
 
@@ -104,7 +108,7 @@ func TestExportsAreDeterministicAndReportWriteErrors(t *testing.T) {
 		for _, options := range listAllOptions() {
 			first := exportBytes(t, s, options)
 			require.Equal(t, first, exportBytes(t, s, options), options)
-			require.ErrorIs(t, Write(closedWriter, s, options), io.ErrClosedPipe, options)
+			require.ErrorIs(t, Write(closedWriter, s, snapshot.Withdrawal{}, options), io.ErrClosedPipe, options)
 		}
 	}
 }

@@ -17,13 +17,18 @@ type graphmlWriter struct {
 	err    error
 }
 
-func writeGraphML(w io.Writer, s *snapshot.Snapshot) error {
+func writeGraphML(w io.Writer, s *snapshot.Snapshot, common snapshotColumns) error {
 	var header bytes.Buffer
-	formatGraphMLHeader(&header, s)
+	peers := listDistinctPeers(s)
+	extend := newAttributeExtender[nodeRow](peers)
+	if err := formatGraphMLHeader(&header, common, extend(nodeRow{}, nil)); err != nil {
+		return err
+	}
 	if _, err := header.WriteTo(w); err != nil {
 		return err
 	}
-	if err := writeBatches(w, slices.Chunk(s.Peers, batchRowCount), formatGraphMLNodes); err != nil {
+	formatNodes := func(text *bytes.Buffer, batch []snapshot.Peer) error { return formatGraphMLNodes(text, batch, extend) }
+	if err := writeBatches(w, slices.Chunk(peers, batchRowCount), formatNodes); err != nil {
 		return err
 	}
 	if err := writeBatches(w, slices.Chunk(s.Links, batchRowCount), formatGraphMLEdges); err != nil {
@@ -33,23 +38,24 @@ func writeGraphML(w io.Writer, s *snapshot.Snapshot) error {
 	return err
 }
 
-func formatGraphMLHeader(text *bytes.Buffer, s *snapshot.Snapshot) {
+func formatGraphMLHeader(text *bytes.Buffer, common snapshotColumns, zeroNode any) error {
 	g := &graphmlWriter{output: text}
-	graphs := newTextFormatter[snapshotColumns](g.escapeText)
+	graphs := newTextFormatter(snapshotColumns{}, g.escapeText)
 	g.writeStrings(xml.Header, `<graphml xmlns="http://graphml.graphdrawing.org/xmlns">`, "\n")
 	g.writeKeys("graph", graphs.columns)
-	g.writeKeys("node", newTextFormatter[peerColumns](g.escapeText).columns)
-	g.writeKeys("edge", newTextFormatter[linkColumns](g.escapeText).columns)
+	g.writeKeys("node", newTextFormatter(zeroNode, g.escapeText).columns)
+	g.writeKeys("edge", newTextFormatter(linkColumns{}, g.escapeText).columns)
 	g.writeStrings(`<graph edgedefault="undirected">`)
-	g.writeData(graphs.columns, graphs.formatRow(newSnapshotColumns(s)))
+	g.writeData(graphs.columns, graphs.formatRow(common))
+	return g.err
 }
 
-func formatGraphMLNodes(text *bytes.Buffer, peers []snapshot.Peer) error {
+func formatGraphMLNodes(text *bytes.Buffer, peers []snapshot.Peer, extend func(nodeRow, map[string]string) any) error {
 	g := &graphmlWriter{output: text}
-	nodes := newTextFormatter[peerColumns](g.escapeText)
+	nodes := newTextFormatter(extend(nodeRow{}, nil), g.escapeText)
 	for _, peer := range peers {
 		g.writeStrings("\n", `<node id="`, g.escapeText(peer.ID), `">`)
-		g.writeData(nodes.columns, nodes.formatRow(newPeerColumns(peer)))
+		g.writeData(nodes.columns, nodes.formatRow(extend(nodeRow{newPeerColumns(peer), newAliasColumn(peer)}, peer.Attributes)))
 		g.writeStrings("</node>")
 	}
 	return g.err
@@ -57,7 +63,7 @@ func formatGraphMLNodes(text *bytes.Buffer, peers []snapshot.Peer) error {
 
 func formatGraphMLEdges(text *bytes.Buffer, links []snapshot.Link) error {
 	g := &graphmlWriter{output: text}
-	edges := newTextFormatter[linkColumns](g.escapeText)
+	edges := newTextFormatter(linkColumns{}, g.escapeText)
 	for _, link := range links {
 		g.writeStrings("\n", `<edge source="`, g.escapeText(link.A), `" target="`, g.escapeText(link.B), `">`)
 		g.writeData(edges.columns, edges.formatRow(newLinkColumns(link)))

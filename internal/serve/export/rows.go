@@ -2,6 +2,7 @@ package export
 
 import (
 	"cmp"
+	"encoding/json"
 	"iter"
 	"slices"
 	"strconv"
@@ -20,9 +21,20 @@ type snapshotColumns struct {
 	UndecidedPairCount    int64         `parquet:"undecided_pair_count"`
 	EstimatedHiddenRelays float64       `parquet:"estimated_hidden_relays"`
 	ExpectedFalseLinks    float64       `parquet:"expected_false_links"`
+	AbsenceHorizon        float64       `parquet:"absence_horizon_ms"`
+	Grade                 string        `parquet:"grade,dict"`
+	Network               string        `parquet:"network,dict"`
+	SoftwareVersion       string        `parquet:"software_version,dict"`
+	Simulated             bool          `parquet:"simulated"`
+	withdrawalColumn
 }
 
-func newSnapshotColumns(s *snapshot.Snapshot) snapshotColumns {
+// withdrawalColumn is in every table. It is empty unless the snapshot is withdrawn.
+type withdrawalColumn struct {
+	WithdrawalReason string `parquet:"withdrawal_reason,dict"`
+}
+
+func newSnapshotColumns(s *snapshot.Snapshot, withdrawal snapshot.Withdrawal) snapshotColumns {
 	return snapshotColumns{
 		Snapshot:              int64(s.Number),
 		WindowStart:           s.Window.Start,
@@ -32,6 +44,12 @@ func newSnapshotColumns(s *snapshot.Snapshot) snapshotColumns {
 		UndecidedPairCount:    s.Coverage.UndecidedPairCount,
 		EstimatedHiddenRelays: s.Coverage.EstimatedHiddenRelays,
 		ExpectedFalseLinks:    s.Coverage.ExpectedFalseLinks,
+		AbsenceHorizon:        cmp.Or(s.Coverage.AbsenceHorizonMs, float64(s.Settings.MaxLinkDelay.Milliseconds())),
+		Grade:                 string(s.Quality.Grade),
+		Network:               s.Provenance.Network,
+		SoftwareVersion:       s.Provenance.SoftwareVersion,
+		Simulated:             s.Provenance.Simulated,
+		withdrawalColumn:      withdrawalColumn{withdrawal.Reason},
 	}
 }
 
@@ -43,6 +61,24 @@ type peerColumns struct {
 
 func newPeerColumns(peer snapshot.Peer) peerColumns {
 	return peerColumns{Region: peer.Region, Status: string(peer.Status), UndecidedByDefault: peer.UndecidedByDefault}
+}
+
+// aliasColumn holds a JSON array, or is empty.
+type aliasColumn struct {
+	Aliases string `parquet:"aliases"`
+}
+
+func newAliasColumn(peer snapshot.Peer) aliasColumn {
+	if len(peer.Aliases) == 0 {
+		return aliasColumn{}
+	}
+	encoded, _ := json.Marshal(peer.Aliases) // It does not fail on strings.
+	return aliasColumn{string(encoded)}
+}
+
+// listDistinctPeers omits alias entries, which would count a peer twice.
+func listDistinctPeers(s *snapshot.Snapshot) []snapshot.Peer {
+	return slices.DeleteFunc(slices.Clone(s.Peers), func(peer snapshot.Peer) bool { return peer.AliasOf != "" })
 }
 
 // linkColumns summarize a link's evidence by its earliest and latest proof.
@@ -82,6 +118,12 @@ type peerRow struct {
 	ID string `parquet:"id"`
 	peerColumns
 	snapshotColumns
+	aliasColumn
+}
+
+type nodeRow struct {
+	peerColumns
+	aliasColumn
 }
 
 type linkRow struct {
@@ -93,6 +135,7 @@ type linkRow struct {
 type undecidedRow struct {
 	pairColumns
 	Snapshot int64 `parquet:"snapshot"`
+	withdrawalColumn
 }
 
 type evidenceRow struct {
@@ -106,6 +149,7 @@ type evidenceRow struct {
 	Source        string        `parquet:"source,dict"`
 	Kind          string        `parquet:"kind,dict"`
 	Snapshot      int64         `parquet:"snapshot"`
+	withdrawalColumn
 }
 
 func mapRows[Value, Row any](values []Value, convert func(Value) Row) iter.Seq[Row] {
@@ -118,39 +162,34 @@ func mapRows[Value, Row any](values []Value, convert func(Value) Row) iter.Seq[R
 	}
 }
 
-func iteratePeerRows(s *snapshot.Snapshot) iter.Seq[peerRow] {
-	return mapRows(s.Peers, func(peer snapshot.Peer) peerRow {
-		return peerRow{peer.ID, newPeerColumns(peer), newSnapshotColumns(s)}
-	})
-}
-
-func iterateLinkRows(s *snapshot.Snapshot) iter.Seq[linkRow] {
+func iterateLinkRows(s *snapshot.Snapshot, common snapshotColumns) iter.Seq[linkRow] {
 	return mapRows(s.Links, func(link snapshot.Link) linkRow {
-		return linkRow{pairColumns{link.A, link.B}, newLinkColumns(link), newSnapshotColumns(s)}
+		return linkRow{pairColumns{link.A, link.B}, newLinkColumns(link), common}
 	})
 }
 
-func iterateUndecidedRows(s *snapshot.Snapshot) iter.Seq[undecidedRow] {
+func iterateUndecidedRows(s *snapshot.Snapshot, common snapshotColumns) iter.Seq[undecidedRow] {
 	return mapRows(s.UndecidedPairs, func(pair [2]string) undecidedRow {
-		return undecidedRow{pairColumns{pair[0], pair[1]}, int64(s.Number)}
+		return undecidedRow{pairColumns{pair[0], pair[1]}, common.Snapshot, common.withdrawalColumn}
 	})
 }
 
-func iterateEvidenceRows(s *snapshot.Snapshot) iter.Seq[evidenceRow] {
+func iterateEvidenceRows(s *snapshot.Snapshot, common snapshotColumns) iter.Seq[evidenceRow] {
 	return func(yield func(evidenceRow) bool) {
 		for _, link := range s.Links {
 			for _, proof := range link.Evidence {
 				row := evidenceRow{
-					pairColumns:   pairColumns{link.A, link.B},
-					ObservationID: string(proof.ObservationID),
-					BatchID:       strconv.FormatUint(uint64(proof.BatchID), 10),
-					Prober:        proof.Prober,
-					ReleasedAt:    proof.ReleasedAt,
-					ObservedAt:    proof.ObservedAt,
-					Layer:         int64(proof.Layer),
-					Source:        proof.Source,
-					Kind:          string(proof.Kind),
-					Snapshot:      int64(s.Number),
+					pairColumns:      pairColumns{link.A, link.B},
+					ObservationID:    string(proof.ObservationID),
+					BatchID:          strconv.FormatUint(uint64(proof.BatchID), 10),
+					Prober:           proof.Prober,
+					ReleasedAt:       proof.ReleasedAt,
+					ObservedAt:       proof.ObservedAt,
+					Layer:            int64(proof.Layer),
+					Source:           proof.Source,
+					Kind:             string(proof.Kind),
+					Snapshot:         common.Snapshot,
+					withdrawalColumn: common.withdrawalColumn,
 				}
 				if !yield(row) {
 					return

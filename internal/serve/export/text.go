@@ -3,6 +3,7 @@ package export
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -16,26 +17,26 @@ type column struct {
 	current, previous reflect.Value
 }
 
+func listColumnFields(rowType reflect.Type) []reflect.StructField {
+	return slices.DeleteFunc(reflect.VisibleFields(rowType), func(field reflect.StructField) bool { return field.Anonymous })
+}
+
 // textFormatter converts rows to text for CSV and GraphML. It formats only the
 // fields that differ from the previous row.
-type textFormatter[Row any] struct {
+type textFormatter struct {
 	columns           []column
-	current, previous Row
+	current, previous reflect.Value
 	texts             []string
 	escape            func(string) string
 }
 
-// newTextFormatter returns a formatter that applies escape to string fields.
-func newTextFormatter[Row any](escape func(string) string) *textFormatter[Row] {
-	f := &textFormatter[Row]{escape: escape}
-	for _, field := range reflect.VisibleFields(reflect.TypeFor[Row]()) {
-		if name, _, _ := strings.Cut(field.Tag.Get("parquet"), ","); name != "" {
-			f.columns = append(f.columns, column{
-				name:     name,
-				current:  reflect.ValueOf(&f.current).Elem().FieldByIndex(field.Index),
-				previous: reflect.ValueOf(&f.previous).Elem().FieldByIndex(field.Index),
-			})
-		}
+// newTextFormatter returns a formatter for the type of zeroRow that applies escape to string fields.
+func newTextFormatter(zeroRow any, escape func(string) string) *textFormatter {
+	rowType := reflect.TypeOf(zeroRow)
+	f := &textFormatter{escape: escape, current: reflect.New(rowType).Elem(), previous: reflect.New(rowType).Elem()}
+	for _, field := range listColumnFields(rowType) {
+		name, _, _ := strings.Cut(field.Tag.Get("parquet"), ",")
+		f.columns = append(f.columns, column{name, f.current.FieldByIndex(field.Index), f.previous.FieldByIndex(field.Index)})
 	}
 	for _, c := range f.columns {
 		f.texts = append(f.texts, f.formatField(c.current))
@@ -44,8 +45,9 @@ func newTextFormatter[Row any](escape func(string) string) *textFormatter[Row] {
 }
 
 // formatRow returns one text for each column. The next call overwrites the slice.
-func (f *textFormatter[Row]) formatRow(row Row) []string {
-	f.previous, f.current = f.current, row
+func (f *textFormatter) formatRow(row any) []string {
+	f.previous.Set(f.current)
+	f.current.Set(reflect.ValueOf(row))
 	for i, c := range f.columns {
 		if !c.current.Equal(c.previous) {
 			f.texts[i] = f.formatField(c.current)
@@ -54,7 +56,7 @@ func (f *textFormatter[Row]) formatRow(row Row) []string {
 	return f.texts
 }
 
-func (f *textFormatter[Row]) formatField(field reflect.Value) string {
+func (f *textFormatter) formatField(field reflect.Value) string {
 	switch value := field.Addr().Interface().(type) {
 	case *string:
 		return f.escape(*value)

@@ -1,5 +1,6 @@
 // Package query answers questions about decoded snapshots: a peer's neighbors,
 // a pair's state and the difference between two snapshots. It performs no I/O.
+// The ID of an alias selects the peer that it is an alias of.
 package query
 
 import (
@@ -23,14 +24,17 @@ const (
 	StateLinked    State = "linked"
 	StateAbsent    State = "absent"
 	StateUndecided State = "undecided"
+	// StateUnlisted occurs only in a comparison: the snapshot does not list one end.
+	StateUnlisted State = "unlisted"
 )
 
 // Neighborhood is a peer and its proved links. The list can be incomplete unless
 // the peer's status is measured.
 type Neighborhood struct {
-	Snapshot  uint64        `json:"snapshot"`
-	Peer      snapshot.Peer `json:"peer"`
-	Neighbors []Neighbor    `json:"neighbors"`
+	Snapshot   uint64              `json:"snapshot"`
+	Peer       snapshot.Peer       `json:"peer"`
+	Neighbors  []Neighbor          `json:"neighbors"`
+	Withdrawal snapshot.Withdrawal `json:"withdrawal,omitzero"`
 }
 
 // Neighbor is the other end of a link.
@@ -42,20 +46,22 @@ type Neighbor struct {
 
 // Pair is the state of two peers. Link is nil unless State is StateLinked.
 type Pair struct {
-	Snapshot uint64         `json:"snapshot"`
-	A        string         `json:"a"`
-	B        string         `json:"b"`
-	State    State          `json:"state"`
-	Link     *snapshot.Link `json:"link,omitempty"`
+	Snapshot   uint64              `json:"snapshot"`
+	A          string              `json:"a"`
+	B          string              `json:"b"`
+	State      State               `json:"state"`
+	Link       *snapshot.Link      `json:"link,omitempty"`
+	Withdrawal snapshot.Withdrawal `json:"withdrawal,omitzero"`
 }
 
-// Graph is a snapshot without evidence. Link i joins Peers[A[i]] and Peers[B[i]].
+// Graph is a snapshot without evidence and alias entries. Link i joins Peers[A[i]] and Peers[B[i]].
 type Graph struct {
-	Snapshot uint64          `json:"snapshot"`
-	Peers    []snapshot.Peer `json:"peers"`
-	A        []int32         `json:"a"`
-	B        []int32         `json:"b"`
-	Delays   []float64       `json:"delay_ms"`
+	Snapshot   uint64              `json:"snapshot"`
+	Peers      []snapshot.Peer     `json:"peers"`
+	A          []int32             `json:"a"`
+	B          []int32             `json:"b"`
+	Delays     []float64           `json:"delay_ms"`
+	Withdrawal snapshot.Withdrawal `json:"withdrawal,omitzero"`
 }
 
 // pairKey holds two peer indexes in ascending order.
@@ -66,7 +72,10 @@ func newPairKey(a, b int32) pairKey { return pairKey{min(a, b), max(a, b)} }
 // Index is a snapshot with lookup tables. It is immutable and safe for concurrent use.
 type Index struct {
 	Snapshot *snapshot.Snapshot
+	// Withdrawal is zero unless WithWithdrawal has set it: the document does not contain it.
+	Withdrawal snapshot.Withdrawal
 
+	// peerIndexes maps an alias to the index of the mapped entry.
 	peerIndexes   map[string]int32
 	linkIndexes   map[pairKey]int32
 	incidentLinks [][]int32
@@ -84,6 +93,11 @@ func NewIndex(s *snapshot.Snapshot) *Index {
 	}
 	for i, peer := range s.Peers {
 		x.peerIndexes[peer.ID] = int32(i)
+	}
+	for _, peer := range s.Peers {
+		if index, isAlias := x.peerIndexes[peer.AliasOf]; isAlias {
+			x.peerIndexes[peer.ID] = index
+		}
 	}
 	for i, link := range s.Links {
 		key := newPairKey(x.peerIndexes[link.A], x.peerIndexes[link.B])
@@ -107,6 +121,13 @@ func DecodeIndex(document []byte) (*Index, error) {
 	return NewIndex(s), nil
 }
 
+// WithWithdrawal returns a copy of x whose results state withdrawal.
+func (x *Index) WithWithdrawal(withdrawal snapshot.Withdrawal) *Index {
+	marked := *x
+	marked.Withdrawal = withdrawal
+	return &marked
+}
+
 func (x *Index) findPeer(id string) (int32, error) {
 	index, exists := x.peerIndexes[id]
 	if !exists {
@@ -125,12 +146,12 @@ func (x *Index) GetNeighborhood(id string) (Neighborhood, error) {
 	for _, linkIndex := range x.incidentLinks[index] {
 		link := &x.Snapshot.Links[linkIndex]
 		other := link.A
-		if other == id {
+		if x.peerIndexes[other] == index {
 			other = link.B
 		}
 		neighbors = append(neighbors, Neighbor{ID: other, Region: x.Snapshot.Peers[x.peerIndexes[other]].Region, Delay: link.Delay})
 	}
-	return Neighborhood{Snapshot: x.Snapshot.Number, Peer: x.Snapshot.Peers[index], Neighbors: neighbors}, nil
+	return Neighborhood{Snapshot: x.Snapshot.Number, Peer: x.Snapshot.Peers[index], Neighbors: neighbors, Withdrawal: x.Withdrawal}, nil
 }
 
 // GetPair returns the state of the peers with IDs a and b, in either order.
@@ -143,17 +164,31 @@ func (x *Index) GetPair(a, b string) (Pair, error) {
 	if err != nil {
 		return Pair{}, err
 	}
+	a, b = x.Snapshot.Peers[indexA].ID, x.Snapshot.Peers[indexB].ID
 	if a == b {
 		return Pair{}, fmt.Errorf("%w, but both are %q", ErrSamePeer, a)
 	}
-	pair := Pair{Snapshot: x.Snapshot.Number, A: a, B: b, State: StateAbsent}
-	key := newPairKey(indexA, indexB)
-	if linkIndex, isLinked := x.linkIndexes[key]; isLinked {
-		pair.State, pair.Link = StateLinked, &x.Snapshot.Links[linkIndex]
-	} else if x.undecided[key] || x.isUndecidedByDefault(indexA) || x.isUndecidedByDefault(indexB) {
-		pair.State = StateUndecided
+	match := x.matchPair(indexA, indexB)
+	pair := Pair{Snapshot: x.Snapshot.Number, A: a, B: b, State: match.State, Withdrawal: x.Withdrawal}
+	if match.State == StateLinked {
+		pair.Link = &x.Snapshot.Links[match.LinkIndex]
 	}
 	return pair, nil
+}
+
+// matchPair calls a pair of equal indexes undecided: the link of two entries that are one peer cannot be probed.
+func (x *Index) matchPair(a, b int32) Match {
+	key := newPairKey(a, b)
+	switch linkIndex, isLinked := x.linkIndexes[key]; {
+	case isLinked:
+		return Match{StateLinked, linkIndex}
+	case a == unlistedIndex || b == unlistedIndex:
+		return Match{State: StateUnlisted}
+	case a == b || x.undecided[key] || x.isUndecidedByDefault(a) || x.isUndecidedByDefault(b):
+		return Match{State: StateUndecided}
+	default:
+		return Match{State: StateAbsent}
+	}
 }
 
 func (x *Index) isUndecidedByDefault(index int32) bool {
@@ -165,11 +200,17 @@ func (x *Index) isUndecidedByDefault(index int32) bool {
 func (x *Index) BuildGraph() Graph {
 	count := len(x.Snapshot.Links)
 	graph := Graph{
-		Snapshot: x.Snapshot.Number, Peers: x.Snapshot.Peers,
+		Snapshot: x.Snapshot.Number, Peers: []snapshot.Peer{}, Withdrawal: x.Withdrawal,
 		A: make([]int32, count), B: make([]int32, count), Delays: make([]float64, count),
 	}
+	graphIndexes := make([]int32, len(x.Snapshot.Peers))
+	for i, peer := range x.Snapshot.Peers {
+		if peer.AliasOf == "" {
+			graphIndexes[i], graph.Peers = int32(len(graph.Peers)), append(graph.Peers, peer)
+		}
+	}
 	for i, link := range x.Snapshot.Links {
-		graph.A[i], graph.B[i], graph.Delays[i] = x.peerIndexes[link.A], x.peerIndexes[link.B], link.Delay.Estimate
+		graph.A[i], graph.B[i], graph.Delays[i] = graphIndexes[x.peerIndexes[link.A]], graphIndexes[x.peerIndexes[link.B]], link.Delay.Estimate
 	}
 	return graph
 }

@@ -60,6 +60,6 @@ func TestCompareSeparatesGoneFromNotMeasured(t *testing.T) {
 		From: 1, To: 2, CommonLinkCount: 1,
 		Gone: [][2]string{{"a", "c"}}, NotMeasured: [][2]string{{"a", "d"}}, PeerLeft: [][2]string{{"a", "left"}},
 		New: [][2]string{{"b", "c"}}, NewlyMeasured: [][2]string{{"b", "d"}}, PeerJoined: [][2]string{{"b", "joined"}},
-		LeftPeers: []string{"left"}, JoinedPeers: []string{"joined"},
+		LeftPeers: []string{"left"}, JoinedPeers: []string{"joined"}, NotMeasuredPeers: []string{}, NewlyMeasuredPeers: []string{},
 	}, Compare(NewIndex(from), NewIndex(to)))
 }

@@ -1,17 +1,16 @@
-"""Computes the "map" half of an analysis report with NetworkX 3.5 or later.
+"""Computes the metrics of a map, a what-if for each region and the sizes of minimum cuts with NetworkX.
 
     reference.py generate > snapshot.json
-    reference.py analyze snapshot.json [--source-count N] [--with-random] > networkx.json
+    reference.py analyze snapshot.json [--source-count N] > networkx.json
 """
 
 import argparse
 import collections
 import hashlib
+import itertools
 import json
 import random
 import statistics
-import sys
-import time
 
 import networkx as nx
 
@@ -27,16 +26,16 @@ def generate_snapshot():
     regions = ["europe", "europe", "europe", "asia", "asia", "africa"]
     peers = [{"id": f"p{node}", "region": generator.choice(regions), "status": "measured"} for node in graph]
     peers.append({"id": "silent", "region": "asia", "status": "unknown"})
-    links = [
-        {"a": f"p{a}", "b": f"p{b}", "delay_ms": {"estimate": round(generator.uniform(5, 200), 1)}}
-        for a, b in graph.edges
-    ]
+    links = []
+    for a, b in graph.edges:
+        delays = sorted(round(generator.uniform(5, 200), 1) for _ in range(3))
+        links.append({"a": f"p{a}", "b": f"p{b}", "delay_ms": dict(zip(["lower", "estimate", "upper"], delays))})
     return {"peers": peers, "links": links}
 
 
 def build_graph(snapshot):
     graph = nx.Graph()
-    graph.add_weighted_edges_from((link["a"], link["b"], link["delay_ms"]["estimate"]) for link in snapshot["links"])
+    graph.add_edges_from((link["a"], link["b"], link["delay_ms"]) for link in snapshot["links"])
     for peer in snapshot["peers"]:
         if peer["status"] == "measured" or peer["id"] in graph:
             graph.add_node(peer["id"], region=peer["region"])
@@ -51,33 +50,42 @@ def build_histogram(values):
     return [{"value": value, "peer_count": count} for value, count in sorted(collections.Counter(values).items())]
 
 
-def compute_betweenness(graph, sources):
-    class FixedSample(random.Random):
-        def sample(self, population, k):
-            return sources
-
-    values = nx.betweenness_centrality(graph, k=len(sources), seed=FixedSample())
+def compute_betweenness(graph):
+    values = nx.betweenness_centrality(graph)
     top = [
         {"id": peer, "region": graph.nodes[peer]["region"], "degree": graph.degree[peer], "betweenness": values[peer]}
         for peer in sorted(values, key=lambda peer: (-values[peer], peer))[:10]
     ]
-    return {"mean": statistics.fmean(values.values()), "max": max(values.values()), "top": top}
+    summary = {"mean": statistics.fmean(values.values()), "max": max(values.values()), "top": top}
+    return summary | {"exact": True, "source_count": len(graph)}
 
 
 def compute_broadcast(graph, sources):
-    times = {percent: [] for percent in (50, 90, 99, 100)}
-    for source in sources:
-        arrivals = sorted(nx.single_source_dijkstra_path_length(graph, source).values())
-        for percent, values in times.items():
-            values.append(arrivals[(len(arrivals) * percent + 99) // 100 - 1])
-    return [
-        {"reached_percent": percent, "mean_ms": statistics.fmean(values), "max_ms": max(values)}
-        for percent, values in times.items()
-    ]
+    rows = [{"reached_percent": percent} for percent in (50, 90, 99, 100)]
+    for weight, suffix in {"estimate": "_ms", "lower": "_lower_ms", "upper": "_upper_ms"}.items():
+        arrivals = [sorted(nx.shortest_path_length(graph, source, weight=weight).values()) for source in sources]
+        for row in rows:
+            values = [times[(len(times) * row["reached_percent"] + 99) // 100 - 1] for times in arrivals]
+            row["mean" + suffix], row["max" + suffix] = statistics.fmean(values), max(values)
+    return rows
+
+
+def compute_connectivity(graph, source_count):
+    components = list(nx.connected_components(graph))
+    largest = max(components, key=len)
+    sources = [peer for peer in shuffle_peers(graph, 0) if peer in largest][:source_count]
+    return {
+        "components": {
+            "count": len(components),
+            "largest_size": len(largest),
+            "isolated_peer_count": nx.number_of_isolates(graph),
+        },
+        "broadcast": compute_broadcast(graph, sources),
+    }
 
 
 def compute_largest_shares(graph, order):
-    """Adds peers in reverse with union-find, as the Go code does, so that timings compare equal work."""
+    """Adds peers in reverse with union-find."""
     components, present, largest_sizes = nx.utils.UnionFind(), set(), [0]
     for peer in reversed(order):
         present.add(peer)
@@ -91,14 +99,26 @@ def compute_curve(graph, *orders):
     return {"largest_component": shares, "robustness": statistics.fmean(shares)}
 
 
+def select_other_regions(graph, region):
+    return graph.subgraph(peer for peer, name in graph.nodes("region") if name != region).copy()
+
+
+def list_disconnected_peers(graph, remaining):
+    peers = []
+    for component in nx.connected_components(graph):
+        parts = sorted(nx.connected_components(remaining.subgraph(component)), key=lambda part: (-len(part), min(part)))
+        peers.extend(itertools.chain(*parts[1:]))
+    return sorted(peers)
+
+
 def remove_region(graph, region):
-    remaining = graph.subgraph(peer for peer, name in graph.nodes("region") if name != region)
+    remaining = select_other_regions(graph, region)
     largest_size = max(map(len, nx.connected_components(remaining)), default=0)
     return {
         "region": region,
         "peer_count": len(graph) - len(remaining),
         "largest_size": largest_size,
-        "disconnected_peer_count": len(remaining) - largest_size,
+        "disconnected_peer_count": len(list_disconnected_peers(graph, remaining)),
     }
 
 
@@ -116,8 +136,6 @@ def compute_removal(graph, order):
 def compute_metrics(graph, source_count):
     order = shuffle_peers(graph, 0)
     degrees = [degree for _, degree in graph.degree]
-    components = list(nx.connected_components(graph))
-    largest = max(components, key=len)
     cores = build_histogram(nx.core_number(graph).values())
     return {
         "degrees": {
@@ -127,11 +145,7 @@ def compute_metrics(graph, source_count):
             "mean": statistics.fmean(degrees),
             "histogram": build_histogram(degrees),
         },
-        "components": {
-            "count": len(components),
-            "largest_size": len(largest),
-            "isolated_peer_count": nx.number_of_isolates(graph),
-        },
+        **compute_connectivity(graph, source_count),
         "bridges": sorted(map(sorted, nx.bridges(graph))),
         "articulation_points": sorted(nx.articulation_points(graph)),
         "cores": {"max_core_number": cores[-1]["value"], "max_core_size": cores[-1]["peer_count"], "histogram": cores},
@@ -142,29 +156,40 @@ def compute_metrics(graph, source_count):
         },
         # nx.degree_pearson_correlation_coefficient, without its dependency on SciPy.
         "assortativity": statistics.correlation(*zip(*nx.node_degree_xy(graph))),
-        "betweenness": compute_betweenness(graph, order[:source_count]),
-        "broadcast": compute_broadcast(graph, [peer for peer in order if peer in largest][:source_count]),
+        "betweenness": compute_betweenness(graph),
         "removal": compute_removal(graph, order),
     }
 
 
-def rewire_graph(graph):
-    rewired = nx.double_edge_swap(graph.copy(), nswap=10 * graph.size(), max_tries=1000 * graph.size(), seed=1)
-    for (_, _, attributes), (_, _, delay) in zip(rewired.edges.data(), graph.edges.data("weight")):
-        attributes["weight"] = delay
-    return rewired
+def compute_what_if(graph, region, source_count):
+    remaining = select_other_regions(graph, region)
+    return {
+        "removed_peer_count": len(graph) - len(remaining),
+        "disconnected_peers": list_disconnected_peers(graph, remaining),
+        "after": compute_connectivity(remaining, source_count),
+    }
+
+
+def compute_cut_sizes(graph, first, second):
+    """Contracts the groups to the nodes 0 and 1. The peer count is None if they are adjacent."""
+    contracted = nx.MultiGraph(graph)
+    contracted = nx.relabel_nodes(contracted, dict.fromkeys(first, 0) | dict.fromkeys(second, 1))
+    network = nx.Graph(contracted)
+    network.remove_edges_from([(0, 0), (1, 1)])
+    nx.set_edge_attributes(network, {ends: contracted.number_of_edges(*ends) for ends in network.edges}, "capacity")
+    peer_count = None if network.has_edge(0, 1) else nx.node_connectivity(network, 0, 1)
+    return {"from": first, "to": second, "link_count": nx.minimum_cut_value(network, 0, 1), "peer_count": peer_count}
 
 
 def analyze_snapshot(arguments):
-    snapshot = json.load(arguments.snapshot)
-    start_time, start_cpu_time = time.perf_counter(), time.process_time()
-    graph = build_graph(snapshot)
-    metrics = compute_metrics(graph, arguments.source_count)
-    if arguments.with_random:
-        compute_metrics(rewire_graph(graph), arguments.source_count)
-    wall_seconds, cpu_seconds = time.perf_counter() - start_time, time.process_time() - start_cpu_time
-    print(f"NetworkX {nx.__version__}: {wall_seconds:.1f} s, {cpu_seconds:.1f} s of CPU", file=sys.stderr)
-    return metrics
+    graph, generator = build_graph(json.load(arguments.snapshot)), random.Random(1)
+    regions = sorted({region for _, region in graph.nodes("region")})
+    samples = [generator.sample(sorted(graph), size) for size in [2, 4, 8, 16] * 6]
+    return {
+        "map": compute_metrics(graph, arguments.source_count),
+        "what_if": {region: compute_what_if(graph, region, arguments.source_count) for region in regions},
+        "cuts": [compute_cut_sizes(graph, sample[::2], sample[1::2]) for sample in samples],
+    }
 
 
 def main():
@@ -174,7 +199,6 @@ def main():
     analyze = commands.add_parser("analyze")
     analyze.add_argument("snapshot", type=argparse.FileType())
     analyze.add_argument("--source-count", type=int, default=256)
-    analyze.add_argument("--with-random", action="store_true", help="also analyze a random graph, for timing")
     arguments = parser.parse_args()
     print(json.dumps(generate_snapshot() if arguments.command == "generate" else analyze_snapshot(arguments)))
 

@@ -5,10 +5,12 @@ package apitest
 import (
 	"net/http/httptest"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/client"
 	"gossipmap/internal/platform/security"
 	"gossipmap/internal/serve/api"
 	"gossipmap/internal/serve/export/evidence/evidencetest"
@@ -72,6 +74,22 @@ func (c *Cluster) GetFollowerURL() string { return c.Servers[1].URL }
 func (c *Cluster) newWriter() *archive.Writer {
 	leader, leadership := c.replicas.AwaitLeader()
 	return archive.New(leader.GetNode()).NewWriter(leadership)
+}
+
+// GetStoreLeaderURL returns the URL of the coordinator whose store accepts writes.
+func (c *Cluster) GetStoreLeaderURL() string {
+	leader, _ := c.replicas.AwaitLeader()
+	return c.Servers[slices.Index(c.Members, leader)].URL
+}
+
+// Withdraw withdraws a snapshot through the API, which must not require credentials.
+func (c *Cluster) Withdraw(number uint64, reason string) {
+	c.t.Helper()
+	leader, err := client.New(client.Config{URLs: []string{c.GetStoreLeaderURL()}})
+	require.NoError(c.t, err)
+	defer leader.Close()
+	require.NoError(c.t, leader.WithdrawSnapshot(c.t.Context(), number, reason))
+	c.replicas.AwaitCaughtUp()
 }
 
 // Publish stores a sweep, whose ID must be the next, and publishes its snapshot.

@@ -1,5 +1,6 @@
 """Load every export in the working directory and compare it with the JSON document."""
 
+import functools
 import io
 import json
 import subprocess
@@ -8,16 +9,20 @@ import sys
 import networkx
 import pandas
 
+ATTRIBUTE_COLUMNS = {"attribute_country": "country", "attribute_status": "status", "attribute_país:2C:20:3C1:3E": "país, <1>"}
+
+read_with_pandas = functools.partial(pandas.read_csv, keep_default_na=False)
+
 
 def read_with_duckdb(path):
     output = subprocess.run(["duckdb", "-csv", "-c", f"FROM '{path}'"], check=True, stdout=subprocess.PIPE).stdout
-    return pandas.read_csv(io.BytesIO(output))
+    return read_with_pandas(io.BytesIO(output))
 
 
 def read_tables(table):
     """Yield one table in each format that the reader named in sys.argv[1] supports."""
     stem = f"snapshot-1-{table}"
-    read_csv = pandas.read_csv
+    read_csv = read_with_pandas
     if sys.argv[1] == "duckdb":
         read_csv = read_with_duckdb
         yield read_with_duckdb(f"{stem}.parquet")
@@ -27,7 +32,7 @@ def read_tables(table):
 def check_snapshot_columns(row, document):
     for name, value in document["window"].items():
         assert pandas.Timestamp(row[f"window_{name}"]) == pandas.Timestamp(value), row
-    for name, value in document["coverage"].items():
+    for name, value in (document["coverage"] | document["provenance"] | {"grade": document["quality"]["grade"]}).items():
         assert row[name] == value, row
 
 
@@ -39,10 +44,18 @@ def check_link_columns(row, link):
             assert pandas.Timestamp(row[f"{prefix}_{name}"]) == pandas.Timestamp(proof[name]), row
 
 
+def check_peers(rows, document):
+    for row, peer in zip(rows, [peer for peer in document["peers"] if "alias_of" not in peer], strict=True):
+        attributes = {name: row[column] for column, name in ATTRIBUTE_COLUMNS.items() if row.get(column)}
+        actual = {name: row[name] for name in ("id", "region", "status")}
+        actual |= {"attributes": attributes, "aliases": json.loads(row.get("aliases") or "[]")}
+        assert actual == {"attributes": {}, "aliases": []} | peer, row
+
+
 def check_graphml(document):
     graph = networkx.read_graphml("snapshot-1.graphml")
     assert not graph.is_directed() and graph.number_of_edges() == len(document["links"])
-    assert dict(graph.nodes(data="status")) == {peer["id"]: peer["status"] for peer in document["peers"]}
+    check_peers([{"id": node} | columns for node, columns in graph.nodes(data=True)], document)
     check_snapshot_columns(graph.graph, document)
     for link in document["links"]:
         check_link_columns(graph.edges[link["a"], link["b"]], link)
@@ -55,7 +68,7 @@ def check_tables(document):
             check_link_columns(row, link)
             check_snapshot_columns(row, document)
     for frame in read_tables("peers"):
-        assert frame[["id", "region", "status"]].to_dict("records") == document["peers"]
+        check_peers(frame.to_dict("records"), document)
     for frame in read_tables("evidence"):
         assert list(frame["source"]) == [proof["source"] for link in document["links"] for proof in link["evidence"]]
     for frame in read_tables("undecided"):

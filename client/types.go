@@ -1,0 +1,104 @@
+package client
+
+import (
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/serve/analysis"
+	"gossipmap/internal/serve/export"
+	"gossipmap/internal/serve/export/evidence"
+	"gossipmap/internal/serve/query"
+	"gossipmap/internal/serve/status"
+	"gossipmap/internal/storage/membership"
+)
+
+//revive:disable:exported Each alias is documented at its target.
+
+// The state of a cluster.
+type (
+	Cluster     = status.Cluster
+	Budget      = status.Budget
+	Prober      = status.Prober
+	ProberState = status.ProberState
+	Node        = membership.Status
+	Member      = membership.Member
+)
+
+// Sweeps and their observations.
+type (
+	Sweep        = status.Sweep
+	SweepRequest = status.SweepRequest
+	SweepRecord  = measurement.Sweep
+	Progress     = measurement.Progress
+	Outcome      = measurement.Outcome
+	RefusalCode  = measurement.RefusalCode
+	Observation  = measurement.Observation
+	PeerRecord   = measurement.PeerRecord
+	PeerIndex    = measurement.PeerIndex
+	Hit          = measurement.Hit
+)
+
+// Queries, exports and verification.
+type (
+	Neighborhood  = query.Neighborhood
+	Neighbor      = query.Neighbor
+	Pair          = query.Pair
+	PairState     = query.State
+	Diff          = query.Diff
+	ExportOptions = export.Options
+	Format        = export.Format
+	Table         = export.Table
+	Verification  = evidence.Report
+)
+
+// Findings. docs/analysis.md defines them.
+type (
+	AnalysisOptions   = analysis.Options
+	Analysis          = analysis.Report
+	Selection         = analysis.Selection
+	Basis             = analysis.Basis
+	Metrics           = analysis.Metrics
+	Bin               = analysis.Bin
+	Degrees           = analysis.Degrees
+	Components        = analysis.Components
+	Cores             = analysis.Cores
+	Clustering        = analysis.Clustering
+	Betweenness       = analysis.Betweenness
+	CentralPeer       = analysis.CentralPeer
+	Broadcast         = analysis.Broadcast
+	Removal           = analysis.Removal
+	RemovalCurve      = analysis.RemovalCurve
+	RegionRemoval     = analysis.RegionRemoval
+	Connectivity      = analysis.Connectivity
+	WhatIf            = analysis.WhatIf
+	Ranking           = analysis.Ranking
+	Damage            = analysis.Damage
+	Cut               = analysis.Cut
+	Trend             = analysis.Trend
+	TrendPoint        = analysis.TrendPoint
+	TrendStep         = analysis.TrendStep
+	LinkLosses        = analysis.LinkLosses
+	LifetimeRow       = analysis.LifetimeRow
+	WithdrawnSnapshot = analysis.WithdrawnSnapshot
+)
+
+// The values of the enumerations above.
+const (
+	OutcomeRunning     = measurement.OutcomeRunning
+	OutcomePublished   = measurement.OutcomePublished
+	OutcomeRefused     = measurement.OutcomeRefused
+	OutcomeCancelled   = measurement.OutcomeCancelled
+	ProberHealthy      = status.ProberHealthy
+	ProberOverloaded   = status.ProberOverloaded
+	ProberUnresponsive = status.ProberUnresponsive
+	ProberDrained      = status.ProberDrained
+	StateLinked        = query.StateLinked
+	StateAbsent        = query.StateAbsent
+	StateUndecided     = query.StateUndecided
+	FormatJSON         = export.FormatJSON
+	FormatCSV          = export.FormatCSV
+	FormatGraphML      = export.FormatGraphML
+	FormatParquet      = export.FormatParquet
+	TableLinks         = export.TableLinks
+	TablePeers         = export.TablePeers
+	TableEvidence      = export.TableEvidence
+	TableUndecided     = export.TableUndecided
+)

@@ -1,0 +1,35 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"strings"
+
+	"gossipmap/internal/serve/status"
+)
+
+// WithdrawSnapshot marks a snapshot as withdrawn, or replaces the reason. number must not be Latest.
+func (c *Client) WithdrawSnapshot(ctx context.Context, number uint64, reason string) error {
+	body := map[string]string{"reason": reason}
+	return c.send(ctx, request{method: http.MethodPut, path: getSnapshotPath(number) + "/withdrawal", body: body}, io.Discard)
+}
+
+func (c *Client) reportWithdrawals(header http.Header) error {
+	for _, value := range header.Values(status.WithdrawalHeader) {
+		for element := range strings.SplitSeq(value, ",") { // a proxy can join the values
+			number, withdrawal, err := status.ParseWithdrawal(strings.TrimSpace(element))
+			switch {
+			case err != nil:
+				return fmt.Errorf("header %s is %q: %w", status.WithdrawalHeader, value, err)
+			case c.handleWithdrawal != nil:
+				c.handleWithdrawal(number, withdrawal)
+			default:
+				slog.Warn("the snapshot is withdrawn", "snapshot", number, "reason", withdrawal.Reason)
+			}
+		}
+	}
+	return nil
+}

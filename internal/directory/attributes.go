@@ -1,0 +1,102 @@
+package directory
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+)
+
+// maxAttributeFileSize bounds the memory for a file of attributes.
+const maxAttributeFileSize = 32 << 20
+
+// attributeTable collects the rows of a file of attributes.
+type attributeTable struct {
+	columns        []string
+	idColumn       int
+	attributesByID map[string]map[string]string
+}
+
+// ReadAttributes reads a CSV file whose header has the column id, and returns the nonempty
+// values of the other columns for each id. Unlike a listing, it fails on any invalid row.
+func ReadAttributes(file io.Reader) (map[string]map[string]string, error) {
+	document, err := io.ReadAll(io.LimitReader(file, maxAttributeFileSize+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(document) > maxAttributeFileSize {
+		return nil, fmt.Errorf("the file exceeds the limit of %d bytes", maxAttributeFileSize)
+	}
+	text, err := normalizeText(document)
+	if err != nil {
+		return nil, err
+	}
+	reader := csv.NewReader(bytes.NewReader(text))
+	reader.Comma, reader.Comment, reader.FieldsPerRecord = detectSeparator(text), '#', -1
+	reader.TrimLeadingSpace = reader.Comma != '\t'
+	table := attributeTable{attributesByID: map[string]map[string]string{}}
+	for {
+		row, line, err := readRow(reader)
+		switch {
+		case err != nil:
+			return nil, err
+		case row == nil && len(table.attributesByID) == 0:
+			return nil, errors.New("the file has no row of attributes")
+		case row == nil:
+			return table.attributesByID, nil
+		case table.columns == nil:
+			err = table.setHeader(row)
+		case !slices.Equal(row, table.columns): // concatenated files repeat the header
+			err = table.addRow(row)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", line, err)
+		}
+	}
+}
+
+func (t *attributeTable) setHeader(row []string) error {
+	t.columns, t.idColumn = row, slices.IndexFunc(row, func(name string) bool { return strings.EqualFold(name, "id") })
+	if t.idColumn < 0 || len(row) < 2 || len(row) > 1+maxAttributeCount {
+		return fmt.Errorf("%.100q is not a header with the column id and 1 to %d attribute names", strings.Join(row, ","), maxAttributeCount)
+	}
+	for index, name := range row {
+		if name != "" && hasColumn(row[:index], name) {
+			return fmt.Errorf("the header has the column %q twice", name)
+		}
+	}
+	return nil
+}
+
+// addRow ignores a column without a name, such as the index that pandas writes.
+func (t *attributeTable) addRow(row []string) error {
+	switch {
+	case len(row) > len(t.columns):
+		return fmt.Errorf("the row has %d fields, but the header has %d: quote a value that contains the separator", len(row), len(t.columns))
+	case len(row) <= t.idColumn || row[t.idColumn] == "":
+		return errors.New("the row has no id")
+	case slices.ContainsFunc(row, isOversized):
+		return fmt.Errorf("a field exceeds the limit of %d bytes", maxFieldSize)
+	}
+	id := row[t.idColumn]
+	if t.attributesByID[id] == nil {
+		t.attributesByID[id] = map[string]string{}
+	}
+	if len(t.attributesByID) > MaxEntryCount {
+		return fmt.Errorf("the file exceeds the limit of %d ids", MaxEntryCount)
+	}
+	for index, value := range row {
+		name := t.columns[index]
+		if index == t.idColumn || name == "" || value == "" {
+			continue
+		}
+		if previous, exists := t.attributesByID[id][name]; exists && previous != value {
+			return fmt.Errorf("id %q has the %s %q, but an earlier row has %q", id, name, value, previous)
+		}
+		t.attributesByID[id][name] = value
+	}
+	return nil
+}

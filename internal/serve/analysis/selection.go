@@ -1,0 +1,105 @@
+package analysis
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"gossipmap/snapshot"
+)
+
+// RegionAttribute names Peer.Region for a peer that has no attribute of this name.
+const RegionAttribute = "region"
+
+// Selection is the union of the peers with the given IDs and with the given attributes.
+type Selection struct {
+	Peers []string
+	// Attributes holds texts of the form NAME=VALUE.
+	Attributes []string
+}
+
+func getAttribute(peer *snapshot.Peer, name string) string {
+	if name == RegionAttribute {
+		return cmp.Or(peer.Attributes[name], peer.Region)
+	}
+	return peer.Attributes[name]
+}
+
+func (g *graph) findPeer(id string) (int, bool) {
+	return slices.BinarySearchFunc(g.peers, id, func(peer snapshot.Peer, id string) int { return cmp.Compare(peer.ID, id) })
+}
+
+func (g *graph) selectByAttribute(name, value string) []bool {
+	isSelected := make([]bool, len(g.peers))
+	for peer := range g.peers {
+		isSelected[peer] = getAttribute(&g.peers[peer], name) == value
+	}
+	return isSelected
+}
+
+// groupPeers returns the peers with each value of an attribute. Those without it have the value "".
+func (g *graph) groupPeers(name string) (map[string][]int, error) {
+	groups, names := map[string][]int{}, map[string]bool{RegionAttribute: true}
+	for peer := range g.peers {
+		value := getAttribute(&g.peers[peer], name)
+		groups[value] = append(groups[value], peer)
+		for other := range g.peers[peer].Attributes {
+			names[other] = true
+		}
+	}
+	if !names[name] {
+		return nil, fmt.Errorf("%w: no measured peer has the attribute %q; the attributes are %s", ErrInvalidOptions, name, formatKeys(names))
+	}
+	return groups, nil
+}
+
+func formatKeys[Value any](values map[string]Value) string {
+	const maxKeyCount = 10
+	keys := slices.Sorted(maps.Keys(values))
+	if len(keys) > maxKeyCount {
+		return fmt.Sprintf("%q and %d more", keys[:maxKeyCount], len(keys)-maxKeyCount)
+	}
+	return fmt.Sprintf("%q", keys)
+}
+
+// selectPeers fails on any term that selects no peer: a misspelling must not look like a harmless removal.
+func (a *Analyzer) selectPeers(selection Selection) (isSelected []bool, count int, _ error) {
+	var peers []int
+	for _, id := range selection.Peers {
+		neighborhood, err := a.index.GetNeighborhood(id)
+		if err != nil {
+			return nil, 0, err
+		}
+		peer, isAnalyzed := a.graph.findPeer(neighborhood.Peer.ID)
+		if !isAnalyzed {
+			return nil, 0, fmt.Errorf("%w: peer %q is %s and has no measured link", ErrInvalidOptions, id, neighborhood.Peer.Status)
+		}
+		peers = append(peers, peer)
+	}
+	for _, term := range selection.Attributes {
+		name, value, hasValue := strings.Cut(term, "=")
+		if !hasValue {
+			return nil, 0, fmt.Errorf("%w: attribute %q is not NAME=VALUE", ErrInvalidOptions, term)
+		}
+		groups, err := a.graph.groupPeers(name)
+		if err != nil {
+			return nil, 0, err
+		}
+		if groups[value] == nil {
+			return nil, 0, fmt.Errorf("%w: no measured peer has the %s %q; the values are %s", ErrInvalidOptions, name, value, formatKeys(groups))
+		}
+		peers = append(peers, groups[value]...)
+	}
+	if len(peers) == 0 {
+		return nil, 0, fmt.Errorf("%w: a selection requires a peer or an attribute", ErrInvalidOptions)
+	}
+	isSelected = make([]bool, len(a.graph.peers))
+	for _, peer := range peers {
+		if !isSelected[peer] {
+			isSelected[peer], count = true, count+1
+		}
+	}
+	return isSelected, count, nil
+}

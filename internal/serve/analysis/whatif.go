@@ -1,0 +1,126 @@
+package analysis
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+)
+
+const (
+	maxRankedValueCount = 5000
+	// timedValueCount is the number of values of a ranking that get broadcast times.
+	timedValueCount = 10
+)
+
+// Connectivity describes a graph before or after a removal.
+type Connectivity struct {
+	Components Components  `json:"components"`
+	Broadcast  []Broadcast `json:"broadcast"`
+}
+
+// WhatIf is the result of removing a selection of peers.
+type WhatIf struct {
+	Basis
+	SourceCount      int `json:"source_count"`
+	RemovedPeerCount int `json:"removed_peer_count"`
+	// DisconnectedPeers are those that the removal separates from the largest remaining part of their component.
+	DisconnectedPeers []string     `json:"disconnected_peers"`
+	Before            Connectivity `json:"before"`
+	After             Connectivity `json:"after"`
+}
+
+// Ranking is the result of removing, for each value of an attribute, the peers that have it.
+type Ranking struct {
+	Basis
+	Attribute   string `json:"attribute"`
+	SourceCount int    `json:"source_count"`
+	// UnlabelledPeerCount counts the analyzed peers without the attribute.
+	UnlabelledPeerCount int          `json:"unlabelled_peer_count"`
+	Before              Connectivity `json:"before"`
+	// Values is in descending order of removed plus disconnected peers.
+	Values []Damage `json:"values"`
+}
+
+// Damage is the result of removing the peers that have Value.
+type Damage struct {
+	Value                 string `json:"value"`
+	RemovedPeerCount      int    `json:"removed_peer_count"`
+	DisconnectedPeerCount int    `json:"disconnected_peer_count"`
+	LargestSize           int    `json:"largest_size"`
+	// Broadcast is nil after the first timedValueCount values.
+	Broadcast []Broadcast `json:"broadcast,omitempty"`
+}
+
+func computeConnectivity(ctx context.Context, g *graph, options Options) (Connectivity, error) {
+	components, _ := findComponents(g)
+	broadcast, err := computeBroadcast(ctx, g, g.shufflePeers(options.Seed, 0), options)
+	return Connectivity{components, broadcast}, err
+}
+
+// ComputeWhatIf compares the graph with and without the peers of removed.
+func (a *Analyzer) ComputeWhatIf(ctx context.Context, removed Selection) (*WhatIf, error) {
+	isRemoved, removedCount, err := a.selectPeers(removed)
+	if err != nil {
+		return nil, err
+	}
+	whole := buildSubgraph(a.graph, make([]bool, len(isRemoved)))
+	result := &WhatIf{
+		Basis: a.basis, SourceCount: a.options.SourceCount, RemovedPeerCount: removedCount,
+		DisconnectedPeers: buildSubgraph(a.graph, isRemoved).listDisconnectedPeers(whole),
+	}
+	if result.Before, err = computeConnectivity(ctx, a.graph, a.options); err != nil {
+		return nil, err
+	}
+	if result.After, err = computeConnectivity(ctx, a.graph.removePeers(isRemoved), a.options); err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+// RankValues ranks the values of an attribute by the damage of removing their peers.
+func (a *Analyzer) RankValues(ctx context.Context, attribute string) (*Ranking, error) {
+	g, options := a.graph, a.seriesOptions
+	groups, err := g.groupPeers(attribute)
+	if err != nil {
+		return nil, err
+	}
+	ranking := &Ranking{Basis: a.basis, Attribute: attribute, SourceCount: options.SourceCount, UnlabelledPeerCount: len(groups[""])}
+	if delete(groups, ""); len(groups) > maxRankedValueCount {
+		return nil, fmt.Errorf("%w: attribute %q has %d values, expected at most %d", ErrInvalidOptions, attribute, len(groups), maxRankedValueCount)
+	}
+	if ranking.Values, err = a.rankGroups(ctx, attribute, groups); err != nil {
+		return nil, err
+	}
+	if ranking.Before, err = computeConnectivity(ctx, g, options); err != nil {
+		return nil, err
+	}
+	for index := range min(timedValueCount, len(groups)) {
+		damage := &ranking.Values[index]
+		after, err := computeConnectivity(ctx, g.removePeers(g.selectByAttribute(attribute, damage.Value)), options)
+		if err != nil {
+			return nil, err
+		}
+		damage.Broadcast = after.Broadcast
+	}
+	return ranking, nil
+}
+
+func (a *Analyzer) rankGroups(ctx context.Context, attribute string, groups map[string][]int) ([]Damage, error) {
+	damages := make([]Damage, 0, len(groups))
+	for value, peers := range groups {
+		damages = append(damages, Damage{Value: value, RemovedPeerCount: len(peers)})
+	}
+	whole := buildSubgraph(a.graph, make([]bool, len(a.graph.peers)))
+	err := a.options.runTasks(ctx, len(damages), func(index int) {
+		damage := &damages[index]
+		remaining := buildSubgraph(a.graph, a.graph.selectByAttribute(attribute, damage.Value))
+		damage.LargestSize, damage.DisconnectedPeerCount = remaining.largestSize, len(remaining.listDisconnectedPeers(whole))
+	})
+	slices.SortFunc(damages, func(x, y Damage) int {
+		return cmp.Or(
+			cmp.Compare(y.RemovedPeerCount+y.DisconnectedPeerCount, x.RemovedPeerCount+x.DisconnectedPeerCount),
+			cmp.Compare(y.DisconnectedPeerCount, x.DisconnectedPeerCount), cmp.Compare(x.Value, y.Value))
+	})
+	return damages, err
+}
