@@ -103,6 +103,8 @@ func (h *host) IsAvailable(peer measurement.PeerIndex) bool { return h.connectio
 
 func (h *host) IsConnecting() bool { return h.network.GetTime() < time.Second }
 
+func (*host) HasSentBeacon() bool { return true }
+
 func (h *host) SaveState(state calibrate.State) { h.config.State = state }
 
 func (h *host) CountUsedCredits(peer measurement.PeerIndex) (count int) {

@@ -19,16 +19,14 @@ import (
 // calibrationHost runs the exchanges of a Calibrator under grants. It implements calibrate.Host.
 type calibrationHost struct {
 	*pipeline
-	calibrator *calibrate.Calibrator
 	// events have not been saved.
 	events []*measurement.Calibration
 
 	// The fields below belong to the current step.
-	now    time.Time
-	group  *grant.Group
-	tokens map[measurement.PeerIndex]calibrate.Token
-	// seedCredits counts for every peer, because an origin of a seed can be an alias of any.
-	seedCredits int
+	now           time.Time
+	group         *grant.Group
+	tokens        map[measurement.PeerIndex]calibrate.Token
+	hasSentBeacon bool
 }
 
 func (h *calibrationHost) startCalibrator(config Config, now time.Time) error {
@@ -40,19 +38,16 @@ func (h *calibrationHost) startCalibrator(config Config, now time.Time) error {
 	}
 	err := state.DecodeValue(config.State, state.CalibrationKey, &calibration.State)
 	h.calibrator = calibrate.New(calibration, h, h.anchor.Convert(now))
-	h.stagedVersions = h.calibrator.ListCommonVersions()
 	return err
 }
 
 func (h *calibrationHost) stepCalibrator(now time.Time) {
 	tokens := map[measurement.PeerIndex]calibrate.Token{}
-	h.now, h.tokens, h.seedCredits = now, tokens, 0
+	h.now, h.tokens = now, tokens
 	h.group = h.issuer.NewGroup(0, func(result grant.Result) { h.calibrator.HandleAnswer(h.buildAnswer(result, tokens[result.Peer], now)) }, now)
-	if h.needsSeed() || slices.ContainsFunc(h.batches, func(b *batch) bool {
-		return b.isSeed() && (b.state != batchFinished || now.Sub(b.lastWriteEndAt) < timing.CreditReturn)
-	}) {
-		h.seedCredits = 1
-	}
+	h.hasSentBeacon = !h.needsSeed() && !slices.ContainsFunc(h.batches, func(b *batch) bool {
+		return b.isSeed() && b.state != batchFinished && (b.release == nil || now.Sub(b.release.StartAt) < timing.MinSpreadTime)
+	})
 	event, refusal := h.calibrator.Step(h.anchor.Convert(now))
 	if h.refusal = cmp.Or(h.refusal, refusal); event != nil {
 		h.events, h.rules.budget = append(h.events, event), event.Budget
@@ -75,8 +70,10 @@ func (h *calibrationHost) IsAvailable(peer measurement.PeerIndex) bool {
 
 func (h *calibrationHost) IsConnecting() bool { return !h.placement.IsStable(h.now) }
 
+func (h *calibrationHost) HasSentBeacon() bool { return h.hasSentBeacon }
+
 func (h *calibrationHost) CountUsedCredits(peer measurement.PeerIndex) int {
-	return h.seedCredits + h.issuer.Ledger.Limit - h.issuer.Ledger.GetAllowance(peer, 0, h.now)
+	return h.issuer.Ledger.Limit - h.issuer.Ledger.GetAllowance(peer, 0, h.now)
 }
 
 func (h *calibrationHost) SendExchange(peer measurement.PeerIndex, messages, query []gossip.Message, token calibrate.Token) bool {

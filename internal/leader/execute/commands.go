@@ -40,6 +40,7 @@ func (p *pipeline) sendScope() {
 		return
 	}
 	scope := control.Scope{Sweep: p.sweep.ID, ClusterID: p.counters.ClusterID, Parameters: p.preparation.Parameters}
+	scope.StagedVersions = p.calibrator.ListCommonVersions()
 	for _, b := range p.batches {
 		scope.Batches = append(scope.Batches, b.Batch.ID)
 	}

@@ -52,9 +52,8 @@ type pipeline struct {
 	batches         []*batch
 	hasScopeChanged bool
 	outcomes        []Outcome
-	// stagedVersions is control.Scope.StagedVersions.
-	stagedVersions []gossip.Message
-	hasSeed        bool
+	calibrator      *calibrate.Calibrator
+	hasSeed         bool
 	// refusal stops everything but the completion of releases.
 	refusal *measurement.RefusalError
 

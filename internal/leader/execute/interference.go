@@ -27,7 +27,7 @@ func (e *Executor) handleAnomalies(now time.Time) {
 			e.handleForeignEcho(anomalies.HasForeignLayers, now)
 		}
 		if peer := anomalies.StagedEchoPeer; peer != nil && uint(*peer) < uint(len(e.rules.bumps)) {
-			e.calibration.calibrator.HandleEcho(*peer)
+			e.calibrator.HandleEcho(*peer)
 		}
 		e.breaker.RecordIncompleteWrites(anomalies.IncompleteWriteCount, now)
 	}

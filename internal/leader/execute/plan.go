@@ -190,7 +190,7 @@ func (p *pipeline) needsSeed() bool { return !p.hasSeed && !p.sweep.Settings.Rec
 // seedChannel starts the sweep with a seed, an open batch without layers. Its channel ages
 // during calibration, and other clusters take it as a beacon.
 func (e *Executor) seedChannel(now time.Time) {
-	if e.needsSeed() && e.placement.IsStable(now) && len(e.listUnreleased()) == 0 &&
+	if e.needsSeed() && e.calibrator.CanSendBeacon() && e.placement.IsStable(now) && len(e.listUnreleased()) == 0 &&
 		e.estimateNextStart(nil, now).Sub(now) < e.getReleaseLead() {
 		request := &PlanRequest{Constraints: measurement.Constraints{Batch: e.counters.LastBatch + 1}, requestedAt: now}
 		_ = e.AddPlan(request, now) // the first real batch repeats a refusal

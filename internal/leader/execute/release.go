@@ -124,8 +124,8 @@ func (r *releaser) chooseOrigins(b *batch) []measurement.PeerIndex {
 // injectRelease prefers the witness. The peer echoes nothing to the prober that has sent it
 // everything, and the owner's credits are taken by the next staging.
 func (r *releaser) injectRelease(b *batch, group *grant.Group, peer measurement.PeerIndex) bool {
-	if b.isSeed() && b.HasSpread && !r.rules.tested.Test(uint(peer)) { // it can be an alias, and gets no other batch
-		b.peers[peer].isReleased = true
+	if b.isSeed() && !r.calibrator.IsIdentified(peer) { // its credits can be those of another entry
+		b.peers[peer].isReleased = b.peers[peer].isQueried
 		return false
 	}
 	senders := r.placement.ListSenders(peer)

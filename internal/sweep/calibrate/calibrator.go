@@ -13,6 +13,7 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
 )
 
 // The codes of this package's refusals.
@@ -55,7 +56,7 @@ const (
 	stageAlias
 )
 
-// entry is the test state of one roster entry. Its times count from the sweep's start.
+// entry is the test state of one roster entry. Its durations count from the sweep's start.
 type entry struct {
 	measurement.PeerCalibration
 	stage stage
@@ -63,18 +64,18 @@ type entry struct {
 	exchange       *exchange
 	nextExchangeAt time.Duration
 	identity       entryIdentity
-	// mayHaveFloodFrame is true while a flood frame may have been sent and its result is unknown.
-	mayHaveFloodFrame bool
-	bump              bumpSearch
-	expiry            entryExpiry
+	// openFloodFrameAt, unless zero, is when a flood frame of unknown result may have been sent.
+	openFloodFrameAt time.Time
+	bump             bumpSearch
+	expiry           entryExpiry
 }
 
 // census counts the available entries in one step.
 type census struct {
-	availableCount, untestedCount, missingIdentityCount, sentinelCount, awaitedExpiryCount int
+	availableCount, identifiedCount, untestedCount, missingIdentityCount, sentinelCount, awaitedExpiryCount int
 	// These two include unavailable entries.
-	hasOpenFloodFrame bool
-	longestHeldAge    time.Duration
+	openFloodFrameAt time.Time
+	longestHeldAge   time.Duration
 }
 
 // Calibrator runs the tests of one sweep on one leader. It is not safe for concurrent use.
@@ -106,7 +107,7 @@ func New(config Config, host Host, now time.Time) *Calibrator {
 	c.expiry = expiryTest{shortest: gossip.ChannelExpiry, surveyAge: gossip.ChannelExpiry}
 	c.addEntries()
 	for _, e := range c.entries {
-		if e.mayHaveFloodFrame = c.state.HasSentFloodFrame; c.state.Epoch > 1 {
+		if e.openFloodFrameAt = c.state.FloodSentAt; c.state.Epoch > 1 {
 			e.nextExchangeAt = c.now + resumeDelay
 		}
 	}
@@ -129,6 +130,9 @@ func (c *Calibrator) addEntries() {
 // Step starts the exchanges that are due. It returns new results, a refusal or neither.
 func (c *Calibrator) Step(now time.Time) (*measurement.Calibration, *measurement.RefusalError) {
 	elapsed := now.Sub(c.config.Sweep.StartedAt)
+	if c.events.latest.Ready && elapsed-c.now < exchangeSpacing && c.state == c.savedState { // a step takes time for every entry
+		return nil, c.refusal
+	}
 	c.events.waitTime += min(elapsed-c.now, time.Second) // a pause of the caller is no wait
 	c.now = elapsed
 	var event *measurement.Calibration
@@ -139,7 +143,7 @@ func (c *Calibrator) Step(now time.Time) (*measurement.Calibration, *measurement
 		}
 		c.previous, c.current = c.current, census{}
 		c.stepJitter()
-		c.updateFloodIntent()
+		c.state.FloodIntentAt = c.previous.openFloodFrameAt
 		c.updateExpiry()
 		event = c.takeEvent()
 	}
@@ -155,7 +159,9 @@ func (c *Calibrator) stepEntry(e *entry) {
 		c.HandleAnswer(Answer{Peer: e.Peer, Token: e.exchange.token})
 	}
 	if e.stage != stageAlias && c.host.IsAvailable(e.Peer) {
-		c.current.availableCount++
+		if c.current.availableCount++; e.stage != stageIdentity {
+			c.current.identifiedCount++
+		}
 		if e.stage < stageTested && e.identity.failureCount == 0 {
 			c.current.untestedCount++
 		}
@@ -172,8 +178,20 @@ func (c *Calibrator) stepEntry(e *entry) {
 			c.stepExpiry(e)
 		}
 	}
-	c.current.hasOpenFloodFrame = c.current.hasOpenFloodFrame || e.mayHaveFloodFrame
+	if e.stage < stageBump {
+		c.current.openFloodFrameAt = clock.GetLater(c.current.openFloodFrameAt, e.openFloodFrameAt)
+	}
 	c.current.longestHeldAge = max(c.current.longestHeldAge, e.expiry.heldAge)
+}
+
+// IsIdentified reports whether peer is the one entry of its peer that gets messages.
+func (c *Calibrator) IsIdentified(peer measurement.PeerIndex) bool {
+	return int(peer) < len(c.entries) && c.entries[peer].stage != stageIdentity && c.entries[peer].stage != stageAlias
+}
+
+// CanSendBeacon reports whether enough entries are identified for some to be its origins.
+func (c *Calibrator) CanSendBeacon() bool {
+	return 2*c.previous.identifiedCount > c.previous.availableCount || c.previous.identifiedCount > 0 && c.identity.openClaimCount == 0
 }
 
 // HandleEcho reports that peer has relayed a version of ListCommonVersions.

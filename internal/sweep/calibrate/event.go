@@ -74,13 +74,15 @@ func (c *Calibrator) restoreEvent(event measurement.Calibration) {
 		if bump := saved.Rules.ReplaceBumpPercent; bump != 0 && e.stage != stageTested {
 			c.bumpCounts[bump]++
 		}
-		e.PeerCalibration, e.stage, e.mayHaveFloodFrame, e.nextExchangeAt = saved, stageTested, false, 0
+		e.PeerCalibration, e.stage, e.openFloodFrameAt, e.nextExchangeAt = saved, stageTested, time.Time{}, 0
 		switch {
 		case saved.AliasOf != nil:
 			e.stage = stageAlias
 		case saved.IdleSince != 0:
 			c.trackExpiryTest(e, saved.IdleSince+sentinelPollInterval/2) // the round trip is not saved
+			e.expiry.heldAge = max(0, c.state.SurvivedAge-(e.expiry.storedAt-c.expiry.cohortStart).Abs())
 		case saved.Rules.ChannelExpiry != 0:
+			e.expiry.heldAge = 0
 			c.expiry.resultCount++
 			c.expiry.upperBound = max(c.expiry.upperBound, saved.Rules.ChannelExpiry)
 		}

@@ -36,6 +36,8 @@ type Host interface {
 	IsAvailable(peer measurement.PeerIndex) bool
 	// IsConnecting reports whether many peers are expected to become available soon.
 	IsConnecting() bool
+	// HasSentBeacon reports whether other clusters have had the chance to notice this sweep.
+	HasSentBeacon() bool
 	// CountUsedCredits returns the number of messages to peer that can share a flood window with a new one.
 	CountUsedCredits(peer measurement.PeerIndex) int
 	// SendExchange sends one frame of messages, if any, and then Has for query, or Ping. It

@@ -18,6 +18,8 @@ const (
 
 	maxSentinelCount     = 256
 	sentinelPollInterval = time.Second
+	// survivedAgeStep limits how often State.SurvivedAge is saved.
+	survivedAgeStep = 2 * time.Second
 	// shortestQuorum is the number of sentinels that must show an expiry for it to be the
 	// shortest. A single peer can lose its messages by restarting.
 	shortestQuorum = 2
@@ -123,7 +125,9 @@ func (c *Calibrator) recordExpiryAnswer(e *entry, age, queryDelay time.Duration,
 	switch {
 	case !answer.IsAnswered:
 	case answer.Held != 0:
-		e.expiry.heldAge = age
+		if e.expiry.heldAge = age; len(t.survivedAges) < shortestQuorum && queryDelay < sentinelPollInterval {
+			c.state.SurvivedAge = max(c.state.SurvivedAge, (age - sentinelPollInterval).Truncate(survivedAgeStep))
+		}
 	case queryDelay > maxQueryDelay && age > gossip.ChannelExpiry+cohortDuration:
 		e.IdleSince, e.expiry.heldAge = 0, 0
 		if t.startedCount--; t.resultCount == 0 {
@@ -137,7 +141,7 @@ func (c *Calibrator) recordExpiryAnswer(e *entry, age, queryDelay time.Duration,
 		if e.expiry.heldAge >= t.surveyAge {
 			t.surveyAge = age
 		}
-		if e.expiry.isSentinel && queryDelay < sentinelPollInterval {
+		if e.expiry.isSentinel {
 			t.recordSurvivedAge(e.expiry.heldAge)
 		}
 	}

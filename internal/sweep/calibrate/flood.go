@@ -34,11 +34,12 @@ func (c *Calibrator) stepFlood(e *entry) {
 	case !c.canSend(e):
 	case e.identity.claimed != c.state.Generation:
 		e.stage = stageIdentity
-	case e.mayHaveFloodFrame:
+	case c.identity.openClaimCount > 0, c.now < c.identity.occupiedUntil:
+	case !e.openFloodFrameAt.IsZero():
 		c.recoverFloodFrame(e)
 	case c.GetBudget() < c.config.MinBudget:
 		c.refuseSweep(RefusalFloodLimit, "a peer accepted only %d messages in one second, and a sweep needs %d", c.GetBudget(), c.config.MinBudget)
-	case c.identity.openClaimCount > 0, c.now < c.identity.occupiedUntil, c.getTime().Before(c.state.CooldownUntil):
+	case !c.host.HasSentBeacon(), c.getTime().Before(c.state.CooldownUntil):
 	case c.flood.resultCount < slowStartCount/2 && c.flood.openCount >= slowStartCount:
 	case c.host.CountUsedCredits(e.Peer) == 0:
 		c.sendFloodFrame(e)
@@ -93,7 +94,7 @@ func (c *Calibrator) sendFloodFrame(e *entry) {
 	}
 	c.flood.sentCount++
 	c.flood.openCount++
-	e.mayHaveFloodFrame, c.state.HasSentFloodFrame, c.state.FloodIntentAt = true, true, c.getTime()
+	e.openFloodFrameAt, c.state.FloodSentAt = c.getTime(), c.getTime()
 }
 
 // recoverFloodFrame learns the result of a frame without a second one. The budget only
@@ -105,7 +106,7 @@ func (c *Calibrator) recoverFloodFrame(e *entry) {
 		case answer.Held != 0:
 			c.recordFloodResult(e, answer.Held, len(query))
 		case answer.IsAnswered && !canStillArrive:
-			e.mayHaveFloodFrame = false
+			e.openFloodFrameAt = time.Time{}
 		default:
 			e.nextExchangeAt = c.now + gossip.FloodWindow
 		}
@@ -114,7 +115,8 @@ func (c *Calibrator) recoverFloodFrame(e *entry) {
 
 func (c *Calibrator) recordFloodResult(e *entry, held uint64, frameLength int) {
 	acceptedCount := min(bits.Len64(held), frameLength)
-	if e.mayHaveFloodFrame = false; acceptedCount == 0 { // it accepted its claim, so no flood limit explains this
+	e.openFloodFrameAt = time.Time{}
+	if acceptedCount == 0 { // it accepted its claim, so no flood limit explains this
 		e.identity.failureCount++
 		e.nextExchangeAt = c.now + floodCooldown
 		return
@@ -127,11 +129,5 @@ func (c *Calibrator) recordFloodResult(e *entry, held uint64, frameLength int) {
 	if acceptedCount < c.config.MinBudget {
 		c.refuseSweep(RefusalFloodLimit, "peer %q stored only the first %d of %d messages in one second, and a sweep needs %d",
 			c.getID(e.Peer), acceptedCount, frameLength, c.config.MinBudget)
-	}
-}
-
-func (c *Calibrator) updateFloodIntent() {
-	if !c.previous.hasOpenFloodFrame {
-		c.state.FloodIntentAt = time.Time{}
 	}
 }

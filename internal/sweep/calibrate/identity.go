@@ -79,7 +79,7 @@ func (c *Calibrator) stepIdentity(e *entry) {
 	switch context := (lookupContext{c.state.Generation, c.flood.sentCount}); {
 	case len(e.identity.candidates) > 0:
 		c.queryCandidates(e)
-	case !c.state.HasSentFloodFrame || e.identity.unclaimedIn == context:
+	case c.state.FloodSentAt.IsZero() || e.identity.unclaimedIn == context:
 		if e.identity.rejected != c.state.Generation {
 			c.sendClaim(e)
 		}

@@ -15,9 +15,11 @@ type State struct {
 	Sweep measurement.SweepID
 	// Epoch counts the leaders of Sweep, and Generation its identity channels, both from 1.
 	Epoch, Generation int
-	HasSentFloodFrame bool
-	// FloodIntentAt is the time of the latest flood frame, or zero if all results are known.
-	FloodIntentAt time.Time
+	// FloodSentAt is the time of the latest flood frame, and FloodIntentAt that of the latest
+	// without a result. Each is zero if there is none.
+	FloodSentAt, FloodIntentAt time.Time
+	// SurvivedAge is an idle time after which all sentinels of the expiry test held their channel.
+	SurvivedAge time.Duration
 	// CooldownUntil delays flood frames, because those of an earlier sweep have unknown results.
 	CooldownUntil time.Time
 	// LowestLimit is the lowest flood limit that a drop has shown, or 0. DropAt is the latest drop.
