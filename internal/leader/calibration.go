@@ -29,6 +29,14 @@ func (r *sweepRun) saveCalibrations() {
 	}
 }
 
+// describeProgress adds to the engine's progress what only the executor knows.
+func (r *sweepRun) describeProgress(now time.Time) *measurement.Progress {
+	progress := *r.view.progress
+	progress.Directory = &measurement.DirectoryStatus{DirectoryOmissions: r.directory.omissions, DialErrors: r.listDialErrors()}
+	progress.Phase = cmp.Or(r.executor.GetWaitingPhase(now), progress.Phase)
+	return &progress
+}
+
 // listDialErrors returns the commonest causes first.
 func (l *Leader) listDialErrors() []measurement.DialError {
 	var causes []measurement.DialError

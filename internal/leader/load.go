@@ -33,7 +33,7 @@ func (r *sweepRun) loadSweep(now time.Time) {
 	}
 	saved, seed := savedSweep{config: execute.Config{Sweep: r.record, RestoreCount: r.runtime.RestoreCount}}, r.runtime.Random.Uint64()
 	r.startEngineJob(JobStore, func(ctx context.Context) (err error) {
-		if r.engine, err = r.runtime.NewEngine(saved.config.Sweep, r.loadWarmStart(ctx, saved.config.Sweep.WarmStart), seed); err != nil {
+		if r.engine, err = r.runtime.NewEngine(saved.config.Sweep, r.loadPreviousSnapshot(ctx, saved.config.Sweep.WarmStart), seed); err != nil {
 			saved.refusal = measurement.NewRefusal(measurement.RefusalSettings, "%v", err)
 			return nil
 		}
@@ -55,13 +55,21 @@ func (r *sweepRun) loadSweep(now time.Time) {
 	})
 }
 
-func (r *sweepRun) loadWarmStart(ctx context.Context, number uint64) *snapshot.Snapshot {
+// loadPreviousSnapshot returns only the latest one's peers for a cold start, whose quality grade compares the peer counts.
+func (r *sweepRun) loadPreviousSnapshot(ctx context.Context, number uint64) *snapshot.Snapshot {
+	isColdStart := number == 0
+	if isColdStart {
+		latest, _ := r.runtime.Store.GetLatestManifest(ctx) // the caller's next read reports a failure of the store
+		number = latest.Number
+	}
 	if number == 0 {
 		return nil
 	}
 	previous, err := r.runtime.Store.LoadSnapshot(ctx, number)
 	if err != nil {
 		r.runtime.Logger.Warn("starting cold: the previous snapshot is not readable", "snapshot", number, "error", err)
+	} else if isColdStart {
+		return &snapshot.Snapshot{Peers: previous.Peers}
 	}
 	return previous
 }

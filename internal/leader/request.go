@@ -137,7 +137,7 @@ func (l *Leader) GetCluster(now time.Time) status.Cluster {
 	if r := l.run; r != nil && r.record.Outcome == measurement.OutcomeRunning {
 		cluster.Sweep = &status.Sweep{Sweep: r.record, Progress: r.view.progress}
 		if r.executor != nil {
-			cluster.Budget = r.executor.GetBudget(now)
+			cluster.Budget, cluster.Sweep.Progress = r.executor.GetBudget(now), r.describeProgress(now)
 		}
 	}
 	return cluster

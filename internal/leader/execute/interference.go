@@ -17,8 +17,16 @@ const beaconOriginCount = 8
 // GetRefusal returns the reason for which the executor has stopped itself, or nil.
 func (e *Executor) GetRefusal() *measurement.RefusalError { return e.refusal }
 
-// IsBackingOff reports whether the sweep is waiting for another cluster's traffic to end.
-func (e *Executor) IsBackingOff(now time.Time) bool { return e.backoff.IsActive(now) }
+// GetWaitingPhase returns the measurement.Progress.Phase that keeps batches from running, or "".
+func (e *Executor) GetWaitingPhase(now time.Time) string {
+	switch {
+	case e.backoff.IsActive(now):
+		return "back-off"
+	case !e.rules.isReady:
+		return "calibrate"
+	}
+	return ""
+}
 
 // handleAnomalies reacts to the signs of another cluster, and of harm to the network.
 func (e *Executor) handleAnomalies(now time.Time) {

@@ -141,7 +141,7 @@ func (c *Calibrator) recordExpiryAnswer(e *entry, age, queryDelay time.Duration,
 		if e.expiry.heldAge >= t.surveyAge {
 			t.surveyAge = age
 		}
-		if e.expiry.isSentinel {
+		if e.expiry.isSentinel && (queryDelay < sentinelPollInterval || len(t.survivedAges) < shortestQuorum) {
 			t.recordSurvivedAge(e.expiry.heldAge)
 		}
 	}

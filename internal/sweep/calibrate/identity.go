@@ -24,6 +24,8 @@ const (
 
 const (
 	bucketCount = gossip.MaxVersionsPerQuery
+	// claimRetryDelay keeps a claim out of the flood window of one that a paused prober can still send.
+	claimRetryDelay = 3 * time.Second
 	// maxRetryExponent limits the doubling of the delay between an entry's failed lookups.
 	maxRetryExponent = 10
 	firstRetryDelay  = 250 * time.Millisecond
@@ -104,6 +106,8 @@ func (c *Calibrator) sendClaim(e *entry) {
 		if answer.IsAnswered {
 			e.identity.rejected = generation
 			c.delayIdentity(e)
+		} else {
+			e.nextExchangeAt = c.now + claimRetryDelay
 		}
 	}) {
 		c.identity.openClaimCount++
