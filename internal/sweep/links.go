@@ -11,9 +11,6 @@ import (
 	"gossipmap/snapshot"
 )
 
-// GuardGap is infer.InstantGuard.
-const GuardGap = infer.InstantGuard
-
 // linksPerTask is the number of links whose proofs one core collects at a time.
 const linksPerTask = 4096
 

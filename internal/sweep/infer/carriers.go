@@ -21,7 +21,8 @@ type absenceRule struct {
 }
 
 func (s *State) countsAsAbsent(a, b measurement.PeerIndex, during *batch, rule absenceRule) bool {
-	return s.isPresumedAbsent(a, b, rule.presumedAbsent) || s.wasAbsent(a, b, during) && (!rule.confirmedOnly || s.isAbsenceConfirmed(a, b))
+	isPresumed := rule.presumedAbsent.Contains(a) && rule.presumedAbsent.Contains(b) && s.table.IsUndecided(a, b)
+	return isPresumed || s.wasAbsent(a, b, during) && (!rule.confirmedOnly || s.isAbsenceConfirmed(a, b))
 }
 
 // isCleared reports whether no unaccounted peer could have carried the marker of a

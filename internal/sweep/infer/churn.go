@@ -27,9 +27,10 @@ func (s *State) MeasureChurn() (churn Churn) {
 
 func (s *State) addClosedPair(churn *Churn, history *History) {
 	closed := &history.failedRuns[0]
-	returned := s.findFirstPass(&history.current, s.isRelayDetected)
+	exclusiveOnly := s.isRelayDetected || s.settings.ExclusiveChannels || s.settings.Receipts
+	returned := s.findFirstPass(&history.current, exclusiveOnly)
 	for index := 1; index < len(history.failedRuns) && returned == nil; index++ {
-		returned = s.findFirstPass(&history.failedRuns[index].run, s.isRelayDetected)
+		returned = s.findFirstPass(&history.failedRuns[index].run, exclusiveOnly)
 	}
 	closedUntil := s.now
 	if returned != nil && s.isRefutationConfirmed(closed) {

@@ -19,9 +19,13 @@ type pendingBatch struct {
 }
 
 // CountUnconfirmedPairs returns an upper bound of the pairs that the batches before
-// their horizon have decided. A snapshot would call them undecided.
+// their horizon have decided. A snapshot would call them undecided. While a horizon can
+// reveal a hidden relay, all candidate links count too.
 func (s *State) CountUnconfirmedPairs() int64 {
 	var count int64
+	if s.isRelaySuspected && !s.settings.Receipts {
+		count = int64(s.openPairCount)
+	}
 	for _, pending := range s.pending {
 		count += pending.decidedPairCount
 	}

@@ -59,15 +59,21 @@ func (s *State) detectRelays() {
 		return
 	}
 	settledCount := sort.Search(len(s.batches)-len(s.pending), func(number int) bool { return s.now.Sub(s.batches[number].releasedAt) < joinLag })
-	for peer, signs := range s.countRelaySigns(settledCount) {
-		// One intermittent pair alone can be a link that opened and closed within seconds.
-		isCluster := signs.intermittentCount >= 2 || signs.intermittentCount == 1 && s.IsChurnRare()
-		s.isRelayDetected = s.isRelayDetected || isCluster || s.exceedsChurn(peer, signs.failedCount)
-	}
-	s.isRelayDetected = s.isRelayDetected || s.SelectPeers(s.WasUnreachable).Count() > 0
+	s.isRelayDetected = s.hasRelaySigns(settledCount) || s.SelectPeers(s.WasUnreachable).Count() > 0
+	s.isRelaySuspected = !s.isRelayDetected && s.hasRelaySigns(len(s.batches))
 	if s.GetRequiredFirstStatus() == ProvedExclusively {
 		s.setInstant(time.Time{})
 	}
+}
+
+func (s *State) hasRelaySigns(batchCount int) bool {
+	for peer, signs := range s.countRelaySigns(batchCount) {
+		// One intermittent pair alone can be a link that opened and closed within seconds.
+		if signs.intermittentCount >= 2 || signs.intermittentCount == 1 && s.IsChurnRare() || s.exceedsChurn(peer, signs.failedCount) {
+			return true
+		}
+	}
+	return false
 }
 
 // countRelaySigns returns the signs in the first batchCount batches, for each peer that has any.

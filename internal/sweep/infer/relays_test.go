@@ -19,6 +19,7 @@ func TestDetectionWithdrawsTheInstantAndRequiresExclusiveFirstProofs(t *testing.
 	f.showAbsent(2, 3)
 	f.passProbe(2, 3)
 	require.True(t, f.HasInstant(), "a joiner could still explain the pass")
+	assert.EqualValues(t, 2, f.CountUnconfirmedPairs())
 	f.runLayer(nil, nil, nil)
 	require.False(t, f.HasInstant())
 

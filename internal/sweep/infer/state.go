@@ -39,11 +39,12 @@ type State struct {
 	exclusionError error
 	closureError   error
 	// linkSeconds is the sum of the times from each trial to the next trial or verdict of its pair.
-	linkSeconds     float64
-	isRelayDetected bool
-	controlRound    int
-	jitter          time.Duration
-	instant, now    time.Time
+	linkSeconds float64
+	// isRelaySuspected is true if a detection awaits only the horizon of its evidence.
+	isRelayDetected, isRelaySuspected bool
+	controlRound                      int
+	jitter                            time.Duration
+	instant, now                      time.Time
 	// generation counts the events that could void earlier proofs, and retractionCount
 	// those of them that retracted an absence.
 	generation, retractionCount int32

@@ -54,22 +54,19 @@ func (s *State) isProof(tested *trial, presumedAbsent pairs.Set) bool {
 	return s.isCleared(tested) || presumedAbsent != nil && !s.hasCarrierPath(tested, absenceRule{presumedAbsent: presumedAbsent})
 }
 
-func (s *State) isPresumedAbsent(a, b measurement.PeerIndex, presumedAbsent pairs.Set) bool {
-	return presumedAbsent.Contains(a) && presumedAbsent.Contains(b) && s.table.GetState(a, b) == pairs.Undecided
-}
-
 // isAbsentWithHolders reports whether all holders are sinks, and absent with the trial's sink.
 func (s *State) isAbsentWithHolders(tested *trial, presumedAbsent pairs.Set) bool {
 	if tested.isSoleHolder {
 		return true
 	}
 	holders := tested.marker.holders
-	for index := tested.absentHolderCount; int(index) < len(holders); index++ {
-		if s.wasAbsent(tested.sink, holders[index], tested.layer.batch) {
-			if index == tested.absentHolderCount {
-				tested.absentHolderCount++
-			}
-		} else if !s.isPresumedAbsent(tested.sink, holders[index], presumedAbsent) {
+	for int(tested.absentHolderCount) < len(holders) && s.wasAbsent(tested.sink, holders[tested.absentHolderCount], tested.layer.batch) {
+		tested.absentHolderCount++
+	}
+	for _, holder := range holders[tested.absentHolderCount:] {
+		// A pair without a history needs no read of the table, which exceeds the caches.
+		isPresumed := presumedAbsent.Contains(tested.sink) && presumedAbsent.Contains(holder) && s.GetHistory(tested.sink, holder) == nil
+		if !isPresumed && !s.wasAbsent(tested.sink, holder, tested.layer.batch) {
 			return false
 		}
 	}
