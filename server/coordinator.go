@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"gossipmap/internal/cli"
 	"gossipmap/internal/coordinator"
 	"gossipmap/internal/directory"
 	"gossipmap/internal/leader"
@@ -26,7 +27,7 @@ const (
 )
 
 type coordinatorOptions struct {
-	identity
+	processOptions
 	config                    coordinator.Config
 	replica                   replica.Config
 	apiAddress, proberAddress string
@@ -56,6 +57,7 @@ func NewCoordinatorCommand(capabilities protocol.Capabilities, newPreparer func(
 	flags.StringVar(&o.proberAddress, "prober-listen", defaultProberAddress, "address for probers")
 	flags.StringVar(&o.apiAddress, "api-listen", defaultAPIAddress, "address of the HTTP API and the web page")
 	flags.StringVar(&o.config.APIURL, "api-url", "", "URL at which other coordinators reach the API (default: from --api-listen)")
+	flags.BoolVar(&o.leaderConfig.Provenance.Simulated, "simulated-network", false, "record in snapshots that the measured network is not a real one")
 	flags.BoolVar(&o.publicRead, "public-read", false, "serve maps without a token")
 	flags.StringVar(&o.directory.Location, "directory-url", "", "URL or path of the peer directory, in JSON or CSV (required)")
 	flags.StringVar(&o.directory.OptOutPath, "opt-out-file", "", "file with the ids, hosts and networks that are never dialed")
@@ -98,6 +100,7 @@ func (o *coordinatorOptions) resolveConfig() (err error) {
 		return err
 	}
 	o.config.Config = *o.leaderConfig
+	o.config.Provenance.SoftwareVersion = cli.GetVersion()
 	o.config.OpenDirectory = func() leader.DirectoryReader { return new(o.directory).ReadListing }
 	if o.newPreparer != nil {
 		o.config.Preparer, err = o.newPreparer()
@@ -116,12 +119,12 @@ func (o *coordinatorOptions) serve(command *cobra.Command, node *replica.Node, c
 		return errors.Join(err, apiListener.Close())
 	}
 	o.config.APIURL = cmp.Or(o.config.APIURL, buildAPIURL(apiListener.Addr().String(), o.replica.Members[o.name], credentials != nil))
-	store, registry, logger := archive.New(node), newRegistry(), o.replica.Logger
+	store, registry, logger := archive.New(node), newRegistry(credentials), o.replica.Logger
 	member := coordinator.New(o.config, node, store, logger, registry)
 	handler := api.NewHandler(api.Config{
 		Archive: store, Node: node, Controller: member, Access: credentials.GetAccess(o.publicRead), Metrics: registry, Logger: logger,
 	})
-	logger.Info("coordinator started", "api_url", o.config.APIURL, "prober_address", proberListener.Addr().String())
+	logger.Info("coordinator started", "version", cli.GetVersion(), "api_url", o.config.APIURL, "prober_address", proberListener.Addr().String())
 	group.Go(func() error { return serveHTTP(ctx, apiListener, handler, logger) })
 	group.Go(func() error { return member.Run(ctx, proberListener) })
 	return group.Wait()

@@ -42,7 +42,7 @@ func NewProberCommand(newDialer func(name, region string) (protocol.Dialer, erro
 }
 
 type proberOptions struct {
-	identity
+	processOptions
 	config         daemon.Config
 	metricsAddress string
 }
@@ -57,7 +57,7 @@ func (o *proberOptions) run(command *cobra.Command) error {
 	}
 	// Connections to followers are idle. Keepalives replace one that a power loss left half open.
 	dialer := &net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 15}}
-	registry := newRegistry()
+	registry := newRegistry(credentials)
 	o.config.Name, o.config.Logger, o.config.Metrics, o.config.CoordinatorDialer = o.name, o.newLogger(command), registry, dialer
 	if tlsConfig := credentials.ClientTLS(); tlsConfig != nil {
 		o.config.CoordinatorDialer = &tls.Dialer{NetDialer: dialer, Config: tlsConfig}

@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/spf13/cobra"
 
 	"gossipmap/internal/cli"
@@ -31,32 +33,44 @@ func Execute(name string, commands ...*cobra.Command) int {
 	return cli.Execute(root)
 }
 
-// identity holds the flags that name a process and its credentials.
-type identity struct {
+// processOptions holds the flags that a coordinator and a prober share.
+type processOptions struct {
 	name, credentialsDirectory string
+	logLevel                   slog.Level
 }
 
-func (i *identity) addFlags(command *cobra.Command) {
-	command.Flags().StringVar(&i.name, "name", "", "unique name of this process (required)")
-	command.Flags().StringVar(&i.credentialsDirectory, "credentials", "", "directory with this process's certificate; required off loopback")
+func (o *processOptions) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&o.name, "name", "", "unique name of this process (required)")
+	command.Flags().StringVar(&o.credentialsDirectory, "credentials", "", "directory with this process's certificate; required off loopback")
+	command.Flags().TextVar(&o.logLevel, "log-level", slog.LevelInfo, "lowest `level` that is logged: debug, info, warn or error")
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 }
 
-func (i *identity) loadCredentials(role security.Role) (*security.Credentials, error) {
-	credentials, err := security.Load(i.credentialsDirectory)
+func (o *processOptions) loadCredentials(role security.Role) (*security.Credentials, error) {
+	credentials, err := security.Load(o.credentialsDirectory)
 	if err != nil {
 		return nil, err
 	}
-	return credentials, credentials.CheckIdentity(role, i.name)
+	return credentials, credentials.CheckIdentity(role, o.name)
 }
 
-func (i *identity) newLogger(command *cobra.Command) *slog.Logger {
-	return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("node", i.name)
+func (o *processOptions) newLogger(command *cobra.Command) *slog.Logger {
+	return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: o.logLevel})).With("node", o.name)
 }
 
-func newRegistry() *prometheus.Registry {
+func newRegistry(credentials *security.Credentials) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	factory, expirySeconds := promauto.With(registry), math.Inf(1)
+	if expiry := credentials.GetExpiry(); !expiry.IsZero() {
+		expirySeconds = float64(expiry.Unix())
+	}
+	factory.NewGauge(prometheus.GaugeOpts{
+		Name: "gossipmap_certificate_expiry_timestamp_seconds", Help: "Expiry of this node's certificate chain, or +Inf without credentials.",
+	}).Set(expirySeconds)
+	factory.NewGauge(prometheus.GaugeOpts{
+		Name: "gossipmap_build_info", Help: "1, with the software version as a label.", ConstLabels: prometheus.Labels{"version": cli.GetVersion()},
+	}).Set(1)
 	return registry
 }
 

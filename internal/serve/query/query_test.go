@@ -1,6 +1,7 @@
 package query
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -62,4 +63,45 @@ func TestCompareSeparatesGoneFromNotMeasured(t *testing.T) {
 		New: [][2]string{{"b", "c"}}, NewlyMeasured: [][2]string{{"b", "d"}}, PeerJoined: [][2]string{{"b", "joined"}},
 		LeftPeers: []string{"left"}, JoinedPeers: []string{"joined"}, NotMeasuredPeers: []string{}, NewlyMeasuredPeers: []string{},
 	}, Compare(NewIndex(from), NewIndex(to)))
+}
+
+func addAlias(s *snapshot.Snapshot, peerIndex int, alias string) {
+	s.Peers[peerIndex].Aliases = append(s.Peers[peerIndex].Aliases, alias)
+	s.Peers = append([]snapshot.Peer{{ID: alias, Status: snapshot.StatusUnknown, AliasOf: s.Peers[peerIndex].ID}}, s.Peers...)
+}
+
+func TestAliasSelectsMappedPeer(t *testing.T) {
+	s := snapshottest.New([]string{"a", "b"}, [2]string{"a", "b"})
+	s.Peers[0].Attributes = map[string]string{"client": "directory", "provider": "directory"}
+	addAlias(s, 0, "alias")
+	index, unlistedIDs, err := NewIndex(s).WithAttributes(map[string]map[string]string{
+		"a": {"country": "own"}, "alias": {"country": "alias", "provider": "alias"}, "x": {},
+	})
+	require.NoError(t, err)
+	require.Equal(t, []string{"x"}, unlistedIDs)
+	require.Len(t, s.Peers[1].Attributes, 2, "the original is shared with other readers")
+
+	neighborhood, err := index.GetNeighborhood("alias")
+	require.NoError(t, err)
+	require.Equal(t, []string{"a", "b"}, []string{neighborhood.Peer.ID, neighborhood.Neighbors[0].ID})
+	require.Equal(t, map[string]string{"client": "directory", "country": "own", "provider": "alias"}, neighborhood.Peer.Attributes)
+	pair, err := index.GetPair("b", "alias")
+	require.NoError(t, err)
+	require.Equal(t, StateLinked, pair.State)
+	_, err = index.GetPair("a", "alias")
+	require.ErrorIs(t, err, ErrSamePeer)
+	graph := index.BuildGraph()
+	require.Equal(t, []any{2, []int32{0}, []int32{1}}, []any{len(graph.Peers), graph.A, graph.B})
+}
+
+func TestCompareIgnoresAliasesAndDeadEntries(t *testing.T) {
+	from := snapshottest.New([]string{"a", "b", "silent", "dead1"}, [2]string{"a", "b"}, [2]string{"b", "silent"})
+	to := snapshottest.New([]string{"a2", "b", "silent", "dead2"}, [2]string{"a2", "b"})
+	from.Peers[3].Status, to.Peers[2].Status, to.Peers[3].Status = snapshot.StatusUnknown, snapshot.StatusUnknown, snapshot.StatusUnknown
+	addAlias(from, 0, "a2")
+	addAlias(to, 1, "b2")
+	diff := Compare(NewIndex(from), NewIndex(to))
+	require.Equal(t, []any{1, [][2]string{{"b", "silent"}}, []string{"silent"}}, []any{diff.CommonLinkCount, diff.NotMeasured, diff.NotMeasuredPeers})
+	require.Empty(t, slices.Concat(diff.Gone, diff.PeerLeft, diff.New, diff.NewlyMeasured, diff.PeerJoined))
+	require.Empty(t, slices.Concat(diff.LeftPeers, diff.JoinedPeers, diff.NewlyMeasuredPeers))
 }

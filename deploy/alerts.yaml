@@ -1,0 +1,61 @@
+# Prometheus alert rules for one gossipmap cluster. docs/monitoring.md describes the metrics.
+groups:
+  - name: gossipmap
+    rules:
+      - alert: GossipmapNoLeader
+        expr: (max(gossipmap_leader) or vector(0)) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "No coordinator leads, so no sweep runs."}
+      - alert: GossipmapLeaderFailing
+        expr: increase(gossipmap_leader_failures_total[10m]) > 3
+        labels: {severity: critical}
+        annotations: {summary: "The leader core fails repeatedly. Its log and /readyz state the cause."}
+      - alert: GossipmapCircuitBreakerTripped
+        expr: sum(increase(gossipmap_circuit_breaker_trips_total[6h])) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A sweep was stopped on signs of harm to the network. See gossipmap sweep list."}
+      - alert: GossipmapMapStale
+        expr: min(gossipmap_map_age_seconds) > 6.5 * 3600
+        for: 30m
+        labels: {severity: critical}
+        annotations: {summary: "No map is as recent as the default sweep interval requires."}
+      - alert: GossipmapDiskFull
+        expr: gossipmap_disk_full == 1
+        labels: {severity: critical}
+        annotations: {summary: "A coordinator's disk is full."}
+      - alert: GossipmapSweepRefused
+        expr: sum(increase(gossipmap_sweeps_total{outcome="refused"}[1h])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A sweep was refused. See gossipmap sweep list."}
+      - alert: GossipmapMapDegraded
+        expr: max(gossipmap_map_grade{grade="degraded"}) == 1
+        labels: {severity: warning}
+        annotations: {summary: "The latest map is degraded. See gossipmap snapshot show."}
+      - alert: GossipmapMapWithdrawn
+        expr: max(gossipmap_map_withdrawn) == 1
+        labels: {severity: warning}
+        annotations: {summary: "The latest map is withdrawn. Start a sweep to replace it."}
+      - alert: GossipmapLinkCountDropped
+        expr: max(gossipmap_map_links) < 0.8 * max(max_over_time(gossipmap_map_links[1d]))
+        labels: {severity: warning}
+        annotations: {summary: "The latest map has over 20% fewer links than one of the last day."}
+      - alert: GossipmapSchedulePaused
+        expr: max(gossipmap_schedule_paused) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The schedule is paused after a restore, until gossipmap sweep start."}
+      - alert: GossipmapCoordinatorDisconnected
+        expr: max(gossipmap_disconnected_coordinators) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A coordinator is unreachable. See gossipmap member list."}
+      - alert: GossipmapProberUnresponsive
+        expr: max(gossipmap_probers{state="unresponsive"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A prober is unresponsive. Restart or drain it."}
+      - alert: GossipmapCertificateExpiring
+        expr: gossipmap_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "A certificate expires within 30 days."}
