@@ -24,16 +24,22 @@ type (
 
 // Sweeps and their observations.
 type (
-	Sweep        = status.Sweep
-	SweepRequest = status.SweepRequest
-	SweepRecord  = measurement.Sweep
-	Progress     = measurement.Progress
-	Outcome      = measurement.Outcome
-	RefusalCode  = measurement.RefusalCode
-	Observation  = measurement.Observation
-	PeerRecord   = measurement.PeerRecord
-	PeerIndex    = measurement.PeerIndex
-	Hit          = measurement.Hit
+	Sweep           = status.Sweep
+	SweepRequest    = status.SweepRequest
+	SweepRecord     = measurement.Sweep
+	Progress        = measurement.Progress
+	Outcome         = measurement.Outcome
+	RefusalCode     = measurement.RefusalCode
+	Observation     = measurement.Observation
+	PeerRecord      = measurement.PeerRecord
+	PeerIndex       = measurement.PeerIndex
+	Microseconds    = measurement.Microseconds
+	LayerMask       = measurement.LayerMask
+	ReceiptRecord   = measurement.ReceiptRecord
+	HorizonRecord   = measurement.HorizonRecord
+	DirectoryStatus = measurement.DirectoryStatus
+	DialError       = measurement.DialError
+	Hit             = measurement.Hit
 )
 
 // Queries, exports and verification.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"errors"
 	"io"
 	"os"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/client"
 	"gossipmap/internal/platform/security"
 	"gossipmap/internal/serve/api/apitest"
 	"gossipmap/internal/serve/export/evidence/evidencetest"
@@ -26,14 +28,17 @@ func startCluster(t *testing.T) *apitest.Cluster {
 	return cluster
 }
 
-func runCommand(t *testing.T, commandLine string) (string, error) {
-	t.Helper()
-	var output strings.Builder
+func executeCommand(t *testing.T, commandLine string, stdout, stderr io.Writer) error {
 	root := NewRootCommand()
 	root.SetArgs(strings.Fields(commandLine))
-	root.SetOut(&output)
-	root.SetErr(io.Discard)
-	err := root.ExecuteContext(t.Context())
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	return root.ExecuteContext(t.Context())
+}
+
+func runCommand(t *testing.T, commandLine string) (string, error) {
+	var output strings.Builder
+	err := executeCommand(t, commandLine, &output, io.Discard)
 	return output.String(), err
 }
 
@@ -65,6 +70,10 @@ func TestClusterAndFilesGiveEqualResults(t *testing.T) {
 		"pair c .. --snapshot SOURCE --json":           `"state": "absent"`,
 		"diff SOURCE latest":                           `(?s)gone +1 .*peer left +1 `,
 		"analyze SOURCE":                               `bridges among measured peers +2 +2`,
+		"snapshot show SOURCE":                         `(?s)grade +\w+.*hidden peers +0 estimated`,
+		"what-if SOURCE --peer c":                      `isolated peers +0 +1`,
+		"rank SOURCE":                                  `europe +4 +0 +0`,
+		"cut SOURCE --from-peer c --to-peer ..":        `link cut among measured peers +0`,
 		"analyze SOURCE --seed 3 --json":               `"seed": 3`,
 		"snapshot export SOURCE --format csv -o -":     `^a,b,delay_ms`,
 		"snapshot export SOURCE --format graphml -o -": `</graphml>`,
@@ -76,12 +85,75 @@ func TestClusterAndFilesGiveEqualResults(t *testing.T) {
 	}
 	csvChecksum := strings.Fields(requireOutput(t, "snapshot download --format csv", "snapshot-2-links.csv"))[0]
 	requireOutput(t, "snapshot download -o map.csv", csvChecksum)
+	require.Equal(t, requireOutput(t, "trend 1 latest", `\n1 +2 +0 +1 +0 +1 +1 +0 +1 `), requireOutput(t, "trend snapshot-2.json snapshot-1.json", ""))
+	requireFailure(t, "trend 2 latest", "fewer than 2 snapshots")
+	requireFailure(t, "trend snapshot-1.json map.csv", "map.csv: snapshot document is not a JSON object")
+	requireFailure(t, "snapshot download -o map.gexf", `the extension of --output "map.gexf"`)
+	require.NoFileExists(t, "map.gexf")
+	requireOutput(t, "snapshot download --format csv -o map.txt", csvChecksum)
+	requireOutput(t, "--version", `^gossipmap version \S+`)
 	requireFailure(t, "pair a", "usage: gossipmap pair ")
 	requireFailure(t, "peer x", `unknown peer "x" in snapshot 2 (HTTP 404)`)
 	requireFailure(t, "snapshot download 0", "not a positive snapshot number")
 	requireFailure(t, "snapshot delete", "unknown command")
 	require.NoError(t, os.Truncate("snapshot-1.json", 500))
 	requireFailure(t, "analyze snapshot-1.json", "snapshot-1.json: snapshot document is truncated")
+}
+
+func TestAttributesFileReachesFindingsAndExports(t *testing.T) {
+	startCluster(t).Publish(evidencetest.RunSweep(t, 1, "a", "b", "c", "d"))
+	require.NoError(t, os.WriteFile("hosts.csv", []byte("id,provider\na,\"x,y\"\nc,\"x,y\"\nd,z\n"), privateFileMode))
+	t.Setenv("GOSSIPMAP_ATTRIBUTES_FILE", "hosts.csv")
+	requireOutput(t, "what-if --attribute provider=x,y --peer a", `removed peers +2\n`)
+	requireOutput(t, "rank --by provider", `(?s)1 peers lack it.*\nx,y +2 .*\nz +1 `)
+	requireOutput(t, "snapshot export --format csv --table peers -o -", `attribute_provider\na,.*,"x,y"\nb,.*,\n`)
+	requireFailure(t, "snapshot export", "requires --format graphml or --table peers")
+}
+
+func TestClientAndCommandsGiveEqualFindings(t *testing.T) {
+	cluster := startCluster(t)
+	cluster.Publish(evidencetest.RunSweep(t, 1, "a", "b", "c", "d"))
+	cluster.Publish(evidencetest.RunSweep(t, 2, "a", "c", "b", "d"))
+	reader, err := client.New(client.Config{URLs: []string{cluster.GetFollowerURL()}})
+	require.NoError(t, err)
+	defer reader.Close()
+	encode := func(value any, err error) string {
+		require.NoError(t, err)
+		encoded, err := json.Marshal(value)
+		require.NoError(t, err)
+		return string(encoded)
+	}
+	ctx, options := t.Context(), client.AnalysisOptions{Seed: 3, SourceCount: 1}
+	a, c := client.Selection{Peers: []string{"a"}}, client.Selection{Peers: []string{"c"}}
+	t.Setenv("GOSSIPMAP_SEED", "3")
+	t.Setenv("GOSSIPMAP_SOURCE_COUNT", "1")
+	for commandLine, expected := range map[string]string{
+		"analyze":                       encode(reader.GetAnalysis(ctx, 2, options)),
+		"what-if --peer a":              encode(reader.GetWhatIf(ctx, 2, a, options)),
+		"rank":                          encode(reader.GetRanking(ctx, 2, "region", options)),
+		"cut --from-peer a --to-peer c": encode(reader.GetCut(ctx, 2, a, c)),
+		"trend 1 2":                     encode(reader.GetTrend(ctx, 1, client.Latest, options)),
+	} {
+		require.JSONEq(t, expected, requireOutput(t, commandLine+" --json", ""), commandLine)
+	}
+}
+
+func TestEveryCommandStatesWithdrawal(t *testing.T) {
+	cluster := startCluster(t)
+	cluster.Publish(evidencetest.RunSweep(t, 1, "a", "b"))
+	manifest := cluster.Publish(evidencetest.RunSweep(t, 2, "a", "b"))
+	requireFailure(t, "snapshot withdraw 2", `"reason" not set`)
+	requireOutput(t, "snapshot withdraw 2 --reason wrong,directory --api "+cluster.GetStoreLeaderURL(), "snapshot 2 is withdrawn")
+	requireOutput(t, "snapshot download", manifest.SHA256)
+	for _, commandLine := range []string{
+		"snapshot list", "snapshot show", "snapshot download", "peer a", "pair a b", "diff 1 2", "analyze", "what-if --peer a", "rank",
+		"cut --from-peer a --to-peer b", "trend 1 2", "evidence", "verify", "verify snapshot-2-evidence.tar.zst",
+	} {
+		var output strings.Builder
+		require.NoError(t, executeCommand(t, commandLine, &output, &output), commandLine)
+		require.Contains(t, output.String(), "wrong,directory", commandLine)
+	}
+	requireOutput(t, "analyze --json", `"reason": "wrong,directory"`)
 }
 
 func TestVerifyOnlineAndOffline(t *testing.T) {
@@ -103,7 +175,7 @@ func TestSweepAndClusterCommands(t *testing.T) {
 	requireFailure(t, "sweep start --max-false-links inf", "finite number")
 	requireOutput(t, "sweep start", "running")
 	requireOutput(t, "cluster drain p0", "draining")
-	requireOutput(t, "cluster status", `(?s)2 \(discover, 50%\).*p0 +europe +drained`)
+	requireOutput(t, "cluster status", `(?s)2 \(discover, 50%\).*next sweep.*c0 +\S+ +leader.*c2 .*p0 +europe +drained`)
 	requireOutput(t, "cluster undrain p0", "accepts peers")
 	requireOutput(t, "cluster status --json", `"state": "healthy"`)
 	requireOutput(t, "sweep cancel latest", "sweep 2 is cancelled")

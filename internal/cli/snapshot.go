@@ -37,10 +37,12 @@ func runSnapshotList(ctx context.Context, call *invocation) error {
 }
 
 func formatManifests(t *table, manifests []snapshot.Manifest) {
-	t.addRow("SNAPSHOT", "INSTANT", "WINDOW", "PEERS", "LINKS", "UNDECIDED", "SHA256")
+	t.addRow("SNAPSHOT", "INSTANT", "WINDOW", "PEERS", "LINKS", "GRADE", "SHA256", "NETWORK", "WITHDRAWN")
 	for _, m := range manifests {
 		window := m.Window.End.Time().Sub(m.Window.Start.Time()).Round(time.Second)
-		t.addRow(m.Number, formatTime(m.Window.Instant.Time()), window, m.PeerCount, m.LinkCount, m.Coverage.UndecidedPairCount, m.SHA256)
+		peerCount := cmp.Or(m.MappedPeerCount, m.PeerCount) // earlier releases recorded only the latter
+		t.addRow(m.Number, formatTime(m.Window.Instant.Time()), window, peerCount, m.LinkCount, formatGrade(m.Quality), m.SHA256,
+			describeNetwork(m.Provenance), cmp.Or(m.Withdrawal.Reason, "-"))
 	}
 }
 

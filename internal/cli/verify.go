@@ -19,6 +19,7 @@ func newVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		call.reportWithdrawal(report.Snapshot, report.Withdrawal)
 		if expectedDigest != "" && !strings.EqualFold(expectedDigest, report.EvidenceDigest) {
 			report.AddFailure(fmt.Sprintf("the evidence digest is %s, but --digest is %s", report.EvidenceDigest, expectedDigest))
 		}

@@ -33,7 +33,7 @@ type TrendStep struct {
 // their states AgeSnapshots later, if they were linked until then.
 type LifetimeRow struct {
 	AgeSnapshots int `json:"age_snapshots"`
-	// AgeHours is the mean time since the first snapshot that has the link.
+	// AgeHours is the sum of the mean step durations of this row and the earlier ones.
 	AgeHours float64 `json:"age_hours"`
 	Linked   int     `json:"linked"`
 	LinkLosses
@@ -57,16 +57,13 @@ func (l *LinkLosses) countState(state query.State, linkedCount *int) {
 
 // churnTracker follows links through consecutive snapshots.
 type churnTracker struct {
-	latest   *query.Index
-	instants []snapshot.Time
-	// origins holds, for each link of latest, the index in instants at which it was new, or 0 if its start was not observed.
-	origins []int
-	steps   []TrendStep
-	// lifetimes holds sums in AgeHours until fillTrend.
+	latest *query.Index
+	// ages holds, for each link of latest, the number of snapshots that have had it since it was new, or 0 if its start was not observed.
+	ages  []int
+	steps []TrendStep
+	// lifetimes holds the sum of its links' step durations in AgeHours until fillTrend.
 	lifetimes []LifetimeRow
 }
-
-func computeHours(from, to snapshot.Time) float64 { return to.Time().Sub(from.Time()).Hours() }
 
 func checkSuccession(previous, next *snapshot.Snapshot) error {
 	if next.Window.Instant <= previous.Window.Instant {
@@ -80,39 +77,40 @@ func checkSuccession(previous, next *snapshot.Snapshot) error {
 }
 
 func (c *churnTracker) addSnapshot(next *query.Index) error {
-	c.instants = append(c.instants, next.Snapshot.Window.Instant)
-	origins := make([]int, len(next.Snapshot.Links))
+	ages := make([]int, len(next.Snapshot.Links))
 	if c.latest != nil {
 		if err := checkSuccession(c.latest.Snapshot, next.Snapshot); err != nil {
 			return err
 		}
-		c.addStep(next, origins)
+		c.addStep(next, ages)
 	}
-	c.latest, c.origins = next, origins
+	c.latest, c.ages = next, ages
 	return nil
 }
 
-// addStep compares c.latest with next, and fills the origins of next.
-func (c *churnTracker) addStep(next *query.Index, origins []int) {
-	last := len(c.instants) - 1
-	step := TrendStep{From: c.latest.Snapshot.Number, To: next.Snapshot.Number, Hours: computeHours(c.instants[last-1], c.instants[last])}
+// addStep compares c.latest with next, and fills the ages of next.
+func (c *churnTracker) addStep(next *query.Index, ages []int) {
+	duration := next.Snapshot.Window.Instant.Time().Sub(c.latest.Snapshot.Window.Instant.Time())
+	step := TrendStep{From: c.latest.Snapshot.Number, To: next.Snapshot.Number, Hours: duration.Hours()}
 	for index, match := range query.MatchLinks(c.latest, next) {
 		step.countState(match.State, &step.Common)
-		if origin := c.origins[index]; origin > 0 {
-			for len(c.lifetimes) < last-origin {
+		if age := c.ages[index]; age > 0 {
+			for len(c.lifetimes) < age {
 				c.lifetimes = append(c.lifetimes, LifetimeRow{AgeSnapshots: len(c.lifetimes) + 1})
 			}
-			row := &c.lifetimes[last-origin-1]
-			row.AgeHours += computeHours(c.instants[origin], c.instants[last])
+			row := &c.lifetimes[age-1]
+			row.AgeHours += step.Hours
 			row.countState(match.State, &row.Linked)
 		}
 	}
 	for index, match := range query.MatchLinks(next, c.latest) {
 		switch match.State {
 		case query.StateLinked:
-			origins[index] = c.origins[match.LinkIndex]
+			if age := c.ages[match.LinkIndex]; age > 0 {
+				ages[index] = age + 1
+			}
 		case query.StateAbsent:
-			origins[index] = last
+			ages[index] = 1
 			step.New++
 		case query.StateUndecided:
 			step.NewlyMeasured++
@@ -141,10 +139,11 @@ func (c *churnTracker) fillTrend(trend *Trend) {
 	if cumulativeHazard > 0 {
 		trend.MeanLifetimeHours = new(hours / cumulativeHazard)
 	}
-	survival := 1.0
+	survival, ageHours := 1.0, 0.0
 	for index := range c.lifetimes {
 		row := &c.lifetimes[index]
-		row.AgeHours /= float64(row.Linked + row.Gone + row.NotMeasured + row.PeerLeft)
+		ageHours += row.AgeHours / float64(row.Linked+row.Gone+row.NotMeasured+row.PeerLeft)
+		row.AgeHours = ageHours
 		if row.Linked+row.Gone > 0 {
 			survival *= computeRatio(row.Linked, row.Linked+row.Gone)
 			row.Survival = new(survival)

@@ -15,7 +15,8 @@ read_with_pandas = functools.partial(pandas.read_csv, keep_default_na=False)
 
 
 def read_with_duckdb(path):
-    output = subprocess.run(["duckdb", "-csv", "-c", f"FROM '{path}'"], check=True, stdout=subprocess.PIPE).stdout
+    command = ["duckdb", "-csv", "-nullvalue", "", "-c", f"FROM '{path}'"]
+    output = subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout
     return read_with_pandas(io.BytesIO(output))
 
 
