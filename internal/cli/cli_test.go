@@ -28,7 +28,7 @@ func startCluster(t *testing.T) *apitest.Cluster {
 	return cluster
 }
 
-func executeCommand(t *testing.T, commandLine string, stdout, stderr io.Writer) error {
+func executeCommand(t testing.TB, commandLine string, stdout, stderr io.Writer) error {
 	root := NewRootCommand()
 	root.SetArgs(strings.Fields(commandLine))
 	root.SetOut(stdout)
