@@ -153,6 +153,10 @@ type Manifest struct {
 	Coverage  Coverage `json:"coverage"`
 	PeerCount int      `json:"peer_count"`
 	LinkCount int      `json:"link_count"`
+	// MappedPeerCount, Provenance and Quality are zero in manifests of earlier releases.
+	MappedPeerCount int        `json:"mapped_peer_count,omitempty"`
+	Provenance      Provenance `json:"provenance,omitzero"`
+	Quality         Quality    `json:"quality,omitzero"`
 	// Size and SHA256 (hexadecimal) describe the JSON document.
 	Size   int64  `json:"size"`
 	SHA256 string `json:"sha256"`

@@ -50,6 +50,11 @@ func (s *Snapshot) validatePeers() (map[string]int32, error) {
 		}
 		indexes[peer.ID] = int32(i)
 	}
+	for i, peer := range s.Peers {
+		if index, exists := indexes[peer.AliasOf]; peer.AliasOf != "" && (!exists || s.Peers[index].AliasOf != "" || peer.Status != StatusUnknown) {
+			return nil, fmt.Errorf("snapshot peers[%d]: alias_of %q requires status unknown, and a listed peer that is no alias", i, peer.AliasOf)
+		}
+	}
 	return indexes, nil
 }
 

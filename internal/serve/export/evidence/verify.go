@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"reflect"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -31,6 +33,8 @@ type Report struct {
 	// SnapshotSHA256 and EvidenceDigest are computed from the bytes that were read.
 	SnapshotSHA256 string `json:"snapshot_sha256"`
 	EvidenceDigest string `json:"evidence_digest"`
+	// Withdrawal is that of the manifest. It does not affect Verified.
+	Withdrawal snapshot.Withdrawal `json:"withdrawal,omitzero"`
 }
 
 // AddFailure makes the report a failure. The first reason is kept.
@@ -137,6 +141,9 @@ func (v *verification) buildReport(recorded *snapshot.Manifest) Report {
 		Snapshot: v.actual.Number, Verified: true, LinkCount: v.actual.LinkCount, ObservationCount: v.observationCount,
 		SnapshotSHA256: v.actual.SHA256, EvidenceDigest: v.actual.EvidenceDigest,
 	}
+	if recorded != nil {
+		report.Withdrawal = recorded.Withdrawal
+	}
 	err := v.contradiction
 	if err == nil && recorded != nil {
 		err = compareManifests(v.actual, *recorded)
@@ -154,7 +161,13 @@ func compareManifests(actual, recorded snapshot.Manifest) error {
 	case actual.EvidenceDigest != recorded.EvidenceDigest && recorded.EvidenceDigest != "":
 		return fmt.Errorf("the evidence has digest %s, but was published with %q", actual.EvidenceDigest, recorded.EvidenceDigest)
 	}
-	if actual.EvidenceDigest, actual.Withdrawal = recorded.EvidenceDigest, recorded.Withdrawal; actual != recorded {
+	if recorded.MappedPeerCount == 0 { // earlier releases recorded none
+		actual.MappedPeerCount = 0
+	}
+	if slices.Equal(actual.Quality.Reasons, recorded.Quality.Reasons) { // one can be nil and the other empty
+		actual.Quality.Reasons = recorded.Quality.Reasons
+	}
+	if actual.EvidenceDigest, actual.Withdrawal = recorded.EvidenceDigest, recorded.Withdrawal; !reflect.DeepEqual(actual, recorded) {
 		return fmt.Errorf("the manifest is %+v, but the document gives %+v", recorded, actual)
 	}
 	return nil
