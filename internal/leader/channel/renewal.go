@@ -16,8 +16,11 @@ import (
 )
 
 const (
-	// maxRenewalCount leaves room for two batches among a channel's staged messages.
-	maxRenewalCount      = gossip.MaxStagedPerChannel - 2*pacing.MaxLayerCount
+	// renewalSequenceCount leaves room for two batches among a channel's staged messages. Further
+	// renewals replace earlier ones, with a rank that is higher by more than any bump.
+	renewalSequenceCount      = gossip.MaxStagedPerChannel - 2*pacing.MaxLayerCount
+	renewalRankShift = 4
+	maxRenewalCount = 4 * renewalSequenceCount
 	firstRenewalSequence = 2 * maxSequenceCount
 	// firstRenewalInterval applies until a shorter expiry would have shown.
 	firstRenewalInterval = 10 * time.Second
@@ -55,7 +58,7 @@ func (p *Pool) stepRenewal(now time.Time) {
 		return
 	}
 	if now.After(r.nextPassAt) {
-		r.waiting, r.deferred, r.nextPassAt = append(r.waiting, r.deferred...), nil, now.Add(timing.Lease)
+		r.waiting, r.deferred, r.nextPassAt = append(r.waiting, r.deferred...), nil, now.Add(interval/(maxChannelCount+2))
 	}
 	if len(r.waiting) > 0 {
 		group := p.Issuer.NewGroup(0, func(result grant.Result) { p.applyRenewalResult(r, result) }, now)
@@ -79,8 +82,11 @@ func (p *Pool) startRenewal(interval time.Duration, now time.Time) {
 		if c.RenewalCount == maxRenewalCount {
 			p.RemoveChannel(c.NextSlot.Channel, now)
 		} else if !c.HasBatches || now.Sub(c.refreshedAt) > interval/2 {
+			r.messages[index] = []gossip.Message{{
+Channel: c.NextSlot.Channel, Sequence: firstRenewalSequence + c.RenewalCount%renewalSequenceCount,
+Rank: measurement.BlockerRank << (c.RenewalCount / renewalSequenceCount * renewalRankShift),
+}}
 			c.RenewalCount++
-			r.messages[index] = []gossip.Message{{Channel: c.NextSlot.Channel, Sequence: firstRenewalSequence + c.RenewalCount, Rank: measurement.BlockerRank}}
 		}
 		for member := range c.Members.EachSet() {
 			peer := measurement.PeerIndex(member)
