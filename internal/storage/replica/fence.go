@@ -73,12 +73,18 @@ func (f *fence) updateFence(received report) {
 	f.isActive = received.IsWitness || f.isActive && !isFinal
 }
 
+// allowsRecord reports whether a witness in term, whose log ends at last, may have the record after received.
+func (f *fence) allowsRecord(received query, term uint64, last position) bool {
+	if f.isWitness {
+		return received.IsFencing || received.IsStarting
+	}
+	return received.IsFencing && term >= received.Term && !last.isBefore(received.Last)
+}
+
 // updateWitness stores or deletes the record of member id's fence.
 func (l *loop) updateWitness(id uint64, received query) error {
 	state, third := &l.remotes[id].fence, l.getThirdMember(id)
-	hasReached := l.raft.BasicStatus().GetTerm() >= received.Term && !l.log.last.isBefore(received.Last)
-	isWitness := third != nil && !third.link.isOpen() &&
-		(received.IsFencing && hasReached || state.isWitness && (received.IsFencing || received.IsStarting))
+	isWitness := third != nil && !third.link.isOpen() && state.allowsRecord(received, l.raft.BasicStatus().GetTerm(), l.log.last)
 	if isWitness == state.isWitness {
 		return nil
 	}

@@ -78,3 +78,11 @@ func TestFenceIgnoresReportsThatPrecedeItsLastRequest(t *testing.T) {
 	state.updateFence(report{Sequence: 9})
 	require.False(t, state.isActive)
 }
+
+func TestWitnessRecordsAFenceOnlyAfterCatchingUp(t *testing.T) {
+	request, state := query{IsFencing: true, Term: 5, Last: position{4, 10}}, fence{}
+	require.True(t, state.allowsRecord(request, 5, position{4, 10}))
+	require.False(t, state.allowsRecord(request, 5, position{4, 9}), "the member may have written entry 10 with the third")
+	require.False(t, state.allowsRecord(request, 4, position{4, 10}), "the member may have voted for the third in term 5")
+	require.False(t, state.allowsRecord(query{IsStarting: true}, 5, position{4, 10}))
+}
