@@ -78,11 +78,11 @@ func requireWholeOrStopped(t *testing.T, member *replicatest.Member, keys []stri
 	return err
 }
 
-// fillStore stops a member whose store has keys in several tables and in its write-ahead log.
-func fillStore(t *testing.T, cluster *replicatest.Cluster) (member *replicatest.Member, keys []string) {
+// fillStore runs a member once for each of keyCounts, and leaves it stopped.
+func fillStore(t *testing.T, cluster *replicatest.Cluster, keyCounts ...int) (member *replicatest.Member, keys []string) {
 	member = cluster.Members[0]
-	for round := range 3 { // each start flushes the write-ahead log to a table
-		keys = append(keys, writeKeys(t, cluster.Start(), fmt.Sprint(round), 12)...)
+	for round, keyCount := range keyCounts { // each start flushes the write-ahead log to a table
+		keys = append(keys, writeKeys(t, cluster.Start(), fmt.Sprint(round), keyCount)...)
 		cluster.AwaitCaughtUp()
 		member.Stop()
 	}
@@ -92,28 +92,34 @@ func fillStore(t *testing.T, cluster *replicatest.Cluster) (member *replicatest.
 func TestDamageToAnyFileLosesNothingSilently(t *testing.T) {
 	t.Parallel()
 	for _, memberCount := range []int{1, 3} {
-		t.Run(fmt.Sprintf("members=%d", memberCount), func(t *testing.T) {
-			t.Parallel()
-			member, keys := fillStore(t, newCompactingCluster(t, memberCount))
-			intactDisk := member.Disk
-			for _, path := range listStoreFiles(t, intactDisk, "") {
-				for name, damage := range fileDamages {
-					for seed := range *seedCount / 2 {
-						t.Run(fmt.Sprintf("%s/%s/seed=%d", intactDisk.PathBase(path), name, seed), func(t *testing.T) {
-							member.Disk = vfs.NewCrashableMem()
-							_, err := vfs.Clone(intactDisk, member.Disk, "/data", "/data", vfs.CloneSync)
-							require.NoError(t, err)
-							damageFile(t, member.Disk, path, damage, seed)
-							if requireWholeOrStopped(t, member, keys) == nil {
-								return
-							}
-							err = requireWholeOrStopped(t, member, keys) // the first start must not hide the damage
-							require.True(t, memberCount == 1 || err == nil, "the member does not catch up: %v", err)
-						})
+		// The manifest ends with a flush or with a compaction, depending on the number of starts.
+		for _, startCount := range []int{2, 3} {
+			t.Run(fmt.Sprintf("members=%d/starts=%d", memberCount, startCount), func(t *testing.T) {
+				t.Parallel()
+				member, keys := fillStore(t, newCompactingCluster(t, memberCount), slices.Repeat([]int{6}, startCount)...)
+				damageEachFile(t, member, keys)
+			})
+		}
+	}
+}
+
+func damageEachFile(t *testing.T, member *replicatest.Member, keys []string) {
+	intactDisk := member.Disk
+	for _, path := range listStoreFiles(t, intactDisk, "") {
+		for name, damage := range fileDamages {
+			for seed := range *seedCount / 4 {
+				t.Run(fmt.Sprintf("%s/%s/seed=%d", intactDisk.PathBase(path), name, seed), func(t *testing.T) {
+					member.Disk = vfs.NewCrashableMem()
+					_, err := vfs.Clone(intactDisk, member.Disk, "/data", "/data", vfs.CloneSync)
+					require.NoError(t, err)
+					damageFile(t, member.Disk, path, damage, seed)
+					if requireWholeOrStopped(t, member, keys) != nil {
+						err = requireWholeOrStopped(t, member, keys) // the first start must not hide the damage
+						require.True(t, len(member.Config.Members) == 1 || err == nil, "the member does not catch up: %v", err)
 					}
-				}
+				})
 			}
-		})
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -20,13 +21,13 @@ func injectErrors(member *replicatest.Member, inject errorfs.InjectorFunc) {
 
 func TestWriteErrorStopsTheMember(t *testing.T) {
 	t.Parallel()
-	// Each value is written to the write-ahead log in 32 blocks with an fsync, and then in 32 without.
+	// Each value is written to the write-ahead log in 128 blocks with an fsync, and then in 128 without.
 	for name, test := range map[string]struct {
 		suffix       string
 		successCount int64
 	}{
 		"synced log write":   {".log", 0},
-		"unsynced log write": {".log", 48},
+		"unsynced log write": {".log", 131},
 		"table write":        {".sst", 0},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -45,7 +46,8 @@ func TestWriteErrorStopsTheMember(t *testing.T) {
 			isFailing.Store(true)
 			var err error
 			for err == nil {
-				err = node.Write(t.Context(), leadership.Term, new(replica.Transaction).Put("large", makeValue("large", 1<<20)))
+				err = node.Write(t.Context(), leadership.Term, new(replica.Transaction).Put("large", makeValue("large", 4<<20)))
+				time.Sleep(20 * time.Millisecond) // an unsynced write fails while no commit waits for it
 			}
 			replicatest.WaitUntil(t, "the member stops", func() bool { return node.Err() != nil })
 			require.Empty(t, node.GetStatus().Leader)
@@ -76,9 +78,10 @@ func TestMemberWithHungDiskDoesNotReportThatItLeads(t *testing.T) {
 func TestUnreadableBlockIsRepaired(t *testing.T) {
 	t.Parallel()
 	cluster := replicatest.NewCluster(t, 3)
-	member, keys := fillStore(t, cluster)
+	member, keys := fillStore(t, cluster, 100, 1)
 	injectErrors(member, func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt && op.Offset > 16<<10 && op.Offset < 64<<10 && !hasQuarantinedStore(member.Disk) {
+		// A start does not read the block at these offsets.
+		if op.Kind == errorfs.OpFileReadAt && op.Offset > 100<<10 && op.Offset < 140<<10 && !hasQuarantinedStore(member.Disk) {
 			return syscall.EIO
 		}
 		return nil
