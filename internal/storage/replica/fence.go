@@ -11,8 +11,8 @@ const (
 	// fenceDelayTicks is how long a member must be silent before it is fenced out. If it is
 	// only cut off, a fence keeps it from replacing a witness that fails before it returns.
 	fenceDelayTicks = 600
-	// closeFenceTimeout exceeds an election, which a witness may need in order to catch up.
-	closeFenceTimeout = 3 * time.Second
+	// closeFenceTimeout covers the detection of a silent member, and an election that lets the witness catch up.
+	closeFenceTimeout = keepaliveTimeout + readTimeout
 	fencePollInterval = 5 * time.Millisecond
 )
 
@@ -92,18 +92,20 @@ func (l *loop) updateWitness(id uint64, received query) error {
 	return l.db.saveRecord(makeNumberKey(prefixWitness, id), isWitness)
 }
 
-// awaitFence precedes a clean stop. If a member is down, it waits until the witness has recorded a fence.
+// awaitFence precedes a clean stop. It waits until each other member has answered or is
+// disconnected and, if one is disconnected, until the witness has recorded a fence.
 func (i *incarnation) awaitFence() {
 	ctx, cancel := context.WithTimeout(i.ctx, closeFenceTimeout)
 	defer cancel()
 	requestFence := func(l *loop, result chan<- error) {
-		l.isClosing = true
 		var err error
 		for id, witness := range l.remotes {
-			if l.needsFence(id) && !witness.fence.isConfirmed {
+			witness.needsReport = witness.needsReport || !l.isClosing && l.getThirdMember(id) != nil
+			if witness.needsReport && witness.link.isOpen() || l.needsFence(id) && !witness.fence.isConfirmed {
 				err = errors.Join(errFencePending, l.requestReport(id))
 			}
 		}
+		l.isClosing = true
 		result <- err
 	}
 	for !i.fs.isFull() && errors.Is(i.awaitResult(ctx, requestFence), errFencePending) {

@@ -56,11 +56,11 @@ func TestCleanStopFencesOutASilentLeader(t *testing.T) {
 	restarted := awaitFollower(cluster)
 	silent, _ := cluster.AwaitLeader()
 	silent.SetIsolated(true)
+	restarted.Stop()
+	restarted.Start()
 	replicatest.WaitUntil(t, "the status shows the disconnection", func() bool {
 		return slices.ContainsFunc(restarted.GetNode().GetStatus().Members, func(other replica.Member) bool { return !other.DisconnectedSince.IsZero() })
 	})
-	restarted.Stop()
-	restarted.Start()
 	keys = append(keys, writeKeys(t, cluster, "after", 3)...)
 	silent.SetIsolated(false)
 	require.Empty(t, listLostKeys(t, cluster, keys))

@@ -56,7 +56,7 @@ func newLoop(opened *incarnation, shared *sharedState) (*loop, error) {
 	}
 	for name, record := range records {
 		if id := l.names.getID(name); name != l.config.Name {
-			l.remotes[id] = &remote{record: record}
+			l.remotes[id] = &remote{record: record, needsReport: true}
 			if l.remotes[id].fence.isWitness, err = getRecord[bool](l.db, makeNumberKey(prefixWitness, id)); err != nil {
 				return nil, err
 			}

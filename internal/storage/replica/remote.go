@@ -26,8 +26,10 @@ type remote struct {
 	// disconnectedAt and disconnectedTick are those of the first dialErr since the last link.
 	disconnectedAt   time.Time
 	disconnectedTick uint64
-	lastQuery        query
-	fence            fence
+	// needsReport is true from a start, and from the beginning of a clean stop, until the next report.
+	needsReport bool
+	lastQuery   query
+	fence       fence
 	// cancelTransfer is nil unless a state transfer to the member is running.
 	cancelTransfer context.CancelFunc
 }

@@ -34,7 +34,7 @@ type report struct {
 // requestReport queries member id if the restart rule or a fence needs its report.
 func (l *loop) requestReport(id uint64) error {
 	remote, isFencing := l.remotes[id], l.needsFence(id)
-	if !isFencing && !remote.fence.isActive && l.recovery.hasReport(id) && l.recovery.isReachedBy(l.log.last) {
+	if !isFencing && !remote.fence.isActive && !remote.needsReport && l.recovery.isReachedBy(l.log.last) {
 		return nil
 	}
 	l.queryCount++
@@ -74,6 +74,7 @@ func (l *loop) answerQuery(id uint64, received query) error {
 }
 
 func (l *loop) applyReport(id uint64, received report) error {
+	l.remotes[id].needsReport = false
 	l.remotes[id].fence.updateFence(received)
 	return l.raiseTerm(l.recovery.addReport(id, received))
 }

@@ -12,11 +12,11 @@ import (
 // statusLifetime is the age at which a status shows that the loop is blocked, as by a hung disk.
 const statusLifetime = 5 * time.Second
 
-// The types of GetStatus.
-type (
-	Status = membership.Status
-	Member = membership.Member
-)
+// Status is one member's view of the cluster.
+type Status = membership.Status
+
+// Member is an element of Status.Members.
+type Member = membership.Member
 
 // Leadership is one term in which this member leads. No term is granted twice.
 type Leadership struct {
