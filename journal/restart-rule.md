@@ -38,8 +38,9 @@ What each part gains alone, found by removing it:
 | fsync | Acknowledged keys are lost in `TestPowerLossDetectsMissingFsync` |
 
 ## The cost in availability
-With three members, one down and another restarted, the cluster waits. This is the example above as A sees it, so no
-rule can proceed safely, not even if C claims to lead: A and B may have elected B since. An empty replacement for the
+With three members, one down and another restarted, the cluster waits. This is the example above as A sees it, so it
+cannot proceed safely, not even if C claims to lead: A and B may have elected B since. [Fences](fences.md) later removed
+most of this cost. An empty replacement for the
 missing member ends the wait. `TrustDisk` is for an operator who knows more than A does. Five members tolerate the case.
 
 The target may be an uncommitted entry whose only holder is then wiped. Members therefore keep polling until they reach
