@@ -39,14 +39,9 @@ type Injections struct {
 	exemptSweepNumber int
 }
 
-// NewMeter returns a meter that accepts floodLimit marked messages per window.
+// NewMeter returns a meter for a network whose peers without a class have floodLimit.
 func NewMeter(floodLimit int) *Meter {
 	return &Meter{Counters: truth.Counters{FloodLimit: floodLimit}}
-}
-
-// AdmitMessages is AdmitLinkMessages with the limit of NewMeter.
-func (m *Meter) AdmitMessages(limiter *Limiter, at time.Duration, count int) (acceptedCount int, mustClose bool) {
-	return m.AdmitLinkMessages(limiter, m.Counters.FloodLimit, at, count)
 }
 
 // AdmitLinkMessages counts a frame of count marked messages that a peer with the
@@ -99,13 +94,6 @@ func (m *Meter) AdmitQuery(limiter *Limiter, at time.Duration) (isAccepted, must
 		return true, false
 	}
 	return false, m.recordDrops(limiter, at, 1)
-}
-
-// CountInjection counts marked messages in the window that all prober
-// connections of one peer share. It drops nothing.
-func (m *Meter) CountInjection(window *Window, at time.Duration, count int) {
-	m.Counters.InjectedMessageCount += int64(count)
-	m.Counters.PeakInjectionRate = max(m.Counters.PeakInjectionRate, window.addArrivals(at, count))
 }
 
 func (m *Meter) recordDrops(limiter *Limiter, at time.Duration, dropCount int) (mustClose bool) {

@@ -5,7 +5,7 @@
 //  1. pass its message count to Meter.AdmitLinkMessages or Meter.AdmitProberMessages;
 //  2. pass the accepted prefix to Peer.Receive;
 //  3. send Relay.SelectMessages on each of the peer's connections;
-//  4. close the connection and call Gate.Ban if the Meter demands it.
+//  4. close the connection and call Gate.Ban or Gate.BanPeer if the Meter demands it.
 //
 // Times are non-negative offsets from an origin that the caller chooses. No type
 // is safe for concurrent use.
