@@ -92,7 +92,7 @@ func New(config Config, now time.Time) (*Executor, error) {
 		}
 	}
 	e.updateLimits(now)
-	e.hasSeed = e.record.BatchCount > 0
+	e.hasSeed = e.rules.isReady || e.record.BatchCount > 0
 	return e, e.calibration.startCalibrator(config, now)
 }
 
