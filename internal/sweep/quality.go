@@ -46,7 +46,7 @@ func (e *Engine) gradeSnapshot(result *snapshot.Snapshot, proved *provedMap) sna
 	if count := proved.candidateCount - len(result.Links); float64(count) > maxUnprovedLinkShare*float64(proved.candidateCount) {
 		addReason("%d of the %d candidate links are undecided", count, proved.candidateCount)
 	}
-	if count := countListedPeers(result); float64(count) < minPreviousPeerShare*float64(e.previousPeerCount) {
+	if count := result.CountMappedPeers(); float64(count) < minPreviousPeerShare*float64(e.previousPeerCount) {
 		addReason("the directory gave %d mapped peers, against %d in the previous map", count, e.previousPeerCount)
 	}
 	for _, reason := range proved.delayReasons {
