@@ -102,7 +102,7 @@ func TestClusterAndFilesGiveEqualResults(t *testing.T) {
 
 func TestAttributesFileReachesFindingsAndExports(t *testing.T) {
 	startCluster(t).Publish(evidencetest.RunSweep(t, 1, "a", "b", "c", "d"))
-	require.NoError(t, os.WriteFile("hosts.csv", []byte("id,provider\na,\"x,y\"\nc,\"x,y\"\nd,z\n"), privateFileMode))
+	require.NoError(t, os.WriteFile("hosts.csv", []byte("id,provider\na,\"x,y\"\nc,\"X,Y\"\nd,z\n"), privateFileMode))
 	t.Setenv("GOSSIPMAP_ATTRIBUTES_FILE", "hosts.csv")
 	requireOutput(t, "what-if --attribute provider=x,y --peer a", `removed peers +2\n`)
 	requireOutput(t, "rank --by provider", `(?s)1 peers lack it.*\nx,y +2 .*\nz +1 `)

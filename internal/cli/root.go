@@ -13,6 +13,9 @@ import (
 	"gossipmap/internal/cli/environment"
 )
 
+// version is set by the Makefile, with the linker flag -X.
+var version string
+
 // NewRootCommand returns the gossipmap command. The caller supplies the commands
 // that run servers, and with them the peer protocol.
 func NewRootCommand(serverCommands ...*cobra.Command) *cobra.Command {
@@ -33,12 +36,12 @@ func NewRootCommand(serverCommands ...*cobra.Command) *cobra.Command {
 	return root
 }
 
-// GetVersion returns the version that the Go toolchain derived from the tag or the commit of the build.
+// GetVersion returns the tag or the commit of the build.
 func GetVersion() string {
-	if info, exists := debug.ReadBuildInfo(); exists && info.Main.Version != "" {
+	if info, exists := debug.ReadBuildInfo(); exists && version == "" {
 		return info.Main.Version
 	}
-	return "(devel)"
+	return version
 }
 
 func addSection(root *cobra.Command, title string, commands ...*cobra.Command) {

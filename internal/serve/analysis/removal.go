@@ -22,11 +22,11 @@ func computeRemoval(ctx context.Context, g *graph, tieOrder []int32, options Opt
 	}
 	floats.Scale(1/float64(options.TrialCount), random)
 
-	regionSizes := map[string]int{}
-	for _, peer := range g.peers {
-		regionSizes[peer.Region]++
+	regions := map[string][]int{}
+	for index, peer := range g.peers {
+		regions[peer.Region] = append(regions[peer.Region], index)
 	}
-	compareRegions := func(a, b string) int { return cmp.Or(cmp.Compare(regionSizes[b], regionSizes[a]), cmp.Compare(a, b)) }
+	compareRegions := func(a, b string) int { return cmp.Or(cmp.Compare(len(regions[b]), len(regions[a])), cmp.Compare(a, b)) }
 	computeCurve := func(compare func(a, b int32) int) RemovalCurve {
 		return newRemovalCurve(computeLargestShares(g, slices.SortedStableFunc(slices.Values(tieOrder), compare)))
 	}
@@ -37,11 +37,11 @@ func computeRemoval(ctx context.Context, g *graph, tieOrder []int32, options Opt
 		Regions:  []RegionRemoval{},
 	}
 	whole := buildSubgraph(g, make([]bool, len(g.peers)))
-	for _, region := range slices.SortedFunc(maps.Keys(regionSizes), compareRegions) {
+	for _, region := range slices.SortedFunc(maps.Keys(regions), compareRegions) {
 		if ctx.Err() == nil {
-			remaining := buildSubgraph(g, g.selectByAttribute(RegionAttribute, region))
+			remaining := buildSubgraph(g, g.markPeers(regions[region]))
 			removal.Regions = append(removal.Regions,
-				RegionRemoval{region, regionSizes[region], remaining.largestSize, len(remaining.listDisconnectedPeers(whole))})
+				RegionRemoval{region, len(regions[region]), remaining.largestSize, len(remaining.listDisconnectedPeers(whole))})
 		}
 	}
 	return removal

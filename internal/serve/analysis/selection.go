@@ -31,19 +31,19 @@ func (g *graph) findPeer(id string) (int, bool) {
 	return slices.BinarySearchFunc(g.peers, id, func(peer snapshot.Peer, id string) int { return cmp.Compare(peer.ID, id) })
 }
 
-func (g *graph) selectByAttribute(name, value string) []bool {
-	isSelected := make([]bool, len(g.peers))
-	for peer := range g.peers {
-		isSelected[peer] = getAttribute(&g.peers[peer], name) == value
+func (g *graph) markPeers(peers []int) []bool {
+	isMarked := make([]bool, len(g.peers))
+	for _, peer := range peers {
+		isMarked[peer] = true
 	}
-	return isSelected
+	return isMarked
 }
 
-// groupPeers returns the peers with each value of an attribute. Those without it have the value "".
+// groupPeers returns the peers with each lower-case value of an attribute. Those without it have the value "".
 func (g *graph) groupPeers(name string) (map[string][]int, error) {
 	groups, names := map[string][]int{}, map[string]bool{RegionAttribute: true}
 	for peer := range g.peers {
-		value := getAttribute(&g.peers[peer], name)
+		value := strings.ToLower(getAttribute(&g.peers[peer], name))
 		groups[value] = append(groups[value], peer)
 		for other := range g.peers[peer].Attributes {
 			names[other] = true
@@ -87,19 +87,16 @@ func (a *Analyzer) selectPeers(selection Selection) (isSelected []bool, count in
 		if err != nil {
 			return nil, 0, err
 		}
-		if groups[value] == nil {
+		group := groups[strings.ToLower(value)]
+		if group == nil {
 			return nil, 0, fmt.Errorf("%w: no measured peer has the %s %q; the values are %s", ErrInvalidOptions, name, value, formatKeys(groups))
 		}
-		peers = append(peers, groups[value]...)
+		peers = append(peers, group...)
 	}
 	if len(peers) == 0 {
 		return nil, 0, fmt.Errorf("%w: a selection requires a peer or an attribute", ErrInvalidOptions)
 	}
-	isSelected = make([]bool, len(a.graph.peers))
-	for _, peer := range peers {
-		if !isSelected[peer] {
-			isSelected[peer], count = true, count+1
-		}
-	}
-	return isSelected, count, nil
+	slices.Sort(peers)
+	peers = slices.Compact(peers)
+	return a.graph.markPeers(peers), len(peers), nil
 }

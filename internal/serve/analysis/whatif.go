@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 const (
@@ -97,7 +98,7 @@ func (a *Analyzer) RankValues(ctx context.Context, attribute string) (*Ranking, 
 	}
 	for index := range min(timedValueCount, len(groups)) {
 		damage := &ranking.Values[index]
-		after, err := computeConnectivity(ctx, g.removePeers(g.selectByAttribute(attribute, damage.Value)), options)
+		after, err := computeConnectivity(ctx, g.removePeers(g.markPeers(groups[strings.ToLower(damage.Value)])), options)
 		if err != nil {
 			return nil, err
 		}
@@ -108,13 +109,13 @@ func (a *Analyzer) RankValues(ctx context.Context, attribute string) (*Ranking, 
 
 func (a *Analyzer) rankGroups(ctx context.Context, attribute string, groups map[string][]int) ([]Damage, error) {
 	damages := make([]Damage, 0, len(groups))
-	for value, peers := range groups {
-		damages = append(damages, Damage{Value: value, RemovedPeerCount: len(peers)})
+	for _, peers := range groups {
+		damages = append(damages, Damage{Value: getAttribute(&a.graph.peers[peers[0]], attribute), RemovedPeerCount: len(peers)})
 	}
 	whole := buildSubgraph(a.graph, make([]bool, len(a.graph.peers)))
 	err := a.options.runTasks(ctx, len(damages), func(index int) {
 		damage := &damages[index]
-		remaining := buildSubgraph(a.graph, a.graph.selectByAttribute(attribute, damage.Value))
+		remaining := buildSubgraph(a.graph, a.graph.markPeers(groups[strings.ToLower(damage.Value)]))
 		damage.LargestSize, damage.DisconnectedPeerCount = remaining.largestSize, len(remaining.listDisconnectedPeers(whole))
 	})
 	slices.SortFunc(damages, func(x, y Damage) int {
