@@ -110,6 +110,11 @@ func (n *Network) startProxy(target *Node, delay time.Duration) (*enode.Node, er
 	return target.buildRecord(route.Address()), nil
 }
 
+// AddEntry lists a node that is not part of the network. It must precede ServeHTTP.
+func (n *Network) AddEntry(id, address string) {
+	n.directory.Peers = append(n.directory.Peers, gossip.DirectoryEntry{ID: id, Address: address, Region: n.directory.Peers[0].Region})
+}
+
 // ListNodes returns all nodes, hidden ones included.
 func (n *Network) ListNodes() []*Node { return n.nodes }
 

@@ -21,6 +21,7 @@ import (
 	"gossipmap/internal/lab/truth"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/serve/export/evidence"
+	"gossipmap/internal/sweep/calibrate"
 	"gossipmap/snapshot"
 )
 
@@ -98,6 +99,21 @@ func TestSweepStopsAtGasLimit(t *testing.T) {
 	require.Contains(t, result.Record.Reason, "gas")
 	require.LessOrEqual(t, result.Record.Cost, maxGas)
 	d.checkSettlement(t, result.Record.Cost)
+}
+
+func TestSweepRefusesNodeThatRelaysStagedVersions(t *testing.T) {
+	d := newDeployment(t, loadTinyScenario(t), writeGenesis(t, testSecret, defaultAccountCount), nil)
+	privateChain, err := loadChain(d.genesisPath, []byte(testSecret))
+	require.NoError(t, err)
+	mock, err := testnet.StartMockNode(privateChain.Genesis, testnet.MockConfig{})
+	require.NoError(t, err)
+	defer mock.Close()
+	d.network.AddEntry("other-client", mock.GetURL())
+	d.startMapper(t)
+	result, err := d.runSweep()
+	require.NoError(t, err)
+	require.Equal(t, calibrate.RefusalStaging, result.Record.ReasonCode, result.Record.Reason)
+	require.Contains(t, result.Record.Reason, "other-client")
 }
 
 // checkSettlement produces blocks until the mapper has no pending transaction, and compares their gas with reportedGas.

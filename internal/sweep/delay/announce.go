@@ -14,6 +14,8 @@ const (
 	// commonProcessingTime bounds the signature verification that lengthens all
 	// transits equally, and that residuals therefore do not show.
 	commonProcessingTime = 5
+	// maxPushRunLength is the largest number of samples that may all be pushes. A node pushes to about a third of its neighbors.
+	maxPushRunLength = 4
 )
 
 // announceCalculator computes delays under RelayPushOrAnnounce, in which
@@ -62,25 +64,55 @@ func (c announceCalculator) measureRequestWaits() []float64 {
 
 // computeDelay requires a link with at least one sample.
 func (c announceCalculator) computeDelay(link linkSamples) snapshot.Delay {
-	compareTransits := func(a, b sample) int { return cmp.Compare(a.transit, b.transit) }
-	shortest, longest := slices.MinFunc(link.samples, compareTransits), slices.MaxFunc(link.samples, compareTransits)
+	shortest := slices.MinFunc(link.samples, func(a, b sample) int { return cmp.Compare(a.transit, b.transit) })
 	margin := offsetMarginPerDeviation * c.computeOffsetDeviation([]*sample{&shortest})
-	// A late echo of the source shortens a transit.
-	minTransit, maxTransit := shortest.transit-margin, shortest.transit+margin+c.medianProcessing
-	if shortest.isUpperBound {
-		return newDelay(0, shortest.transit, maxTransit)
+	if pushed := c.interpretAsPush(shortest.transit, margin); shortest.isUpperBound {
+		return newDelay(0, pushed.Estimate, pushed.Upper)
 	}
-	pushed := newDelay(minTransit-c.maxProcessing, shortest.transit-c.medianProcessing, maxTransit)
-	minWait := c.relay.minRequestWait
-	if shortest.transit < minWait {
+	transits := make([]float64, len(link.samples))
+	for index := range transits {
+		transits[index] = link.samples[index].transit
+	}
+	slices.Sort(transits)
+	return c.interpretTransits(transits, margin)
+}
+
+// interpretTransits takes the transits of one link in ascending order.
+func (c announceCalculator) interpretTransits(transits []float64, margin float64) snapshot.Delay {
+	shortest := transits[0]
+	pushed, announced := c.interpretAsPush(shortest, margin), c.interpretAsAnnouncement(shortest, margin)
+	// laterIndex is that of the first transit that a push of this length does not explain.
+	laterIndex := slices.IndexFunc(transits, func(transit float64) bool { return transit > max(c.relay.minRequestWait, shortest+c.maxProcessing) })
+	switch {
+	case shortest < c.relay.minRequestWait && laterIndex < 0:
 		return pushed
+	case shortest < c.relay.minRequestWait:
+		// The two disagree if the push was stalled, or took a shortcut through a hidden relay.
+		if later := c.interpretAsAnnouncement(transits[laterIndex], margin); later.Upper < pushed.Lower || later.Lower > pushed.Upper {
+			return extendBounds(pushed, later)
+		}
+		return pushed
+	case transits[len(transits)-1] >= announcedCrossingCount*pushed.Estimate+c.relay.minRequestWait:
+		return pushed // over a slow link, whose longest transit was announced
+	case len(transits) > maxPushRunLength && pushed.Lower >= c.relay.minRequestWait:
+		return announced
+	default:
+		return extendBounds(announced, pushed)
 	}
-	announced := newDelay((minTransit-c.maxWait)/announcedCrossingCount,
-		(shortest.transit-c.medianWait)/announcedCrossingCount, (maxTransit-minWait)/announcedCrossingCount)
-	// The transit may be a push with a long processing time, or one over a slow
-	// link whose longest transit was announced.
-	if pushed.Lower < minWait || longest.transit >= announcedCrossingCount*pushed.Lower+minWait {
-		return newDelay(min(announced.Lower, pushed.Lower), announced.Estimate, pushed.Upper)
-	}
-	return announced
+}
+
+// interpretAsPush allows for a late echo of the source, which shortens a transit.
+func (c announceCalculator) interpretAsPush(transit, margin float64) snapshot.Delay {
+	return newDelay(transit-margin-c.maxProcessing, mapToPositive(transit-c.medianProcessing, minAccuracy),
+		transit+margin+c.medianProcessing+commonProcessingTime)
+}
+
+func (c announceCalculator) interpretAsAnnouncement(transit, margin float64) snapshot.Delay {
+	return newDelay((transit-margin-c.maxWait)/announcedCrossingCount, mapToPositive((transit-c.medianWait)/announcedCrossingCount, minAccuracy),
+		(transit+margin+c.medianProcessing-c.relay.minRequestWait)/announcedCrossingCount)
+}
+
+// extendBounds returns the estimate of likely, with bounds that also contain those of possible.
+func extendBounds(likely, possible snapshot.Delay) snapshot.Delay {
+	return newDelay(min(likely.Lower, possible.Lower), likely.Estimate, max(likely.Upper, possible.Upper))
 }

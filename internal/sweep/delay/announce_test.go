@@ -34,3 +34,27 @@ func TestAnnounceBoundsIncludeProcessingTime(t *testing.T) {
 		assert.LessOrEqual(t, actual.medianHalfWidth, 60+3*mean)
 	}
 }
+
+func TestTransitsAreInterpreted(t *testing.T) {
+	calculator := announceCalculator{
+		offsetFit: &offsetFit{relay: getRelayModel(RelayPushOrAnnounce)}, medianProcessing: 2, maxProcessing: 50, medianWait: 500, maxWait: 700,
+	}
+	for _, test := range []struct {
+		name                      string
+		transits                  []float64
+		delay, maxError, maxWidth float64
+	}{
+		{"push and announcement", []float64{92, 770}, 90, 1, 60},
+		{"slow push and announcement", []float64{752, 755, 2750}, 750, 1, 60},
+		{"only slow pushes", []float64{752, 755}, 750, 700, 750},
+		{"few announcements", []float64{770, 775}, 90, 1, 760},
+		{"many announcements", []float64{770, 771, 772, 773, 774}, 90, 1, 110},
+		{"stalled push", []float64{182, 650}, 50, 130, 200},
+		{"shortcut through a hidden relay", []float64{60, 1310}, 270, 220, 310},
+	} {
+		actual := calculator.interpretTransits(test.transits, 1)
+		assert.True(t, actual.Lower <= test.delay && test.delay <= actual.Upper, "%s: %+v", test.name, actual)
+		assert.InDelta(t, test.delay, actual.Estimate, test.maxError, test.name)
+		assert.LessOrEqual(t, actual.Upper-actual.Lower, test.maxWidth, test.name)
+	}
+}

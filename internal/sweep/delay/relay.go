@@ -11,7 +11,6 @@ const (
 	RelayImmediate = "immediate"
 	// RelayPushOrAnnounce is go-ethereum's behavior. A peer either sends the marker
 	// immediately, or announces it and the neighbor requests it at least 400 ms later.
-	// The model assumes that link delays are below 400 ms.
 	RelayPushOrAnnounce = "push-or-announce"
 )
 
