@@ -1,0 +1,39 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/storage/archive"
+	"gossipmap/internal/storage/replica/replicatest"
+	"gossipmap/snapshot"
+	"gossipmap/snapshot/snapshottest"
+)
+
+func TestGaugesDescribeMapOfEarlierProcess(t *testing.T) {
+	member, term := replicatest.NewCluster(t, 1).Start().AwaitLeader()
+	writer, content := archive.New(member.GetNode()).NewWriter(term), snapshottest.NewRandom(5, 7, 1)
+	content.Quality.Grade = snapshot.GradeDegraded
+	record, err := writer.CreateSweep(t.Context(), measurement.Sweep{})
+	require.NoError(t, err)
+	_, err = writer.Publish(t.Context(), record, content)
+	require.NoError(t, err)
+
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(&gaugeCollector{coordinator: startCoordinator(t, newConfig(t), member).Coordinator})
+	families, err := registry.Gather()
+	require.NoError(t, err)
+	values := map[string]float64{}
+	for _, family := range families {
+		values[family.GetName()] = family.GetMetric()[0].GetGauge().GetValue()
+	}
+	require.Subset(t, values, map[string]float64{
+		"gossipmap_map_links": 7, "gossipmap_map_grade": 1, // "degraded" is the first label value
+		"gossipmap_last_success_timestamp_seconds": float64(content.Window.End.Time().Unix()),
+	})
+	require.InDelta(t, time.Since(content.Window.Instant.Time()).Seconds(), values["gossipmap_map_age_seconds"], 60)
+}
