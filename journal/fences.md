@@ -27,6 +27,12 @@ in-process test had waited for the disconnection. A stopping member now queries 
 With the message filter removed, 30 seeds of `TestRandomFaultsWhileMembersAreDown` still passed, and only the scripted test
 failed. The filter and the witness's condition therefore have direct tests.
 
+## Measurements
+One run on three one-core virtual machines, with a program that wrote 16 KiB values directly to the store: a rolling upgrade
+from format version 1, four power losses of all machines and, while one member stayed dead, a clean restart and a rolled-back
+disk. Writes resumed while it was dead. None of 3,725 acknowledged writes was lost, and the three stores ended equal. A single
+member on a fourth machine kept 5,645 of 5,645 through the same power losses.
+
 ## Five members
 A member that starts from a majority's reports abstains in the next term, so a leadership transfer to it deposed the leader
 and then failed. It now keeps polling, and the last report ends the abstention. If a member is dead, the candidate discards
