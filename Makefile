@@ -1,11 +1,12 @@
 GO ?= go
+VERSION_FLAGS := -ldflags '-X gossipmap/internal/cli.version=$(shell git describe --always --dirty 2>/dev/null)'
 export CGO_ENABLED ?= 0
 
 .PHONY: build demo test test-unit test-cluster lint build-geth check-geth test-geth clean
 
 ## build: write bin/gossipmap and bin/gossiplab
 build:
-	$(GO) build -o bin/ ./cmd/gossipmap ./cmd/gossiplab
+	$(GO) build $(VERSION_FLAGS) -o bin/ ./cmd/gossipmap ./cmd/gossiplab
 
 ## demo: map an emulated network of 600 peers and score the map
 demo: build
@@ -35,7 +36,7 @@ bin/golangci-lint: tools/go.mod tools/go.sum
 
 ## build-geth: write bin/gossipmap-geth, whose prober speaks devp2p
 build-geth:
-	$(GO) -C geth build -o ../bin/ ./cmd/gossipmap-geth
+	$(GO) -C geth build $(VERSION_FLAGS) -o ../bin/ ./cmd/gossipmap-geth
 
 ## check-geth: lint and test the go-ethereum module, with a network of 24 nodes
 check-geth: bin/golangci-lint

@@ -56,7 +56,7 @@ type Settings struct {
 type Provenance struct {
 	SoftwareVersion string `json:"software_version,omitempty"`
 	Network         string `json:"network,omitempty"`
-	// Simulated is true if the sweep ran in virtual time.
+	// Simulated is true if the network was simulated or emulated.
 	Simulated bool `json:"simulated"`
 }
 

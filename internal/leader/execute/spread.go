@@ -64,7 +64,7 @@ func (r *releaser) endSpreading(b *batch, now time.Time) {
 	if isCausal := !b.firstEchoAt.Before(b.release.StartAt); b == r.clockTest || !isCausal && !b.isRestored {
 		r.hasClockTestPassed = isCausal
 	}
-	r.logger.Debug("release spread", "batch", b.Batch.ID, "layer_count", len(b.Batch.Layers), "start", r.anchor.Convert(b.release.StartAt).Sub(r.sweep.StartedAt),
+	r.logger.Info("release spread", "batch", b.Batch.ID, "layer_count", len(b.Batch.Layers), "start", r.anchor.Convert(b.release.StartAt).Sub(r.sweep.StartedAt),
 		"spread", spreadTime, "origin_count", len(b.Batch.Origins), "spacing", r.guard.Spacing, "hit_reserve", r.guard.HitReserve)
 	b.HasSpread, b.echoDelays = true, nil
 	if r.saveBatch(b); b.isSeed() {

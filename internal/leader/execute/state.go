@@ -119,6 +119,9 @@ func (e *Executor) restoreRecords(config Config, now time.Time) error {
 		state.DecodeValue(config.State, state.SweepKey, &e.record), state.DecodeValue(config.State, state.ChannelsKey, &channels)); err != nil {
 		return err
 	}
+	if e.counters.ClusterID == 0 { // earlier releases numbered channels like batches
+		e.counters.LastChannel = uint32(e.counters.LastBatch)
+	}
 	if e.record.Sweep != e.sweep.ID {
 		e.record, channels = sweepRecord{Sweep: e.sweep.ID}, nil
 	}

@@ -89,7 +89,7 @@ func (c *Cluster) StartCoordinators() error {
 func (c *Cluster) buildSettingFlags() []string {
 	rules, mapper := c.config.Scenario.GetMapperRules(), c.config.Scenario.Mapper
 	flags := []string{
-		"--directory-url", c.directoryURL, "--sweep-interval", "0",
+		"--directory-url", c.directoryURL, "--sweep-interval", "0", "--simulated-network", "--network-name", c.config.Scenario.Name,
 		"--flood-limit", fmt.Sprint(rules.FloodLimit), "--replace-bump-percent", fmt.Sprint(rules.ReplaceBumpPercent),
 		"--max-link-delay", mapper.MaxLinkDelay.String(), "--max-false-links", fmt.Sprint(mapper.MaxFalseLinks),
 	}
