@@ -16,6 +16,9 @@ import (
 	"gossipmap/internal/timing"
 )
 
+// testChannelFlag keeps the numbers of batch channels consecutive. A protocol may need an account for each.
+const testChannelFlag = 1 << 31
+
 // calibrationHost runs the exchanges of a Calibrator under grants. It implements calibrate.Host.
 type calibrationHost struct {
 	*pipeline
@@ -30,11 +33,9 @@ type calibrationHost struct {
 }
 
 func (h *calibrationHost) startCalibrator(config Config, now time.Time) error {
-	if h.record.FirstTestChannel == 0 {
-		h.record.FirstTestChannel = h.allocateChannels(calibrate.ChannelCount)
-	}
+	firstChannel := uint64(h.counters.ClusterID)<<32 | testChannelFlag | uint64(uint32(h.sweep.ID*calibrate.ChannelCount))
 	calibration := calibrate.Config{
-		Sweep: h.sweep, MinBudget: budget.MinLimit, FirstChannel: h.record.FirstTestChannel, Roster: &h.placement.Roster, Events: config.Calibrations,
+		Sweep: h.sweep, MinBudget: budget.MinLimit, FirstChannel: firstChannel, Roster: &h.placement.Roster, Events: config.Calibrations,
 	}
 	err := state.DecodeValue(config.State, state.CalibrationKey, &calibration.State)
 	h.calibrator = calibrate.New(calibration, h, h.anchor.Convert(now))

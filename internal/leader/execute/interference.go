@@ -87,7 +87,7 @@ func (e *Executor) sendBeacon(now time.Time) {
 	if e.isBeaconDue = false; !e.backoff.IsActive(now.Add(e.guard.Spacing)) {
 		return // the next batch has the same effect
 	}
-	payload := &control.Payload{Messages: []gossip.Message{measurement.Slot{Channel: e.allocateChannels(1)}.NewRelease()}}
+	payload := &control.Payload{Messages: []gossip.Message{measurement.Slot{Channel: e.allocateChannel()}.NewRelease()}}
 	group := e.issuer.NewGroup(0, func(grant.Result) {}, now)
 	_, origins := e.placement.Available.Intersection(&e.rules.tested).NextSetMany(0, make([]uint, beaconOriginCount))
 	for _, origin := range origins {

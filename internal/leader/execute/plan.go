@@ -171,7 +171,7 @@ func (e *Executor) AddPlan(request *PlanRequest, now time.Time) *measurement.Ref
 	b := &batch{roles: request.roles, channel: request.channel, enteredAt: now}
 	b.Batch, b.expectedLoad = measurement.Batch{Plan: request.plan, ID: request.Batch, Sweep: e.sweep.ID}, request.roles.buildLoad(len(request.bumps), request.copiers)
 	if e.counters.LastBatch = request.Batch; b.channel == nil {
-		b.Slot.Channel, b.providesChannel = e.allocateChannels(1), e.needsChannel(now)
+		b.Slot.Channel, b.providesChannel = e.allocateChannel(), e.needsChannel(now)
 	} else if slot, isInPool := e.pool.TakeSlot(b.channel, len(b.Batch.Layers), now); isInPool {
 		b.Slot, b.Batch.Members = slot, b.channel.BuildMembership(len(e.rules.bumps))
 	} else {
@@ -214,8 +214,8 @@ func (e *Executor) chargeBatch(layerCount int) *measurement.RefusalError {
 // GetCost returns the cost of the batches so far, and its unit.
 func (e *Executor) GetCost() (uint64, string) { return e.record.Cost, e.preparation.CostUnit }
 
-// allocateChannels returns the first of count consecutive channels that no cluster has used.
-func (p *pipeline) allocateChannels(count uint32) uint64 {
-	p.counters.LastChannel += count
-	return uint64(p.counters.ClusterID)<<32 | uint64(p.counters.LastChannel-count+1)
+// allocateChannel returns a channel that no cluster has used.
+func (p *pipeline) allocateChannel() uint64 {
+	p.counters.LastChannel++
+	return uint64(p.counters.ClusterID)<<32 | uint64(p.counters.LastChannel)
 }

@@ -40,7 +40,6 @@ type sweepRecord struct {
 	LastHorizonBatch measurement.BatchID
 	BatchCount       int
 	Cost             uint64
-	FirstTestChannel uint64
 }
 
 // Config holds what an executor starts from.

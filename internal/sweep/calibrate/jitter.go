@@ -1,71 +1,95 @@
 package calibrate
 
 import (
+	"math"
 	"slices"
 	"time"
 )
 
+// A round pings some peers twice each, and the differences of the round trips give one
+// estimate. The sweep's own load delays the pings of most rounds, without moving a flood
+// window on any link, so only the quietest recent round counts.
+
 const (
-	pingedPeerCount = 64
-	// pingInterval applies once batches run. Before that, pings follow each other directly.
-	pingInterval = time.Second
-	// The estimate needs minJitterSampleCount samples, and uses the latest maxJitterSampleCount.
-	minJitterSampleCount = 32
-	maxJitterSampleCount = 256
+	pingedPeerCount  = 64
+	roundSampleCount = 48
+	// roundInterval applies once batches run. Before that, rounds follow each other directly.
+	roundInterval = time.Second
+	maxRoundCount = 40
 	// medianPerMean is the median absolute difference of two round trips, if each
-	// direction adds an exponential delay of mean 1. Unlike a mean, it ignores rare lag.
+	// direction adds an exponential delay of mean 1.
 	medianPerMean = 1.146
+	// The lowest of n estimates is too low by a factor of about 1 + minimumBias x ln n.
+	minimumBias = 0.13
 )
 
 type jitterTest struct {
-	targets [pingedPeerCount]pingTarget
-	samples []time.Duration
+	targets     [pingedPeerCount]pingTarget
+	nextRoundAt time.Duration
+	samples     []time.Duration
+	estimates   []time.Duration
 }
 
 // pingTarget pings one entry of its share of the roster.
 type pingTarget struct {
-	offset     int
-	nextPingAt time.Duration
-	previous   Answer
+	offset int
+	// pingCount and previous belong to the current round.
+	pingCount int
+	previous  Answer
 }
 
 func (c *Calibrator) stepJitter() {
+	isNewRound := c.now >= c.jitter.nextRoundAt
+	if isNewRound && c.events.latest.Ready {
+		c.jitter.nextRoundAt = c.now + roundInterval
+	}
 	for index := range c.jitter.targets {
 		target := &c.jitter.targets[index]
+		if isNewRound && target.pingCount == 2 {
+			target.pingCount = 0
+		}
 		share := c.entries[index*len(c.entries)/pingedPeerCount : (index+1)*len(c.entries)/pingedPeerCount]
-		if len(share) == 0 || c.now < target.nextPingAt {
-			continue
-		}
-		switch e := share[target.offset%len(share)]; {
-		case e.stage == stageIdentity || e.stage == stageAlias || !c.host.IsAvailable(e.Peer):
-			target.offset++
-		case e.stage != stageTested && c.jitter.hasEstimate(): // a ping would delay its next test
-		case c.canSend(e):
-			if c.events.latest.Ready {
-				target.nextPingAt = c.now + pingInterval + time.Duration(index)*time.Millisecond // the offset spreads the phases
-			}
-			c.sendExchange(e, nil, nil, func(answer Answer) { c.jitter.recordPing(target, answer) })
+		if len(share) > 0 && target.pingCount < 2 {
+			c.pingEntry(target, share[target.offset%len(share)])
 		}
 	}
 }
 
-func (j *jitterTest) recordPing(target *pingTarget, answer Answer) {
-	if previous := target.previous; answer.IsAnswered && previous.IsAnswered && answer.Peer == previous.Peer && answer.Prober == previous.Prober {
-		j.samples = append(j.samples, (answer.RoundTrip - previous.RoundTrip).Abs())
-		j.samples = j.samples[max(0, len(j.samples)-maxJitterSampleCount):]
+func (c *Calibrator) pingEntry(target *pingTarget, e *entry) {
+	switch isSecond := target.pingCount == 1; {
+	case !c.IsIdentified(e.Peer) || !c.host.IsAvailable(e.Peer):
+		target.offset++
+	case e.stage != stageTested && c.jitter.hasEstimate(): // a ping would delay its next test
+	case c.canSend(e) && c.sendExchange(e, nil, nil, func(answer Answer) {
+		if isSecond {
+			c.jitter.recordPings(target.previous, answer)
+		}
+		target.previous = answer
+	}):
+		target.pingCount++
 	}
-	target.previous = answer
 }
 
-func (j *jitterTest) hasEstimate() bool { return len(j.samples) >= minJitterSampleCount }
+func (j *jitterTest) recordPings(first, second Answer) {
+	if !first.IsAnswered || !second.IsAnswered || first.Peer != second.Peer || first.Prober != second.Prober {
+		return
+	}
+	if j.samples = append(j.samples, (second.RoundTrip - first.RoundTrip).Abs()); len(j.samples) == roundSampleCount {
+		slices.Sort(j.samples)
+		j.estimates = append(j.estimates, time.Duration(float64(j.samples[roundSampleCount/2])/medianPerMean))
+		j.samples, j.estimates = j.samples[:0], j.estimates[max(0, len(j.estimates)-maxRoundCount):]
+	}
+}
 
-// updateEstimate returns current unless the samples differ from it by more than their noise.
+func (j *jitterTest) hasEstimate() bool { return len(j.estimates) > 0 }
+
+// updateEstimate returns current unless the rounds differ from it by more than their noise.
 func (j *jitterTest) updateEstimate(current time.Duration) time.Duration {
 	if !j.hasEstimate() {
 		return current
 	}
-	estimate := time.Duration(float64(slices.Sorted(slices.Values(j.samples))[len(j.samples)/2]) / medianPerMean)
-	if (estimate - current).Abs() <= max(current/4, time.Millisecond) {
+	estimate := time.Duration(float64(slices.Min(j.estimates)) * (1 + minimumBias*math.Log(float64(len(j.estimates)))))
+	if (estimate - current).Abs() <= max(current/5, time.Millisecond/2) {
 		return current
 	}
 	return estimate
