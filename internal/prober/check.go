@@ -9,6 +9,9 @@ import (
 	"gossipmap/internal/measurement"
 )
 
+// checkRotationCount is the number of batches after which the order of the queries repeats.
+const checkRotationCount = 16
+
 // checkQuery is the check of one peer. It implements request.
 type checkQuery struct {
 	batch *batchRecorder
@@ -30,7 +33,9 @@ func (p *Prober) applyCheck(check control.Check) {
 			earlier, batch.horizons = append(earlier, found), append(batch.horizons, measurement.HorizonRecord{Batch: id})
 		}
 	}
-	for _, peer := range p.peers {
+	// Later queries wait behind earlier ones, so each connection gets an early position in some check.
+	start := int(check.Batch%checkRotationCount) * len(p.peers) / checkRotationCount
+	for _, peer := range slices.Concat(p.peers[start:], p.peers[:start]) {
 		if peer.isUsable() && batch.hasPeer(peer.index) && peer.stream.canQuery(batch.checkedAt) {
 			p.sendCheck(batch, earlier, peer)
 		}
