@@ -14,9 +14,8 @@ import (
 const offsetMarginPerDeviation = 2.9
 
 const (
-	// deviationPerLagMargin converts the margin of two samples to the deviation of one. It
-	// includes 10% for the tail of the lag beyond maxMarginPerQuartile.
-	deviationPerLagMargin = 0.64
+	// deviationPerLagMargin converts the margin of two samples to the deviation of one.
+	deviationPerLagMargin = 0.55
 	// jitterErrorPerLagMargin raises the upper bound, by at most the jitter. Lag inflates
 	// the measured jitter, and subtracting that jitter then makes estimates too low.
 	jitterErrorPerLagMargin = 0.4
@@ -62,7 +61,7 @@ func (c boundsCalculator) combineSamples(link *linkSamples, samples []*sample) s
 		deviation := math.Sqrt(c.jitter*c.jitter*timing.getJitterVariance() + lagDeviation*lagDeviation)
 		values, minLevel = append(values, noisyValue{timing.transit - c.jitter, deviation}), min(minLevel, level)
 	}
-	lower, mean, upper := summarizePosterior(values)
+	lower, mean, upper := summarizePosterior(values, c.jitter)
 	estimate := mapToPositive(mean, (upper-lower)/widthPerPositiveThreshold)
 	offsetMargin, backlog := offsetMarginPerDeviation*c.computeOffsetDeviation(samples), c.backlog*minLevel
 	// In a small map, the residuals can understate the lag by chance.

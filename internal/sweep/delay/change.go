@@ -2,62 +2,85 @@ package delay
 
 import (
 	"math"
+	"slices"
 	"time"
+
+	"gossipmap/internal/platform/parallel"
 )
 
-// A change must exceed each of these multiples.
 const (
-	// minChangePerJitter is exceeded by jitter alone about once in a million pairs.
-	minChangePerJitter = 15
-	// minChangePerOutlier applies to the largest residual between samples on one side of the instant.
-	minChangePerOutlier = 2
-	// minChangePerPercentile applies to the 99th percentile of all residuals.
-	minChangePerPercentile = 4
-	// minChangePerOffsetDeviation applies to the error of the fit, and adds to the others.
-	minChangePerOffsetDeviation = 6
+	// A change must exceed minChangePerJitter times the jitter, or times 1 ms if that is more,
+	// and minChangePerPercentile times the 99th percentile of the residuals.
+	minChangePerJitter, minChangePerPercentile = 8, 2
+	// minChangePerOffsetDeviation applies to the error of the fit, and adds to that threshold.
+	minChangePerOffsetDeviation = 3
+	// A change must also exceed minChangePerOutlier times the largest outlier of the sweep.
+	minChangePerOutlier = 1.2
+	// At most minChangeLimit links, plus one in linksPerAllowedChange, count as changed.
+	minChangeLimit, linksPerAllowedChange = 3, 50_000
 )
 
-// changeDetector finds links whose delay differs before and after the instant. A false
-// detection withholds a real link, so the threshold is above all other noise of the sweep.
-type changeDetector struct {
-	noise   *noiseModel
-	instant time.Time
-	// threshold applies at a noise level of 1.
-	threshold float64
-}
-
-func newChangeDetector(noise *noiseModel, pairs []samplePair, instant time.Time) changeDetector {
-	percentile := computeQuantile(listAbsoluteResiduals(noise.fit.selectPairs()), 0.99)
-	d := changeDetector{noise, instant, max(minChangePerJitter*max(noise.fit.jitter, 1), minChangePerPercentile*percentile)}
-	for _, pair := range pairs {
-		if size := minChangePerOutlier * math.Abs(pair.computeResidual()); size > d.threshold && d.isEarly(pair.first) == d.isEarly(pair.second) {
-			d.threshold = max(d.threshold, size/noise.computePairLevel(pair))
+// findChangedLinks reports, for each link, whether its delay differs before and after the
+// instant. A false detection withholds a real link, so the threshold rises with the lag.
+func findChangedLinks(noise *noiseModel, instant time.Time) []bool {
+	fit := noise.fit
+	percentile := computeQuantile(listAbsoluteResiduals(fit.selectPairs()), 0.99)
+	threshold := max(minChangePerJitter*max(fit.jitter, 1), minChangePerPercentile*percentile)
+	changes, outliers := make([]float64, len(fit.links)), make([]float64, len(fit.links)+1)
+	parallel.ProcessRanges(len(fit.links), linksPerTask, func(start, end int) {
+		var direct []*sample
+		for index := start; index < end; index++ {
+			link := &fit.links[index]
+			direct = slices.DeleteFunc(fit.relay.appendDirect(direct[:0], *link), func(timing *sample) bool { return !timing.isExact() })
+			changes[index], outliers[index] = measureChange(noise, link, direct, instant, threshold), measureOutlier(noise, link, direct)
 		}
+	})
+	threshold = max(threshold, minChangePerOutlier*slices.Max(outliers))
+	largest := slices.DeleteFunc(slices.Clone(changes), func(change float64) bool { return change <= threshold })
+	if excessCount := len(largest) - minChangeLimit - len(changes)/linksPerAllowedChange; excessCount > 0 {
+		slices.Sort(largest)
+		threshold = largest[excessCount-1]
 	}
-	return d
+	hasChanged := make([]bool, len(changes))
+	for index, change := range changes {
+		hasChanged[index] = change > threshold
+	}
+	return hasChanged
 }
 
-func (d changeDetector) isEarly(timing *sample) bool {
-	return d.noise.fit.batches[timing.batch].releasedAt.Before(d.instant)
-}
-
-// hasChanged reports whether link has direct samples on both sides of the instant, and each
-// earlier one disagrees with each later one.
-func (d changeDetector) hasChanged(link *linkSamples) (hasDisagreement bool) {
-	fit := d.noise.fit
-	direct := fit.relay.appendDirect(make([]*sample, 0, 8), *link)
-	for index, first := range direct {
-		for _, second := range direct[:index] {
-			if d.isEarly(first) == d.isEarly(second) {
+// measureChange returns the smallest disagreement between a sample before the instant and
+// one after it, at a noise level of 1. It returns 0 without such a pair, or if one is within threshold.
+func measureChange(noise *noiseModel, link *linkSamples, samples []*sample, instant time.Time, threshold float64) (change float64) {
+	isEarly := func(timing *sample) bool { return noise.fit.batches[timing.batch].releasedAt.Before(instant) }
+	for index, first := range samples {
+		for _, second := range samples[:index] {
+			if isEarly(first) == isEarly(second) {
 				continue
 			}
 			pair := samplePair{link, first, second}
 			size := math.Abs(pair.computeResidual())
-			if size <= d.threshold || size <= d.threshold*d.noise.computePairLevel(pair)+minChangePerOffsetDeviation*math.Sqrt(fit.computePairVariance(pair)) {
-				return false
+			if size > threshold {
+				size = (size - minChangePerOffsetDeviation*math.Sqrt(noise.fit.computePairVariance(pair))) / noise.computePairLevel(pair)
 			}
-			hasDisagreement = hasDisagreement || first.isExact() && second.isExact()
+			if size <= threshold {
+				return 0
+			}
+			if change == 0 || size < change {
+				change = size
+			}
 		}
 	}
-	return hasDisagreement
+	return change
+}
+
+// measureOutlier returns the largest amount, at a noise level of 1, by which a sample lies outside
+// the range of its predecessor and its successor. A change of the delay does not cause that.
+func measureOutlier(noise *noiseModel, link *linkSamples, samples []*sample) (outlier float64) {
+	for index := 1; index+1 < len(samples); index++ {
+		previous, current, next := samples[index-1].transit, samples[index].transit, samples[index+1].transit
+		if size := max(current-max(previous, next), min(previous, next)-current); size > outlier {
+			outlier = max(outlier, size/noise.computeLevel(link, samples[index]))
+		}
+	}
+	return outlier
 }

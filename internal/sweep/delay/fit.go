@@ -52,6 +52,9 @@ func (e *Estimator) fitOffsets(links []linkSamples) (*offsetFit, error) {
 			return nil, err
 		}
 	}
+	if err := fit.subtractQueueWaits(); err != nil {
+		return nil, err
+	}
 	fit.errorDraws = make([][]float64, min(max(errorDrawBudget/max(1, len(links)), minErrorDrawCount), maxErrorDrawCount))
 	failures := make([]error, len(fit.errorDraws))
 	parallel.ProcessIndexes(len(fit.errorDraws), func(index int) { fit.errorDraws[index], failures[index] = fit.system.solveNoise(uint64(index)) })

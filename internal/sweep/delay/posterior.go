@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 )
 
 const (
@@ -20,43 +21,56 @@ const (
 	maxDeficitPerDeviation = 2
 	// tailProbability is the posterior probability beyond each bound.
 	tailProbability = 0.0075
-	// densityTable covers densityTableReach deviations on each side, in densityTableResolution steps each.
+	// A densityTable covers densityTableReach deviations on each side, in densityTableResolution steps each.
 	densityTableReach, densityTableResolution = 16, 64
+	densityTableCount                         = 8
 )
 
 // noisyValue is a delay plus an error with mean 0 and the given standard deviation.
 type noisyValue struct{ value, deviation float64 }
 
-// densityTable holds the density of the standardized error of a sample: an exponential jitter
-// on the link, plus the difference of two exponential jitters of half that mean.
-var densityTable = func() (table [2 * densityTableReach * densityTableResolution]float64) {
-	scale := math.Sqrt(minSampleVariance)
-	for index := range table {
-		standardized := (float64(index)+0.5)/densityTableResolution - densityTableReach
-		sum := 1 + scale*standardized
-		density := math.Exp(2*sum) / 3
-		if sum > 0 {
-			density = 4*math.Exp(-sum)/3 - math.Exp(-2*sum)
+// densityTable holds the density of the standardized error of a sample.
+type densityTable [2 * densityTableReach * densityTableResolution]float64
+
+// densityTables describes errors that are an exponential jitter on the link plus a Laplace noise
+// of the two echoes. The share of the jitter grows with the index, up to that without lag.
+var densityTables = sync.OnceValue(func() []densityTable {
+	tables := make([]densityTable, densityTableCount)
+	for tableIndex := range tables {
+		jitter := float64(tableIndex+1) / densityTableCount / math.Sqrt(minSampleVariance)
+		scale := math.Sqrt((1 - jitter*jitter) / 2)
+		for index := range tables[tableIndex] {
+			standardized := (float64(index)+0.5)/densityTableResolution - densityTableReach
+			sum := standardized + jitter
+			density := math.Exp(sum/scale) / (jitter + scale)
+			if sum > 0 {
+				density = math.Exp(-sum/jitter)/(jitter+scale) + (math.Exp(-sum/jitter)-math.Exp(-sum/scale))/(jitter-scale)
+			}
+			tables[tableIndex][index] = (1-outlierShare)*density/2 + computeOutlierDensity(standardized)
 		}
-		table[index] = (1-outlierShare)*scale*density + computeOutlierDensity(standardized)
 	}
-	return table
-}()
+	return tables
+})
+
+func selectDensityTable(jitterPerDeviation float64) *densityTable {
+	index := int(math.Round(jitterPerDeviation*math.Sqrt(minSampleVariance)*densityTableCount)) - 1
+	return &densityTables()[min(max(index, 0), densityTableCount-1)]
+}
 
 func computeOutlierDensity(standardized float64) float64 {
 	return outlierShare * outlierScale / math.Pi / (outlierScale*outlierScale + standardized*standardized)
 }
 
-func computeErrorDensity(standardized float64) float64 {
-	if position := (standardized + densityTableReach) * densityTableResolution; position >= 0 && position < float64(len(densityTable)) {
-		return densityTable[int(position)]
+func (t *densityTable) getDensity(standardized float64) float64 {
+	if position := (standardized + densityTableReach) * densityTableResolution; position >= 0 && position < float64(len(t)) {
+		return t[int(position)]
 	}
 	return computeOutlierDensity(standardized)
 }
 
 // summarizePosterior returns the mean and two tail quantiles of a delay, given at least one
 // value and a uniform prior. It modifies values.
-func summarizePosterior(values []noisyValue) (lower, mean, upper float64) {
+func summarizePosterior(values []noisyValue, jitter float64) (lower, mean, upper float64) {
 	deviation := math.Inf(1)
 	for index := range values {
 		entry := &values[index]
@@ -78,9 +92,10 @@ func summarizePosterior(values []noisyValue) (lower, mean, upper float64) {
 	total := 1.0
 	for _, entry := range values {
 		precision, normalization := 1/max(entry.deviation, deviation), 1/total
+		table := selectDensityTable(jitter * precision)
 		total = 0
 		for index := range weights {
-			weights[index] *= normalization * computeErrorDensity((entry.value-start-(float64(index)+0.5)*step)*precision)
+			weights[index] *= normalization * table.getDensity((entry.value-start-(float64(index)+0.5)*step)*precision)
 			total += weights[index]
 		}
 	}

@@ -97,3 +97,9 @@ func (c *connection) addRoundTrip(roundTrip float64) (change float64, ok bool) {
 	c.roundTripCount++
 	return change, ok
 }
+
+// compareRoundTrips returns the smallest round trip of reading 1 minus that of reading 0, if both are exact.
+func (r *registry) compareRoundTrips(readings echo) (difference float64, isKnown bool) {
+	first, second := &r.connections[readings[0].getConnection()], &r.connections[readings[1].getConnection()]
+	return second.minRoundTrip - first.minRoundTrip, readings[1].isExact() && first.roundTripCount > 0 && second.roundTripCount > 0
+}

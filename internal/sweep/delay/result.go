@@ -62,7 +62,7 @@ func (e *Estimator) EstimateLinks(links [][]Transit, instant time.Time) (*Result
 	parallel.ProcessRanges(len(links), linksPerTask, func(start, end int) {
 		for index := start; index < end; index++ {
 			if link := &result.Links[index]; len(fit.links[index].samples) > 0 {
-				link.Delay, link.Status = estimateLink(&fit.links[index])
+				link.Delay, link.Status = estimateLink(index)
 				halfWidths[index] = (link.Delay.Upper - link.Delay.Lower) / 2
 				link.IsWide = halfWidths[index] > limit
 			}
@@ -76,23 +76,23 @@ func (e *Estimator) EstimateLinks(links [][]Transit, instant time.Time) (*Result
 	return result, nil
 }
 
-// selectCalculator returns the function that estimates a link with samples. That function
-// is safe for concurrent use.
-func selectCalculator(fit *offsetFit, instant time.Time) (func(*linkSamples) (snapshot.Delay, Status), error) {
+// selectCalculator returns the function that estimates a link with samples, given its index.
+// That function is safe for concurrent use.
+func selectCalculator(fit *offsetFit, instant time.Time) (func(int) (snapshot.Delay, Status), error) {
 	if fit.relay.hasAnnouncements() {
 		calculator := newAnnounceCalculator(fit)
-		return func(link *linkSamples) (snapshot.Delay, Status) {
-			return calculator.computeDelay(*link), StatusMeasured
+		return func(index int) (snapshot.Delay, Status) {
+			return calculator.computeDelay(fit.links[index]), StatusMeasured
 		}, nil
 	}
 	pairs := slices.Collect(fit.iteratePairs(fit.links, 1))
 	noise := newNoiseModel(fit, pairs)
 	backlog, err := estimateBacklog(fit, pairs, noise)
-	calculator, detector := boundsCalculator{fit, noise, backlog, computeSizeFactor(len(fit.links))}, newChangeDetector(noise, pairs, instant)
-	return func(link *linkSamples) (snapshot.Delay, Status) {
-		if detector.hasChanged(link) {
-			return calculator.computeDelay(link), StatusChanged
+	calculator, hasChanged := boundsCalculator{fit, noise, backlog, computeSizeFactor(len(fit.links))}, findChangedLinks(noise, instant)
+	return func(index int) (snapshot.Delay, Status) {
+		if hasChanged[index] {
+			return calculator.computeDelay(&fit.links[index]), StatusChanged
 		}
-		return calculator.computeDelay(link), StatusMeasured
+		return calculator.computeDelay(&fit.links[index]), StatusMeasured
 	}, err
 }
