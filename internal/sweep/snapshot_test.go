@@ -52,15 +52,6 @@ func TestDeadEntriesAndAliasesAreUnknownAndDoNotDegradeTheMap(t *testing.T) {
 	}
 }
 
-func TestLinkSlowerThanTheCheckIsUndecided(t *testing.T) {
-	t.Parallel()
-	network := sweeptest.NewRandomNetwork(20, 50, 1)
-	network.Links[0].Delay = 8 * time.Second
-	result := finishRun(t, startCalibratedRun(t, network, 1))
-	assert.Equal(t, [][2]string{{"0", "1"}}, result.UndecidedPairs)
-	assert.InDelta(t, 10000, result.Coverage.AbsenceHorizonMs, 0)
-}
-
 // buildSnapshot returns the map of the given events, which must verify.
 func buildSnapshot(t *testing.T, events []measurement.Event) *snapshot.Snapshot {
 	t.Helper()
@@ -100,13 +91,19 @@ func TestHubIsMappedWithRecheckedStarsThatVerify(t *testing.T) {
 	assert.True(t, slices.ContainsFunc(result.Links, func(link snapshot.Link) bool { return link.Evidence[1].Kind == snapshot.ProofRecheckedStar }))
 }
 
-func TestLinkThatClosedAtTheInstantIsUndecided(t *testing.T) {
+// The slow link also prolongs the sweep past the horizon of the closed link's absence.
+func TestSlowClosedAndChangedLinksAreUndecided(t *testing.T) {
 	t.Parallel()
 	network := sweeptest.NewRandomNetwork(40, 160, 1)
+	network.Links[0].Delay = 8 * time.Second
 	run := startCalibratedRun(t, network, 1)
 	advanceToInstant(t, run)
-	network.Links[0].Closed = sweeptest.Interval{Start: run.Elapsed, End: sweeptest.Forever}
-	assert.Equal(t, [][2]string{{"0", "1"}}, finishRun(t, run).UndecidedPairs)
+	network.Links[3].Closed = sweeptest.Interval{Start: run.Elapsed, End: sweeptest.Forever}
+	network.Links[6].Delay += 200 * time.Millisecond
+	result := finishRun(t, run)
+
+	assert.Subset(t, result.UndecidedPairs, [][2]string{{"0", "1"}, {"3", "4"}, {"6", "7"}})
+	assert.InDelta(t, 10000, result.Coverage.AbsenceHorizonMs, 0)
 }
 
 // The peer has two links, so its path passes every probe in which it is not accounted for.

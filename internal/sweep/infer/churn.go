@@ -1,5 +1,10 @@
 package infer
 
+import "gossipmap/internal/platform/parallel"
+
+// peersPerTask is the number of peers whose pairs one core reads at a time.
+const peersPerTask = 1024
+
 // Churn is what the probes of a sweep show of links that close, and of pairs that link again.
 type Churn struct {
 	// Links holds the pairs that were linked when they were first tested.
@@ -14,7 +19,20 @@ type Churn struct {
 
 // MeasureChurn observes each link from its first pass that no relay can have carried.
 func (s *State) MeasureChurn() (churn Churn) {
-	for history := range s.Histories() {
+	parts := make([]Churn, (len(s.peers)+peersPerTask-1)/peersPerTask)
+	parallel.ProcessRanges(len(s.peers), peersPerTask, func(start, end int) { parts[start/peersPerTask] = s.measureChurnInRange(start, end) })
+	for _, part := range parts {
+		churn.Links = append(churn.Links, part.Links...)
+		churn.ClosureCount += part.ClosureCount
+		churn.LinkSeconds += part.LinkSeconds
+		churn.ReturnCount += part.ReturnCount
+		churn.ClosedSeconds += part.ClosedSeconds
+	}
+	return churn
+}
+
+func (s *State) measureChurnInRange(start, end int) (churn Churn) {
+	for history := range s.listHistories(start, end) {
 		if len(history.failedRuns) > 0 {
 			s.addClosedPair(&churn, history)
 		} else if first := s.findFirstPass(&history.current, s.isRelayDetected); first != nil && !history.IsReopened() {

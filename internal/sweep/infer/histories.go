@@ -22,9 +22,12 @@ func (s *State) GetHistory(a, b measurement.PeerIndex) *History {
 }
 
 // Histories iterates over all histories in ascending order of A, then B.
-func (s *State) Histories() iter.Seq[*History] {
+func (s *State) Histories() iter.Seq[*History] { return s.listHistories(0, len(s.peers)) }
+
+// listHistories is Histories for A in [start, end).
+func (s *State) listHistories(start, end int) iter.Seq[*History] {
 	return func(yield func(*History) bool) {
-		for peer := range s.peers {
+		for peer := start; peer < end; peer++ {
 			for _, entry := range s.peers[peer].histories {
 				if int(entry.partner) > peer && !yield(entry.history) {
 					return

@@ -17,6 +17,10 @@ const (
 	// minFailedPairCount, and more than one for every failedPairDegreeRatio of its links.
 	minFailedPairCount    = 3
 	failedPairDegreeRatio = 8
+	// A detection also needs a chance below falseDetectionChance that churn gives any peer as
+	// many. Failures count as churn up to maxUsualClosureRate, 1 an hour.
+	falseDetectionChance = 0.001
+	maxUsualClosureRate  = 1.0 / 3600
 )
 
 // relaySigns counts the pairs of one peer that suggest an adjacent hidden relay.
@@ -69,7 +73,7 @@ func (s *State) detectRelays() {
 func (s *State) hasRelaySigns(batchCount int) bool {
 	for peer, signs := range s.countRelaySigns(batchCount) {
 		// One intermittent pair alone can be a link that opened and closed within seconds.
-		if signs.intermittentCount >= 2 || signs.intermittentCount == 1 && s.IsChurnRare() || s.exceedsChurn(peer, signs.failedCount) {
+		if signs.intermittentCount >= 2 || signs.intermittentCount == 1 && s.IsChurnRare() || s.hasImprobableFailures(peer, signs.failedCount) {
 			return true
 		}
 	}
@@ -100,6 +104,20 @@ func (s *State) countRelaySigns(batchCount int) map[measurement.PeerIndex]relayS
 
 func (s *State) exceedsChurn(peer measurement.PeerIndex, failedPairCount int) bool {
 	return failedPairCount >= minFailedPairCount && failedPairCount*failedPairDegreeRatio > s.peers[peer].openPairCount
+}
+
+// hasImprobableFailures compares the failed pairs of peer with the closure rate of all other links.
+func (s *State) hasImprobableFailures(peer measurement.PeerIndex, failedPairCount int) bool {
+	if !s.exceedsChurn(peer, failedPairCount) {
+		return false
+	}
+	closureRate := min(float64(1+len(s.failedPairs)-failedPairCount)/max(s.linkSeconds, 1), maxUsualClosureRate)
+	meanCount := closureRate * s.now.Sub(s.batches[0].releasedAt).Seconds() * float64(s.peers[peer].openPairCount+failedPairCount)
+	chance := float64(len(s.peers))
+	for count := range failedPairCount { // meanCount^n/n! bounds the chance of n or more
+		chance *= meanCount / float64(count+1)
+	}
+	return chance < falseDetectionChance
 }
 
 // EstimateRelayCount returns the number of hidden relays, or 0 if none is detected. It

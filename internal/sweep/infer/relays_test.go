@@ -29,6 +29,32 @@ func TestDetectionWithdrawsTheInstantAndRequiresExclusiveFirstProofs(t *testing.
 	assert.Equal(t, infer.ProvedExclusively, f.getStatus(0, 1))
 }
 
+func TestThreeFailedPairsOfOnePeerAreChurnIfManyLinksClose(t *testing.T) {
+	const linkCount = 3000
+	var sources, sinks peers
+	for source := peerIndex(4); source < 2*linkCount; source += 2 {
+		sources, sinks = append(sources, source), append(sinks, source+1)
+	}
+	for closedCount, expected := range map[int]bool{0: true, 60: false} {
+		f := newFixture(t, 2*linkCount)
+		probeLinks := func(open peers) {
+			hits := holders{}
+			for _, sink := range open {
+				hits[sink] = sink - 1
+			}
+			f.runLayer(sources, sinks, hits)
+		}
+		probeLinks(sinks)
+		for sink := range peerIndex(3) {
+			f.passProbe(0, sink+1)
+		}
+		probeLinks(sinks[closedCount:])
+		f.showAbsent(0, 1, 2, 3)
+		f.runLayer(nil, nil, nil)
+		assert.Equal(t, expected, f.IsRelayDetected(), "%d other links closed", closedCount)
+	}
+}
+
 func TestRelayByPeerThatIsNoMemberIsReported(t *testing.T) {
 	f := newCalibratedFixture(t, 0, 1, 2)
 	f.passProbe(0, 1, makeExclusive())
