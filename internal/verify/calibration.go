@@ -7,7 +7,6 @@ import (
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/pairs"
-	"gossipmap/snapshot"
 )
 
 func (c *checker) applyCalibration(calibration *measurement.Calibration) error {
@@ -56,8 +55,6 @@ func (c *checker) checkPeerRules() error {
 		case peer.AliasOf != state.aliasOf || !slices.Equal(peer.Aliases, aliases[peer.ID]):
 			return fmt.Errorf("peer %q has alias_of %q and aliases %q, but the calibrations show %q and %q",
 				peer.ID, peer.AliasOf, peer.Aliases, state.aliasOf, aliases[peer.ID])
-		case peer.AliasOf != "" && peer.Status != snapshot.StatusUnknown:
-			return fmt.Errorf("peer %q is an alias of %q, but is mapped with status %s", peer.ID, peer.AliasOf, peer.Status)
 		}
 	}
 	return nil

@@ -56,7 +56,7 @@ func TestCalibrationRules(t *testing.T) {
 		"member in an earlier release": {[]modification{delistX, removeResponse(peerX), makeExclusive}, ""},
 		"alias":                        {[]modification{testEnds, findAlias(peerX), claimAlias(peerX), removeResponse(peerX)}, ""},
 		"omitted alias":                {[]modification{testEnds, findAlias(peerX)}, "the calibrations show"},
-		"mapped alias":                 {[]modification{testX, findAlias(sink), claimAlias(sink)}, "but is mapped"},
+		"mapped alias":                 {[]modification{testX, findAlias(sink), claimAlias(sink)}, "requires status unknown"},
 		"alias outside the roster":     {[]modification{testX, findAlias(9)}, "peer index 9"},
 		"open first proof with relays": {[]modification{testEnds, func(f *linkFixture) {
 			f.Settings.ExclusiveChannels, f.Coverage.EstimatedHiddenRelays = true, 1
