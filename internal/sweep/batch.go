@@ -77,16 +77,13 @@ func (e *Engine) canTakeRole(peer measurement.PeerIndex) bool {
 }
 
 func (e *Engine) planLayers(constraints measurement.Constraints, blocked pairs.Set) []measurement.Layer {
-	request := plan.Request{
-		Table: e.state.GetTable(), Timing: &e.timing, Blocked: blocked, Discover: true,
-		Shape: constraints.Shape, SinkRoleLimits: constraints.SinkRoleLimits, NonSinks: constraints.NonSinks,
-	}
+	request := plan.Request{Table: e.state.GetTable(), Constraints: constraints, Budget: e.budget, Timing: &e.timing, Blocked: blocked, Discover: true}
 	for _, planned := range e.inFlight {
 		request.InFlight = append(request.InFlight, planned.plan)
 		request.EarlyHits = append(request.EarlyHits, planned.earlyHits)
 	}
 	request.Proofs = e.listProofs(constraints.IsExclusive, blocked)
-	if e.stars.allowStars(request.Proofs, e.state.GetPeerCount()) > 0 {
+	if e.allowStars(request.Proofs) > 0 {
 		e.stars.lastBatch = constraints.Batch
 	}
 	// The planner is nearly deterministic, so it would repeat a layer that has changed nothing.
@@ -107,6 +104,8 @@ func (e *Engine) planLayers(constraints measurement.Constraints, blocked pairs.S
 func (e *Engine) listProofs(isExclusive bool, blocked pairs.Set) []plan.Proof {
 	requests := e.work.requests
 	switch e.phase {
+	case phaseFirstProofs:
+		requests = append(requests, e.listChurnSamples()...)
 	case phaseRefresh:
 		requests = slices.Concat(requests, e.listRefreshes())
 	case phaseRemeasure:

@@ -53,6 +53,10 @@ type Engine struct {
 	inFlight []plannedBatch
 	// corePeerCount is the number of peers, from index 0, that the sweep waits for.
 	corePeerCount int
+	// hasProbed is true after the first result with a layer. Calibration precedes that.
+	hasProbed bool
+	// budget is that of the latest calibration that states one, or of the settings.
+	budget int
 	// exclusiveIn is the latest Constraints.ExclusiveIn.
 	exclusiveIn time.Duration
 	// work and proved describe the applied events, and are nil until they are needed.
@@ -105,7 +109,8 @@ func New(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (*E
 		planner:           planner,
 		random:            rand.New(rand.NewPCG(seed, uint64(record.ID))),
 		previous:          previous,
-		previousPeerCount: countListedPeers(previous),
+		previousPeerCount: previous.CountMappedPeers(),
+		budget:            record.Settings.Budget,
 		exclusiveIn:       math.MaxInt64,
 	}, nil
 }
@@ -113,6 +118,7 @@ func New(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (*E
 // Apply adds the next event. A result may belong to a batch that another engine
 // planned, so applying a sweep's saved events resumes it.
 func (e *Engine) Apply(event measurement.Event) {
+	surveyed, measurable := e.work, e.state.SelectPeers(e.state.IsMeasurable)
 	e.work, e.proved = nil, nil
 	if event.Result != nil && e.state.ValidateResult(event.Result) == nil {
 		var estimation sync.WaitGroup // these share no mutable data with the state
@@ -126,11 +132,18 @@ func (e *Engine) Apply(event measurement.Event) {
 	}
 	switch {
 	case event.Roster != nil:
+		e.estimator.AddPeers(event.Roster.Joined)
 		e.extendCore()
 		e.applyWarmStart()
+	case event.Calibration != nil:
+		e.budget = cmp.Or(event.Calibration.Budget, e.budget)
+		if slices.Equal(measurable, e.state.SelectPeers(e.state.IsMeasurable)) {
+			e.work = surveyed
+		}
 	case event.Result != nil:
 		e.inFlight = slices.DeleteFunc(e.inFlight, func(planned plannedBatch) bool { return planned.id <= event.Result.Batch.ID })
 		e.receipts.AddResult(event.Result)
+		e.hasProbed = e.hasProbed || len(event.Result.Batch.Layers) > 0
 		e.stars.recordResult(event.Result.Batch)
 	}
 }
@@ -177,8 +190,8 @@ const lateJoinerShare = 0.05
 func (e *Engine) extendCore() {
 	roster := e.state.GetRoster()
 	hasGrown := float64(roster.CountListed()) > (1+lateJoinerShare)*float64(e.corePeerCount)
-	if !e.hasInstant() && (e.state.GetBatchCount() == 0 || hasGrown) {
-		e.corePeerCount = len(roster.Peers)
+	if !e.hasInstant() && (!e.hasProbed || hasGrown) {
+		e.corePeerCount, e.refresh = len(roster.Peers), refresh{}
 		e.resetStallDetector()
 	}
 }

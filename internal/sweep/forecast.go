@@ -37,7 +37,7 @@ func (t *discoveryTrend) estimateMissedLinks(meanDensity float64) float64 {
 // hasFirstProofs reports whether fewer than leftoverShare of the links probably lack a first
 // proof. The last absences can as well be shown after the instant.
 func (e *Engine) hasFirstProofs() bool {
-	if e.state.GetBatchCount() == 0 && e.state.GetPeerCount() > 0 {
+	if !e.hasProbed && e.state.GetPeerCount() > 0 {
 		return false // no peer is awaited before its calibration
 	}
 	// A joiner voids recent open proofs, for good if it cannot be mapped.

@@ -56,6 +56,9 @@ func (e *Engine) updateWork() {
 		current.instant, firstPhase = e.state.GetInstant(), phaseStars
 	}
 	isNewObjective := current != e.objective
+	if isNewObjective && !e.hasInstant() {
+		e.refresh = refresh{}
+	}
 	if isNewObjective {
 		e.objective, e.phase, e.stars, e.remeasurement = current, firstPhase, e.newStarPolicy(), remeasurement{}
 		e.resetStallDetector()
@@ -74,7 +77,7 @@ func (e *Engine) chooseNextPhase() phase {
 			return phaseInstantDue
 		case !e.hasFirstProofs():
 			return phaseFirstProofs
-		case e.record.Settings.ExclusiveChannels && e.exclusiveIn > instantLeadTime:
+		case e.continueRefresh():
 			return phaseRefresh
 		default:
 			return phaseInstantDue

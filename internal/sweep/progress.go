@@ -52,7 +52,7 @@ func (e *Engine) GetProgress() measurement.Progress {
 
 func (e *Engine) estimateProgress() (phaseName string, fraction float64) {
 	switch current := e.work; {
-	case e.state.GetBatchCount() == 0:
+	case !e.hasProbed:
 		return PhaseDiscover, 0
 	case e.phase == phasePublish:
 		return PhasePublish, publishFraction

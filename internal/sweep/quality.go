@@ -17,19 +17,6 @@ const (
 	minPreviousPeerShare = 0.75
 )
 
-// countListedPeers returns the number of peers that result, which may be nil, has mapped.
-func countListedPeers(result *snapshot.Snapshot) (count int) {
-	if result == nil {
-		return 0
-	}
-	for index := range result.Peers {
-		if result.Peers[index].Status != snapshot.StatusUnknown {
-			count++
-		}
-	}
-	return count
-}
-
 // gradeSnapshot returns the quality of result, whose links are those of proved.
 func (e *Engine) gradeSnapshot(result *snapshot.Snapshot, proved *provedMap) snapshot.Quality {
 	quality := snapshot.Quality{Grade: snapshot.GradeGood, Reasons: []string{}}

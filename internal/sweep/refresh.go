@@ -4,14 +4,24 @@ import (
 	"slices"
 	"time"
 
+	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/delay"
 	"gossipmap/internal/sweep/infer"
 )
 
 const (
-	// refreshLeadTime is the time before the first exclusive release at which refreshes
-	// stop. A later batch would not be checked before the instant.
+	// refreshLeadTime is the time before the first exclusive batch at which optional
+	// refreshes stop. A later batch would not be checked before the instant.
 	refreshLeadTime = 3500 * time.Millisecond
+	// maxReopenedLinkCount is the expected number of false links above which a refresh is required.
+	maxReopenedLinkCount = 0.01
+	// refreshLeftoverShare is the share of the links that a required refresh may leave out.
+	refreshLeftoverShare = 0.05
+	// Churn samples start at churnSampleStart undecided pairs for each link. A batch has at
+	// most maxChurnSampleCount, with the plan.Proof.Weight churnSampleWeight.
+	churnSampleStart    = 4
+	maxChurnSampleCount = 400
+	churnSampleWeight   = 0.02
 	// refreshTimePerDegree is the duration of a pass over all links, for each unit of mean
 	// degree. Each peer is a sink about once in 1.4 s, and each link has two ends.
 	refreshTimePerDegree = 700 * time.Millisecond
@@ -35,31 +45,90 @@ func (r *repetition) listRequests(needsExclusiveBatch bool) []request {
 	return requests
 }
 
-// refresh uses the wait for the first exclusive channel. Its first pass probes the links with
-// the least precise delays. Its final pass probes all links shortly before the instant.
+// refresh holds the passes between the first proofs and the instant. While no channel is
+// exclusive, an early pass probes the links with the least precise delays. A final pass probes
+// all links shortly before the instant, because one that closes and reopens between its two
+// proofs can be false.
 type refresh struct {
 	repetition
 	isFinal bool
+	// isRequired is true if that risk is so high that the instant waits for the final pass.
+	isRequired bool
+}
+
+// continueRefresh starts the pass that is due, and reports whether the instant must wait.
+func (e *Engine) continueRefresh() bool {
+	r, now, wait := &e.refresh, e.state.GetTime(), e.getChannelWait()
+	passTime := time.Duration(e.getMeanDegree() * float64(refreshTimePerDegree))
+	if r.startedAt.IsZero() {
+		r.startedAt, r.isRequired = now, e.forecastReopenedLinks(passTime) > min(maxReopenedLinkCount, e.record.Settings.MaxFalseLinks/2)
+		if wait > 2*passTime+refreshLeadTime {
+			r.links = slices.DeleteFunc(slices.Collect(e.state.Histories()), e.hasPreciseDelay)
+		}
+	}
+	// The final pass is repeated if the channel expiry turns out longer than estimated.
+	isOutdated := wait > instantLeadTime && now.Sub(r.startedAt) > 3*(passTime+refreshLeadTime)
+	if wait <= passTime+refreshLeadTime && (!r.isFinal || isOutdated) {
+		r.repetition, r.isFinal = repetition{slices.Collect(e.state.Histories()), now}, true
+	}
+	return wait > instantLeadTime || r.isRequired && now.Sub(r.startedAt) < 2*passTime+refreshLeadTime &&
+		float64(len(r.listRequests(false))) > refreshLeftoverShare*float64(e.work.linkCount)
+}
+
+// getChannelWait returns the time until second proofs can be planned.
+func (e *Engine) getChannelWait() time.Duration {
+	if !e.record.Settings.ExclusiveChannels {
+		return 0
+	}
+	return e.exclusiveIn
+}
+
+// forecastReopenedLinks estimates the false links of a map whose instant is now, and whose
+// second proofs take passTime.
+func (e *Engine) forecastReopenedLinks(passTime time.Duration) float64 {
+	rates, ageSum := e.estimateChurnRates(), 0.0
+	for link := range e.state.Histories() {
+		if link.IsOpen() {
+			ageSum += e.state.GetTime().Sub(link.GetLatestTrialTime()).Seconds()
+		}
+	}
+	return ageSum * rates.closureRate * rates.returnRate * (passTime / 2).Seconds()
 }
 
 // listRefreshes returns the requests of phaseRefresh.
 func (e *Engine) listRefreshes() []request {
-	passTime, now := time.Duration(e.getMeanDegree()*float64(refreshTimePerDegree)), e.state.GetTime()
-	isFinalDue := e.exclusiveIn <= passTime+refreshLeadTime
-	switch {
-	case e.exclusiveIn <= refreshLeadTime:
+	if !e.refresh.isRequired && e.getChannelWait() <= refreshLeadTime {
 		return nil
-	// The final pass is repeated if the channel expiry turns out longer than estimated.
-	case isFinalDue && (!e.refresh.isFinal || now.Sub(e.refresh.startedAt) > 2*(passTime+refreshLeadTime)):
-		e.refresh = refresh{repetition{slices.Collect(e.state.Histories()), now}, true}
-	case e.refresh.startedAt.IsZero():
-		e.refresh.repetition = repetition{slices.DeleteFunc(slices.Collect(e.state.Histories()), e.hasPreciseDelay), now}
 	}
-	isPending := func(repeated request) bool {
-		ends := normalizeProbe(repeated.Probe)
-		return slices.ContainsFunc(e.pending[ends[0]], func(link *infer.History) bool { return link.B == ends[1] })
+	return slices.DeleteFunc(e.refresh.listRequests(false), e.isPending)
+}
+
+// listChurnSamples returns requests for a few random links of low degree, once discovery
+// leaves sink roles free. A sweep sees links close only by probing them again.
+func (e *Engine) listChurnSamples() (samples []request) {
+	if e.state.IsRelayDetected() || e.work.undecidedPairCount > churnSampleStart*int64(e.work.linkCount) {
+		return nil
 	}
-	return slices.DeleteFunc(e.refresh.listRequests(false), isPending)
+	table, maxDegree := e.state.GetTable(), int(2*e.getMeanDegree())
+	for peer := range measurement.PeerIndex(min(table.GetPeerCount(), maxChurnSampleCount)) {
+		neighbors := table.GetNeighbors(peer)
+		if len(neighbors) == 0 || len(neighbors) > maxDegree {
+			continue
+		}
+		link := e.state.GetHistory(peer, neighbors[e.random.IntN(len(neighbors))])
+		if link != nil && link.A == peer && link.IsOpen() && len(table.GetNeighbors(link.B)) <= maxDegree && e.state.GetTime().Sub(link.GetLatestTrialTime()) > usualProofAge {
+			sample := request{Proof: newReversedProof(link, false), probeCount: 1}
+			sample.Weight = churnSampleWeight
+			samples = append(samples, sample)
+		}
+	}
+	return slices.DeleteFunc(samples, e.isPending)
+}
+
+// isPending reports whether the survey may request the same link.
+func (e *Engine) isPending(repeated request) bool {
+	ends := normalizeProbe(repeated.Probe)
+	return slices.ContainsFunc(e.pending[ends[0]], func(link *infer.History) bool { return link.B == ends[1] })
 }
 
 func (e *Engine) hasPreciseDelay(link *infer.History) bool {

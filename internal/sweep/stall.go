@@ -19,7 +19,7 @@ const (
 type stallDetector struct {
 	// recent holds the surveys of the last minimumWindow, and at least the latest.
 	recent []workSample
-	// decrease is the latest survey with less work than the one before it, and minimum the
+	// decrease is the latest survey with progress since the one before it, and minimum the
 	// latest with less than all recent ones.
 	decrease, minimum workSample
 	// ignoredBatchCount is the number of results to come that were planned for other work.
@@ -27,19 +27,26 @@ type stallDetector struct {
 }
 
 type workSample struct {
-	at             time.Time
-	remainingCount float64
+	at time.Time
+	// remainingCount includes undecidedPairCount.
+	remainingCount, undecidedPairCount float64
 	// batchCount leaves out open batches if they cannot do the work.
 	batchCount int
+}
+
+// hasProgressSince reports whether the undecided pairs or the other work have decreased.
+func (s workSample) hasProgressSince(earlier workSample) bool {
+	return s.undecidedPairCount < earlier.undecidedPairCount || s.remainingCount-s.undecidedPairCount < earlier.remainingCount-earlier.undecidedPairCount
 }
 
 func (e *Engine) resetStallDetector() { e.stall = stallDetector{ignoredBatchCount: len(e.inFlight)} }
 
 func (e *Engine) sampleWork() workSample {
 	sample := workSample{
-		at:             e.state.GetTime(),
-		remainingCount: e.work.countUnfinished() - float64(len(e.work.recheckLinks)+e.receipts.GetProgress()),
-		batchCount:     e.state.GetBatchCount(),
+		at:                 e.state.GetTime(),
+		remainingCount:     e.work.countUnfinished() - float64(len(e.work.recheckLinks)+e.receipts.GetProgress()),
+		undecidedPairCount: float64(e.work.undecidedPairCount),
+		batchCount:         e.state.GetBatchCount(),
 	}
 	if e.NeedsExclusiveBatches() {
 		sample.batchCount = e.state.GetExclusiveBatchCount()
@@ -51,7 +58,7 @@ func (d *stallDetector) addSample(sample workSample) {
 	if len(d.recent) == 0 {
 		d.decrease = sample
 		d.decrease.batchCount += d.ignoredBatchCount
-	} else if sample.remainingCount < d.recent[len(d.recent)-1].remainingCount && sample.batchCount > d.decrease.batchCount {
+	} else if sample.hasProgressSince(d.recent[len(d.recent)-1]) && sample.batchCount > d.decrease.batchCount {
 		d.decrease = sample
 	}
 	if !slices.ContainsFunc(d.recent, func(earlier workSample) bool { return earlier.remainingCount <= sample.remainingCount }) {

@@ -1,7 +1,6 @@
 package sweep
 
 import (
-	"slices"
 	"time"
 
 	"gossipmap/internal/measurement"
@@ -11,7 +10,7 @@ import (
 )
 
 // A layer holds at most one strict proof of each peer, and a star has no such limit. But
-// stars need a pass of rechecks and then a horizon. journal/rechecked-star-planning.md has
+// stars need a pass of rechecks and then a horizon. journal/timed-planning.md has
 // the measurements behind these constants.
 const (
 	// layersPerDegree is the length of a strict pass without hubs, for each unit of mean degree.
@@ -23,6 +22,12 @@ const (
 	strictLoadLimit = 60.0
 	// recheckStartShare is the share of the stars that may be missing when rechecks start.
 	recheckStartShare = 0.1
+	// lateLoadFactor scales the load limit from then on, because a late star delays the horizon.
+	lateLoadFactor = 2.0
+	// These are values of plan.Proof.Weight. Strict proofs can run during the horizon of the
+	// rechecks, so the stars and the rechecks go first.
+	starProofWeight   = 2.0
+	strictProofWeight = 0.2
 )
 
 // starPolicy decides which second proofs are stars. The zero value allows none.
@@ -59,21 +64,27 @@ func (p *starPolicy) recordResult(batch *measurement.Batch) {
 	}
 }
 
-// allowStars lets each of proofs with an end above loadLimit be part of a star, and
+// allowStars lets each of proofs with an end above the load limit be part of a star, and
 // returns their number.
-func (p *starPolicy) allowStars(proofs []plan.Proof, peerCount int) (starCount int) {
-	if p.loadLimit == 0 {
+func (e *Engine) allowStars(proofs []plan.Proof) (starCount int) {
+	loadLimit := e.stars.loadLimit
+	if loadLimit == 0 {
 		return 0
 	}
-	loads := make([]int, peerCount)
+	if e.phase != phaseStars {
+		loadLimit = int(float64(loadLimit) * lateLoadFactor)
+	}
+	loads := make([]int, e.state.GetPeerCount())
 	for _, proof := range proofs {
 		loads[proof.Source]++
 		loads[proof.Sink]++
 	}
 	for index, proof := range proofs {
-		if max(loads[proof.Source], loads[proof.Sink]) > p.loadLimit {
-			proofs[index] = plan.Proof{Probe: proof.Probe}
+		if max(loads[proof.Source], loads[proof.Sink]) > loadLimit {
+			proofs[index] = plan.Proof{Probe: proof.Probe, Weight: float32(starProofWeight)}
 			starCount++
+		} else {
+			proofs[index].Weight = float32(strictProofWeight)
 		}
 	}
 	return starCount
@@ -85,13 +96,13 @@ func (e *Engine) areRechecksDeferred() bool {
 	if e.stars.loadLimit == 0 {
 		return false
 	}
-	proofs := slices.Grow([]plan.Proof(nil), len(e.work.requests))
+	proofs := make([]plan.Proof, 0, len(e.work.requests))
 	for _, outstanding := range e.work.requests {
 		if e.canTakeRole(outstanding.Source) && e.canTakeRole(outstanding.Sink) {
 			proofs = append(proofs, outstanding.Proof)
 		}
 	}
-	return e.countBatchesWithoutProgress() <= 1 && float64(e.stars.allowStars(proofs, e.state.GetPeerCount())) > recheckStartShare*float64(len(e.work.recheckLinks))
+	return e.countBatchesWithoutProgress() <= 1 && float64(e.allowStars(proofs)) > recheckStartShare*float64(len(e.work.recheckLinks))
 }
 
 func (e *Engine) isAwaitingRechecks(link *infer.History, usable pairs.Set) bool {

@@ -2,6 +2,7 @@ package sweep
 
 import (
 	"math"
+	"time"
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/infer"
@@ -14,6 +15,14 @@ import (
 // waits for the follow-up only on a small network, or if a peer has lost two links and
 // more than one in clusterDegreeRatio.
 const clusterDegreeRatio = 5
+
+const (
+	// usualProofAge is the age of a refreshed first proof at the instant.
+	usualProofAge = 10 * time.Second
+	// firstProofWeight is the plan.Proof.Weight of a first proof. Many of those candidates are
+	// wrong, and hinder discovery until they are refuted.
+	firstProofWeight = 3.0
+)
 
 // linkSurvey collects the work that single links need. It only reads the engine, so
 // surveys of different links may run concurrently.
@@ -73,7 +82,7 @@ func (s *linkSurvey) surveyFirstProof(link *infer.History, status infer.ProofSta
 	}
 	s.countUnfinished(probe)
 	if status = s.predictStatus(link); status < requiredStatus {
-		s.requests = append(s.requests, request{Proof: plan.Proof{Probe: probe}, probeCount: 1, needsExclusiveBatch: status != infer.Unproved})
+		s.requests = append(s.requests, request{Proof: plan.Proof{Probe: probe, Weight: float32(firstProofWeight)}, probeCount: 1, needsExclusiveBatch: status != infer.Unproved})
 	} else if s.isAwaited(probe) {
 		s.expectedCount++
 	}
@@ -111,7 +120,11 @@ func (s *linkSurvey) surveySecondProof(link *infer.History) {
 	}
 	// The reverse direction improves the delay estimate. Also, a probe that met a new
 	// link would meet it again in the same direction.
-	s.requests = append(s.requests, request{Proof: newReversedProof(link, true), probeCount: 1, needsExclusiveBatch: s.record.Settings.ExclusiveChannels})
+	proof := newReversedProof(link, true)
+	if s.refresh.isRequired { // the oldest first proofs go first
+		proof.Weight = float32(math.Pow(max(1, s.state.GetInstant().Sub(link.GetLatestTrialTime()).Seconds())/usualProofAge.Seconds(), 2))
+	}
+	s.requests = append(s.requests, request{Proof: proof, probeCount: 1, needsExclusiveBatch: s.record.Settings.ExclusiveChannels})
 }
 
 func (s *linkSurvey) surveyRefutedPair(refuted *infer.History) (isFinished bool) {

@@ -15,6 +15,9 @@ const (
 	// phase ends. Link churn always leaves some, and it is published as undecided. It
 	// rounds to zero on small networks.
 	leftoverShare = 0.0003
+	// unconfirmedPairWeight discounts an absence that lacks only its horizon. Leaving it over
+	// loses no link, and each link that closes adds one until the last batch.
+	unconfirmedPairWeight = 0.05
 	// lateLinkShare is the share of the links that may be lost for lack of a first proof.
 	lateLinkShare = 2 * leftoverShare
 	// peersPerSurvey is the number of peers whose links one core surveys at a time.
@@ -84,7 +87,7 @@ func (w *work) countUnfinished() float64 {
 
 // countUnconfirmed returns the number of pairs that need only a horizon.
 func (w *work) countUnconfirmed() float64 {
-	return float64(w.unconfirmedPairCount) + float64(w.unconfirmedCount)
+	return unconfirmedPairWeight*float64(w.unconfirmedPairCount) + float64(w.unconfirmedCount)
 }
 
 // pendingLinks holds, under its lower end, each history that is not known to be finished.

@@ -29,9 +29,10 @@ func NewCoverage(sinks, sources Set, levels []uint8) *Coverage {
 }
 
 func splitByLevel(peers Set, levels []uint8, levelCount int) []Set {
-	sets := make([]Set, levelCount)
+	wordCount := countWords(len(levels))
+	sets, words := make([]Set, levelCount), make(Set, levelCount*wordCount)
 	for level := range sets {
-		sets[level] = NewSet(len(levels))
+		sets[level] = words[level*wordCount : (level+1)*wordCount]
 	}
 	for peer := range peers.All() {
 		sets[levels[peer]].Add(peer)

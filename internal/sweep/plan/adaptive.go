@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"math/rand/v2"
 
 	"gossipmap/internal/measurement"
@@ -12,15 +13,24 @@ type adaptivePlanner struct {
 	random  *rand.Rand
 	backlog backlog
 	history hitHistory
+	// sinkShare is the mean share of sinks in the layers of the latest plan. proofCount
+	// and targetCount are the numbers of its requests and targets.
+	sinkShare               float64
+	proofCount, targetCount int
 }
 
 // PlanLayers implements Planner.
 func (a *adaptivePlanner) PlanLayers(request *Request) []measurement.Layer {
-	b := newBatch(request, a.random)
+	b := newBatch(request, a.random, a.predictSinkShare(request))
+	marginScale := 1.0
+	if len(request.Proofs) <= int(lastBatchCount*float64(a.targetCount)) {
+		marginScale = lastMarginScale
+	}
+	b.relays = request.Timing.predictRelays(b.peerCount, marginScale)
 	likelyHit := a.history.predictHits(b)
 	a.backlog.loadPairs(b, likelyHit)
 	prices := newDemand(b, a.backlog.countPairs())
-	return b.fillLayers(func() measurement.Layer {
+	layers := b.fillLayers(func() measurement.Layer {
 		order := newOrdering(b, &a.backlog, prices)
 		order.chooseSinks()
 		layer := order.buildLayer()
@@ -28,4 +38,30 @@ func (a *adaptivePlanner) PlanLayers(request *Request) []measurement.Layer {
 		a.backlog.removeLayer(&layer, likelyHit)
 		return layer
 	})
+	a.sinkShare, a.proofCount, a.targetCount = 0, len(request.Proofs), 0
+	for _, layer := range layers {
+		a.targetCount += len(layer.Targets)
+		a.sinkShare += float64(len(layer.Sinks)) / float64(len(layers)*b.usable.Count())
+	}
+	return layers
+}
+
+// predictSinkShare estimates the share of the peers that a layer can use as sinks.
+func (a *adaptivePlanner) predictSinkShare(request *Request) float64 {
+	peerCount := max(1, request.Table.GetPeerCount()-request.Blocked.Count())
+	meanDegree := 2 * float64(request.Table.GetCandidateCount()) / float64(peerCount)
+	switch {
+	case len(request.Proofs) > a.proofCount+2*peerCount: // a proof pass starts
+		return timedSinkFactor * estimateIndependentShare(meanDegree)
+	case a.sinkShare == 0:
+		return estimateIndependentShare(meanDegree)
+	default:
+		return sinkShareGrowth * a.sinkShare
+	}
+}
+
+// estimateIndependentShare returns the share of the peers of a random graph in an independent
+// set that greedy choice finds.
+func estimateIndependentShare(meanDegree float64) float64 {
+	return math.Log(meanDegree+2) / (meanDegree + 2)
 }

@@ -96,14 +96,23 @@ func (r *backlogRow) samplePairs(b *batch, peer peerIndex, tested []pairs.Set, f
 // dropIdleSources turns into blockers the sources of layer that serve no target and
 // test no backlog pair. They could only hit a sink through an unknown link.
 func (l *backlog) dropIdleSources(layer *measurement.Layer) {
-	tested, targetSources := predictCoverage(len(l.rows), layer), pairs.NewSet(len(l.rows))
+	isNeeded := make([]bool, len(l.rows))
 	for _, target := range layer.Targets {
-		targetSources.Add(target.Source)
+		isNeeded[target.Source] = true
+	}
+	if len(layer.Targets) < len(layer.Sinks) {
+		tested := predictCoverage(len(l.rows), layer)
+		splitRange(len(layer.Sources), func(first, end int) {
+			for _, source := range layer.Sources[first:end] {
+				row := &l.rows[source]
+				isSampled := row.scale > 1
+				isNeeded[source] = isNeeded[source] || isSampled || row.countPairs(tested.GetPartners(source)) > 0
+			}
+		})
 	}
 	keptCount := 0
 	for index, source := range layer.Sources {
-		row := &l.rows[source]
-		if isSampled := row.scale > 1; isSampled || targetSources.Contains(source) || row.countPairs(tested.GetPartners(source)) > 0 {
+		if isNeeded[source] {
 			layer.Sources[keptCount], layer.SourceLevels[keptCount] = source, layer.SourceLevels[index]
 			keptCount++
 		}
@@ -113,6 +122,9 @@ func (l *backlog) dropIdleSources(layer *measurement.Layer) {
 
 // removeLayer removes the pairs that layer decides if the sinks in likelyHit are hit.
 func (l *backlog) removeLayer(layer *measurement.Layer, likelyHit pairs.Set) {
+	if len(layer.Targets) == len(layer.Sinks) {
+		return
+	}
 	decided := predictCoverage(len(l.rows), layer, likelyHit)
 	splitRange(len(l.rows), func(first, end int) {
 		for peer := first; peer < end; peer++ {

@@ -25,7 +25,7 @@ type singleSinkPlanner struct {
 
 // PlanLayers implements Planner.
 func (p *singleSinkPlanner) PlanLayers(request *Request) []measurement.Layer {
-	b := newBatch(request, p.random)
+	b := newBatch(request, p.random, 0)
 	p.backlog.loadPairs(b, nil)
 	proofs := b.Proofs
 	return b.fillLayers(func() measurement.Layer {
@@ -66,7 +66,7 @@ type randomGroupPlanner struct {
 
 // PlanLayers implements Planner.
 func (p *randomGroupPlanner) PlanLayers(request *Request) []measurement.Layer {
-	b := newBatch(request, p.prover.random)
+	b := newBatch(request, p.prover.random, p.sinkShare)
 	peers := slices.Collect(b.usable.All())
 	pairCount := float64(len(peers)) * float64(len(peers)-1) / 2
 	// Random layers would never decide the last pairs, so they stop at the recall target.

@@ -28,13 +28,12 @@ type batch struct {
 	layers []measurement.Layer
 }
 
-func newBatch(request *Request, random *rand.Rand) *batch {
+func newBatch(request *Request, random *rand.Rand, sinkShare float64) *batch {
 	peerCount := request.Table.GetPeerCount()
 	b := &batch{Request: request, random: random, peerCount: peerCount, usable: pairs.NewFullSet(peerCount), sinkRoles: make([]int, peerCount)}
 	b.usable.Subtract(request.Blocked)
-	b.chooseShape()
+	b.assignSinkRoles(sinkShare)
 	b.buildGraph()
-	b.relays = request.Timing.predictRelays(peerCount)
 	return b
 }
 
@@ -54,7 +53,7 @@ func (b *batch) countFreeLayers() int { return b.layerCount - len(b.layers) }
 
 // getSinkQuota returns the next layer's equal share of the remaining sink roles.
 func (b *batch) getSinkQuota() int {
-	return max(1, b.freeRoleCount/b.countFreeLayers())
+	return max(1, b.freeRoleCount/max(1, b.countFreeLayers()))
 }
 
 // fillLayers calls planLayer until the batch is full or a layer has no sink.

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -45,11 +46,10 @@ type endDemand struct {
 
 // newDemand prices b's requests against a backlog of pairCount pairs.
 func newDemand(b *batch, pairCount float64) *demand {
-	peerCount := float64(max(1, b.peerCount))
+	peerCount := float64(max(1, b.usable.Count()))
 	meanDegree := float64(len(b.neighbors)) / peerCount
-	// On a random graph of degree d, greedy choice finds independent sinks in a share
-	// of about ln(d)/d of the peers, and their layer tests about 2.5/(d+2) of the pairs.
-	sinkShare := min(math.Log(meanDegree+2)/(meanDegree+2), float64(b.Shape.SinkRoleLimit)/float64(b.Shape.LayerCount))
+	// On a random graph of degree d, a layer tests about 2.5/(d+2) of the pairs.
+	sinkShare := min(estimateIndependentShare(meanDegree), float64(b.getSinkQuota())/peerCount)
 	sinkCount := max(1, peerCount*sinkShare)
 	d := &demand{ends: make([]endDemand, b.peerCount), testedShare: min(2.5/(meanDegree+2), 2*sinkShare)}
 	proofs := slices.DeleteFunc(slices.Clone(b.Proofs), func(proof Proof) bool { return !b.isUsable(proof.Probe) })
@@ -119,6 +119,7 @@ func (d *demand) listOptions(b *batch, proofs []Proof) {
 		if proof.Strict {
 			value += source.bottleneckPrice + sink.bottleneckPrice
 		}
+		value *= cmp.Or(proof.Weight, 1)
 		d.options[proof.Sink] = append(d.options[proof.Sink], option{source: proof.Source, value: value, strict: proof.Strict})
 		if proof.Direction == DirectionPreferred {
 			value *= float32(reversedProofShare)

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,12 +27,23 @@ func checkShape(request *Request, layers []measurement.Layer) error {
 			return errors.New("a blocked peer has a role")
 		}
 		for _, sink := range layer.Sinks {
-			if sinkRoleCounts[sink]++; sinkRoleCounts[sink] > request.Shape.SinkRoleLimit {
+			if sinkRoleCounts[sink]++; sinkRoleCounts[sink] > getSinkRoleLimit(request, sink, len(layers)) {
 				return fmt.Errorf("peer %d has %d sink roles", sink, sinkRoleCounts[sink])
 			}
 		}
 	}
 	return nil
+}
+
+func getSinkRoleLimit(request *Request, peer peerIndex, layerCount int) int {
+	switch {
+	case slices.Contains(request.NonSinks, peer), request.SinkRoleLimits != nil && int(peer) >= len(request.SinkRoleLimits):
+		return 0
+	case request.SinkRoleLimits == nil:
+		return request.Shape.SinkRoleLimit
+	default:
+		return min(int(request.SinkRoleLimits[peer])+request.Shape.LayerCount-layerCount, cmp.Or(request.SinkRoleCap, layerCount))
+	}
 }
 
 // checkTargets returns an error unless each target serves a different request, and the

@@ -25,7 +25,7 @@ type model struct {
 func newModel(truth *pairs.Table, shape measurement.Shape, seed uint64) *model {
 	return &model{
 		truth:   truth,
-		request: Request{Table: pairs.NewTable(truth.GetPeerCount()), Shape: shape, Discover: true},
+		request: Request{Table: pairs.NewTable(truth.GetPeerCount()), Constraints: measurement.Constraints{Shape: shape}, Discover: true},
 		proved:  make(map[measurement.Probe]bool),
 		random:  rand.New(rand.NewPCG(seed, 1)),
 	}

@@ -43,7 +43,7 @@ func newOrdering(b *batch, pending *backlog, prices *demand) *ordering {
 		backlog:          pending,
 		demand:           prices,
 		pairPrice:        float32(1 / max(1, pending.countPairs()*prices.testedShare)),
-		hubDegree:        2 * len(b.neighbors) / max(1, b.peerCount),
+		hubDegree:        2 * len(b.neighbors) / max(1, b.usable.Count()),
 		pairCounts:       make([]float32, b.peerCount),
 		sourcePairCounts: make([]float32, b.peerCount),
 		weights:          make([]float32, b.peerCount),
@@ -137,12 +137,8 @@ func (o *ordering) scoreSink(peer peerIndex) scoredSink {
 			continue
 		}
 		closedWeight, closedCount = closedWeight+o.sumWeights(neighbors[closedCount:served.rivalCount]), served.rivalCount
-		cost := closedWeight
-		if !served.strict {
-			cost = max(0, cost-float32(starDiscount)*o.weights[served.source])
-		}
-		if score := (served.value - loss) / (o.roleCost + cost); score > best.score && o.canJoinStar(peer, served.source) {
-			best = scoredSink{peer, int32(index), cost, score}
+		if score := (served.value - loss) / (o.roleCost + closedWeight); score > best.score && o.canJoinStar(peer, served.source) {
+			best = scoredSink{peer, int32(index), closedWeight, score}
 		}
 	}
 	if gain := o.getDiscoveryValue(peer, o.pairCounts[peer]) - loss; gain > 0 && o.canDiscover(peer) {

@@ -11,7 +11,7 @@ const (
 	// between two rankings.
 	roundShare = 0.2
 	// sinkRolePrice is the cost of using a sink role, in mean peer weights.
-	sinkRolePrice = 2.0
+	sinkRolePrice = 0.7
 	// tieBreakShare is the relative size of the random term in a sink's score.
 	tieBreakShare = 0.02
 	// hubSaturation scales the chance that a hub, as a sink, is hit and decides nothing.
@@ -22,17 +22,24 @@ const (
 	reversedProofShare = 0.7
 	// A peer whose strict proofs need a share x of the remaining layers adds
 	// bottleneckPrice * x^bottleneckExponent to the value of each.
-	bottleneckPrice    = 0.1
+	bottleneckPrice    = 0.02
 	bottleneckExponent = 3.0
-	// layerShare is the share of a batch's capacity that layers take. Sink roles get the rest.
-	layerShare = 0.8
+	// Layers take between these shares of a batch's capacity. Sink roles get the rest.
+	minLayerShare = 0.55
+	maxLayerShare = 0.8
+	// A batch has sink roles for sinkShareGrowth times the sinks in a layer of the batch before
+	// it. The first batch of a proof pass has them for timedSinkFactor times an independent set.
+	sinkShareGrowth = 1.8
+	timedSinkFactor = 2.0
 	// A proof's value is scaled by the share of its sink's neighbors that are rivals, to the
 	// power of rivalExponent. Without that, the slowest links would all be left to the end.
-	rivalExponent = 0.7
+	rivalExponent = 0.4
 	// A predicted relay time has a margin of minMargin milliseconds plus marginFactor times
 	// its mean error, on each side.
-	marginFactor = 1.5
+	marginFactor = 2.2
 	minMargin    = 1.0
-	// starDiscount is the share of its source's weight that a star target is not charged.
-	starDiscount = 0.0
+	// In the last lastBatchCount batches of a pass, a failed probe delays its end. Their
+	// margins are lastMarginScale times as wide.
+	lastBatchCount  = 2.0
+	lastMarginScale = 1.7
 )

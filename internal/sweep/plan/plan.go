@@ -12,6 +12,8 @@ import (
 type Proof struct {
 	// Probe is the link in its preferred direction.
 	measurement.Probe
+	// Weight, unless 0, scales the value of the request.
+	Weight float32
 	// Strict requires that the marker can reach no other sink over a known link.
 	// Otherwise the probe may be part of a star.
 	Strict bool
@@ -32,11 +34,10 @@ const (
 // Table must not shrink between the requests to one planner.
 type Request struct {
 	Table *pairs.Table
-	// Shape, SinkRoleLimits and NonSinks are those of measurement.Constraints. A peer
-	// beyond the end of SinkRoleLimits is no sink.
-	Shape          measurement.Shape
-	SinkRoleLimits []uint8
-	NonSinks       []measurement.PeerIndex
+	// Constraints limits the layers and sink roles. A peer beyond the end of SinkRoleLimits is no sink.
+	measurement.Constraints
+	// Budget is the sweep's limit of marked messages, or 0 if it is unknown.
+	Budget int
 	// Blocked holds the peers that must be blockers in every layer. It may be nil.
 	Blocked pairs.Set
 	// InFlight holds the plans whose results are not yet in Table, oldest first.

@@ -49,7 +49,7 @@ func newProofRequest(table *pairs.Table, strict bool) *Request {
 			table.SetState(a, b, pairs.Absent)
 		}
 	}
-	request := &Request{Table: table, Shape: getDefaultShape(), Discover: true}
+	request := &Request{Table: table, Constraints: measurement.Constraints{Shape: getDefaultShape()}, Discover: true}
 	for _, link := range listLinks(table) {
 		request.Proofs = append(request.Proofs, Proof{Probe: link, Strict: strict})
 	}
@@ -112,6 +112,19 @@ func TestLayersKeepTheShapeAndCrossOnlyTargets(t *testing.T) {
 		})
 		require.Equal(t, hasProof || request.Discover && request.Table.CountUndecidedPairs(request.Blocked) > 0, len(layers) > 0)
 		require.Equal(t, layers, createPlanner(t, "", seed).PlanLayers(request), "plans with equal seeds")
+	})
+}
+
+func TestLayersKeepTheSinkRoleLimitOfEachPeer(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const peerCount = 60
+		request := generateRequest(peerCount, 8, rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)))
+		request.Shape, request.IsExclusive = drawShape(t), rapid.Bool().Draw(t, "exclusive")
+		request.Budget = 1 + request.Shape.LayerCount + request.Shape.SinkRoleLimit + rapid.IntRange(0, 2).Draw(t, "common backlog")
+		request.SinkRoleLimits = rapid.SliceOfN(rapid.Uint8Max(uint8(request.Shape.SinkRoleLimit)), peerCount-2, peerCount).Draw(t, "limits")
+		request.SinkRoleCap, request.NonSinks = rapid.IntRange(0, 2).Draw(t, "cap"), []peerIndex{0, 1, 2, peerCount}
+		name := rapid.SampledFrom([]string{NameAdaptive, NameSingleSink, NameRandomGroups}).Draw(t, "planner")
+		require.NoError(t, checkShape(request, createPlanner(t, name, 1).PlanLayers(request)))
 	})
 }
 
@@ -188,7 +201,7 @@ func TestNewPeerIsDecidedDuringAProofPass(t *testing.T) {
 }
 
 func TestPlanInFlightIsNotRepeatedUnlessItsSinkWasHit(t *testing.T) {
-	request := &Request{Table: pairs.NewTable(3), Shape: getDefaultShape(), Discover: true}
+	request := &Request{Table: pairs.NewTable(3), Constraints: measurement.Constraints{Shape: getDefaultShape()}, Discover: true}
 	request.Table.SetState(1, 2, pairs.Absent)
 	request.InFlight = []measurement.Plan{{Layers: []measurement.Layer{{Sources: []peerIndex{1, 2}, Sinks: []peerIndex{0}}}}, {}}
 	require.Empty(t, createPlanner(t, "", 1).PlanLayers(request))

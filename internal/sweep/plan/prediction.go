@@ -2,6 +2,7 @@ package plan
 
 import (
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/parallel"
 	"gossipmap/internal/sweep/pairs"
 )
 
@@ -50,16 +51,20 @@ func (b *batch) findHitSinks(index int) pairs.Set {
 
 // predictInFlight returns the pairs that each layer in flight is expected to decide.
 func (b *batch) predictInFlight(likelyHit pairs.Set) []*pairs.Coverage {
-	var coverages []*pairs.Coverage
+	var predictions []func() *pairs.Coverage
 	for index, plan := range b.InFlight {
 		hitSinks := []pairs.Set{b.findHitSinks(index)}
 		if index == len(b.InFlight)-1 {
 			hitSinks = append(hitSinks, likelyHit)
 		}
 		for _, layer := range plan.Layers {
-			coverages = append(coverages, predictCoverage(b.peerCount, &layer, hitSinks...))
+			if len(layer.Targets) < len(layer.Sinks) {
+				predictions = append(predictions, func() *pairs.Coverage { return predictCoverage(b.peerCount, &layer, hitSinks...) })
+			}
 		}
 	}
+	coverages := make([]*pairs.Coverage, len(predictions))
+	parallel.ProcessIndexes(len(coverages), func(index int) { coverages[index] = predictions[index]() })
 	return coverages
 }
 

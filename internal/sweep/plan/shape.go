@@ -1,22 +1,45 @@
 package plan
 
-import "slices"
+// With Constraints.SinkRoleLimits, a batch's layers and a peer's sink roles share the capacity
+// of one flood window. A role counts until its replacement can no longer occur.
+const (
+	// ownRoleBatchCount is the usual number of batches for which a role counts.
+	ownRoleBatchCount = 2
+	// copiedRoleBatchCount replaces it if unstaged peers copy roles, because their hits are not seen.
+	copiedRoleBatchCount = 3
+)
 
-// chooseShape sets layerCount, sinkRoles and freeRoleCount. With SinkRoleLimits, layers and
-// a peer's sink roles share one capacity, in which a role also counts for the next batch.
-func (b *batch) chooseShape() {
-	b.layerCount = b.Shape.LayerCount
-	sustainedRoleCount := float64(b.Shape.SinkRoleLimit)
-	if len(b.SinkRoleLimits) > 0 {
-		capacity := b.Shape.LayerCount + int(slices.Max(b.SinkRoleLimits))
-		b.layerCount = min(b.layerCount, max(1, int(float64(capacity)*layerShare)))
-		sustainedRoleCount = float64(capacity-b.layerCount) / 2
+// chooseShape returns the number of layers, and the mean number of sink roles of a peer that
+// the following batches can sustain. sinkShare is the share of the peers that a layer can use
+// as sinks.
+func (r *Request) chooseShape(sinkShare float64) (layerCount int, meanRoleCount float64, maxRoleCount int) {
+	freeCapacity := r.Shape.LayerCount + r.Shape.SinkRoleLimit
+	capacity := float64(max(r.Budget-1, freeCapacity))
+	switch {
+	case r.SinkRoleLimits == nil:
+		return r.Shape.LayerCount, float64(r.Shape.SinkRoleLimit), r.Shape.SinkRoleLimit
+	case !r.IsExclusive || float64(freeCapacity) < capacity: // the busiest peer's roles count for all
+		roleCount := min(freeCapacity/2, max(1, int(capacity*sinkShare/(1+copiedRoleBatchCount*sinkShare))))
+		return min(r.Shape.LayerCount, freeCapacity-roleCount), float64(roleCount), roleCount
+	default:
+		share := min(maxLayerShare, max(minLayerShare, 1/(1+ownRoleBatchCount*sinkShare)))
+		layerCount = max(1, min(2*r.Shape.LayerCount, int(min(capacity-1, capacity*share+0.5))))
+		meanRoleCount = (capacity - float64(layerCount)) / ownRoleBatchCount
+		return layerCount, meanRoleCount, int(meanRoleCount) + 1
+	}
+}
+
+// assignSinkRoles sets layerCount, sinkRoles and freeRoleCount.
+func (b *batch) assignSinkRoles(sinkShare float64) {
+	layerCount, meanRoleCount, maxRoleCount := b.chooseShape(sinkShare)
+	if b.layerCount = min(layerCount, b.Shape.LayerCount); b.SinkRoleCap > 0 {
+		maxRoleCount = min(maxRoleCount, b.SinkRoleCap)
 	}
 	for peer := range b.usable.All() {
 		if b.SinkRoleLimits == nil {
-			b.sinkRoles[peer] = b.Shape.SinkRoleLimit
+			b.sinkRoles[peer] = maxRoleCount
 		} else if int(peer) < len(b.SinkRoleLimits) {
-			b.sinkRoles[peer] = int(b.SinkRoleLimits[peer]) + b.Shape.LayerCount - b.layerCount
+			b.sinkRoles[peer] = min(maxRoleCount, int(b.SinkRoleLimits[peer])+b.Shape.LayerCount-layerCount)
 		}
 	}
 	for _, peer := range b.NonSinks {
@@ -27,5 +50,5 @@ func (b *batch) chooseShape() {
 	for _, count := range b.sinkRoles {
 		b.freeRoleCount += count
 	}
-	b.freeRoleCount = min(b.freeRoleCount, int(sustainedRoleCount*float64(b.usable.Count())))
+	b.freeRoleCount = min(b.freeRoleCount, int(meanRoleCount*float64(b.usable.Count())))
 }

@@ -1,0 +1,118 @@
+package sweep_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/sweeptest"
+	"gossipmap/snapshot"
+)
+
+func startRunWithSettings(t *testing.T, network *sweeptest.Network, changeSettings func(*measurement.Settings)) *sweeptest.Run {
+	t.Helper()
+	record := sweeptest.NewCalibratedRecord()
+	changeSettings(&record.Settings)
+	run, err := sweeptest.NewRun(network, record, nil, 1)
+	require.NoError(t, err)
+	return run
+}
+
+func keepSettings(*measurement.Settings) {}
+
+func countRecheckedStars(result *snapshot.Snapshot) (count int) {
+	for _, link := range result.Links {
+		if link.Evidence[1].Kind != snapshot.ProofStrict {
+			count++
+		}
+	}
+	return count
+}
+
+func getMeanFirstProofAge(result *snapshot.Snapshot) (age time.Duration) {
+	for _, link := range result.Links {
+		age += result.Window.Instant.Time().Sub(link.Evidence[0].ObservedAt.Time()) / time.Duration(len(result.Links))
+	}
+	return age
+}
+
+func TestStarsAreUsedOnlyForHubs(t *testing.T) {
+	t.Parallel()
+	network := sweeptest.NewRandomNetwork(400, 800, 1)
+	assert.Zero(t, countRecheckedStars(finishRun(t, startRunWithSettings(t, network, keepSettings))))
+
+	network.AddPeer(sweeptest.Peer{Region: "region-0"}, 20*time.Millisecond, rand.New(rand.NewPCG(1, 1)).Perm(400)[:350]...)
+	run, strictRun := startRunWithSettings(t, network, keepSettings), startRunWithSettings(t, network, func(s *measurement.Settings) { s.StrictProofs = true })
+	result, strictResult := finishRun(t, run), finishRun(t, strictRun)
+	assert.InDelta(t, 1, checkMap(t, network, result), 0)
+	assert.InDelta(t, 1, checkMap(t, network, strictResult), 0)
+	assert.Greater(t, countRecheckedStars(result), 200)
+	assert.Zero(t, countRecheckedStars(strictResult))
+	assert.Less(t, run.Elapsed, strictRun.Elapsed-30*time.Second)
+}
+
+func TestIdleTimeRefreshesTheFirstProofs(t *testing.T) {
+	t.Parallel()
+	result := finishRun(t, startRunWithSettings(t, sweeptest.NewRandomNetwork(40, 80, 1), keepSettings))
+	assert.Greater(t, result.Window.Instant.Time().Sub(result.Window.Start.Time()), 55*time.Second)
+	assert.Less(t, getMeanFirstProofAge(result), 15*time.Second)
+}
+
+func TestHighChurnDelaysTheInstantForARefresh(t *testing.T) {
+	t.Parallel()
+	raiseLimit := func(s *measurement.Settings) { s.MaxFalseLinks = 1000 }
+	network := sweeptest.NewRandomNetwork(80, 700, 1)
+	staticAge := getMeanFirstProofAge(finishRun(t, startRunWithSettings(t, network, raiseLimit)))
+	for index := range 40 { // the ring comes first, so these links have no common end
+		network.Links[2*index].Closed = sweeptest.Interval{Start: time.Duration(20+index) * time.Second, End: sweeptest.Forever}
+	}
+	assert.Less(t, getMeanFirstProofAge(finishRun(t, startRunWithSettings(t, network, raiseLimit))), staticAge*2/3)
+}
+
+func TestSweepEndsIfAnAbsenceIsAlwaysRetracted(t *testing.T) {
+	t.Parallel()
+	network := sweeptest.NewRandomNetwork(20, 50, 1)
+	network.Links[0].Delay = 8 * time.Second
+	run := startRunWithSettings(t, network, keepSettings)
+	assert.Equal(t, [][2]string{{"0", "1"}}, finishRun(t, run).UndecidedPairs)
+	assert.Less(t, run.Elapsed, 5*time.Minute)
+}
+
+func TestPrematureInstantIsRepeated(t *testing.T) {
+	t.Parallel()
+	network := sweeptest.NewRandomNetwork(60, 240, 1)
+	run := startRunWithSettings(t, network, keepSettings)
+	run.AdvanceUntil(10 * time.Second)
+	run.Events = append(run.Events, measurement.Event{Instant: new(sweeptest.NewCalibratedRecord().StartedAt.Add(run.Elapsed))})
+	require.NoError(t, run.ReplaceEngine())
+	assert.InDelta(t, 1, checkMap(t, network, finishRun(t, run)), 0)
+}
+
+func TestNoisyTimingIsMeasuredAgainWithinTheTimeout(t *testing.T) {
+	t.Parallel()
+	run, random := startRunWithSettings(t, sweeptest.NewRandomNetwork(400, 1200, 1), keepSettings), rand.New(rand.NewPCG(1, 1))
+	finishRun(t, run)
+	quietDuration, quietEventCount := run.Elapsed, len(run.Events)
+	for _, event := range run.Events {
+		if event.Result == nil {
+			continue
+		}
+		for _, observation := range event.Result.Observations {
+			for index := range observation.Hits {
+				observation.Hits[index].At += measurement.Microseconds(random.IntN(60_000))
+			}
+		}
+	}
+	require.NoError(t, run.ReplaceEngine())
+	finishRun(t, run)
+
+	assert.True(t, slices.ContainsFunc(run.Events[quietEventCount:], func(event measurement.Event) bool {
+		return len(event.Result.Batch.Layers[0].Targets) > 10
+	}))
+	assert.Less(t, run.Elapsed, quietDuration+36*time.Second)
+}
