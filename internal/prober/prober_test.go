@@ -104,7 +104,7 @@ func (s *script) answerLatest(held ...bool) {
 }
 
 func (s *script) hasReported(kind control.UpdateKind) bool {
-	s.advanceTime(timing.ProberTick)
+	s.advanceTime(timing.UpdateInterval)
 	return slices.ContainsFunc(s.leader.reports, func(report *control.Report) bool {
 		return report.Heartbeat != nil && slices.ContainsFunc(report.Heartbeat.Updates, func(update *control.Update) bool { return update.Kind == kind })
 	})

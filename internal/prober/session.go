@@ -19,7 +19,7 @@ type session struct {
 	// sender is nil while there is no leader.
 	sender                           control.Sender
 	commandSentAt, commandReceivedAt time.Duration
-	nextHeartbeatAt                  time.Duration
+	heartbeatAt                      time.Duration
 	reportedUsable                   *bitset.BitSet
 	reportedDialErrors               map[string]int
 }
@@ -87,7 +87,7 @@ func (p *Prober) openSession(sender control.Sender) {
 
 func (p *Prober) sendHeartbeat(now time.Duration) {
 	s := &p.session
-	if s.sender == nil || (now < s.nextHeartbeatAt && !p.updates.hasUnsent()) {
+	if age := now - s.heartbeatAt; s.sender == nil || age < timing.UpdateInterval || age < timing.HeartbeatInterval && !p.updates.hasUnsent() {
 		return
 	}
 	if now-s.commandReceivedAt > timing.LeaderTimeout {
@@ -108,6 +108,6 @@ func (p *Prober) sendHeartbeat(now time.Duration) {
 	if p.anomalies != (control.Anomalies{}) {
 		heartbeat.Anomalies, p.anomalies = new(p.anomalies), control.Anomalies{}
 	}
-	s.nextHeartbeatAt = now + timing.HeartbeatInterval
+	s.heartbeatAt = now
 	s.sender.Send(&control.Report{Heartbeat: heartbeat})
 }

@@ -18,7 +18,9 @@ type updateLog struct {
 
 // addEvent merges an event into the unsent update of the same kind, batch and grant, and returns that update.
 func (l *updateLog) addEvent(kind control.UpdateKind, batch measurement.BatchID, grant control.GrantID, at time.Duration, peers ...measurement.PeerIndex) *control.Update {
-	index := slices.IndexFunc(l.unsent, func(u *control.Update) bool { return u.Kind == kind && u.Batch == batch && u.Grant == grant })
+	index := slices.IndexFunc(l.unsent, func(u *control.Update) bool {
+		return u.Kind == kind && u.Batch == batch && u.Grant == grant && (at-u.FirstAt).Abs() < timing.ProberTick
+	})
 	if index < 0 {
 		index = len(l.unsent)
 		l.unsent = append(l.unsent, &control.Update{Kind: kind, Batch: batch, Grant: grant, FirstAt: at})

@@ -15,8 +15,9 @@ const MaxClockDriftInverse = 1000
 const (
 	// LeaderTick is the period of the leader's event loop.
 	LeaderTick = 10 * time.Millisecond
-	// ProberTick bounds the delay of a prober's update.
-	ProberTick = 20 * time.Millisecond
+	// ProberTick bounds the delay of a scheduled write, and UpdateInterval that of a prober's update.
+	UpdateInterval = 50 * time.Millisecond
+	ProberTick     = 20 * time.Millisecond
 	// MaintenanceInterval is how often a prober runs the timers of its connections.
 	MaintenanceInterval = 100 * time.Millisecond
 	// HeartbeatInterval and CommandInterval are the longest silences of a prober and a leader.

@@ -47,7 +47,7 @@ func TestProberReusesOnlyItsOwnCredits(t *testing.T) {
 }
 
 func newGuard(releases ...*Release) *Guard {
-	return &Guard{Limit: 10, Spacing: time.Second, HitReserve: 3 * time.Second, Releases: releases}
+	return &Guard{Limit: 10, Spacing: time.Second, HitReserve: 3 * time.Second, MeasuredReserve: 3 * time.Second, Releases: releases}
 }
 
 func TestGuardSpacesBurstsFromTheLastEcho(t *testing.T) {
@@ -71,6 +71,15 @@ func TestGuardCountsReplacementsUntilTheyAreSeenOrSettled(t *testing.T) {
 	require.False(t, guard.CanRelease(&Load{8, []uint8{2}, 0}, getTime(60)))
 }
 
+func TestGuardCountsOneBatchBeyondTheMeasuredTail(t *testing.T) {
+	guard := newGuard()
+	guard.HitReserve = 10 * time.Second
+	for index, count := range []int{1, 3, 2, 1} {
+		guard.Releases = append(guard.Releases, &Release{Load: Load{UnlistedReplacements: count}, LastEchoAt: getTime(float64(2 * index)), HasSpread: true})
+	}
+	require.Equal(t, Backlog{3 + 1}, guard.CountBacklog(0, getTime(9)))
+}
+
 func TestGuardSpacesLateInjectionsOfDifferentReleases(t *testing.T) {
 	first, second := &Release{LastEchoAt: getTime(0)}, &Release{LastEchoAt: getTime(2)}
 	guard := newGuard(first, second)
@@ -85,7 +94,10 @@ func TestGuardSpacesLateInjectionsOfDifferentReleases(t *testing.T) {
 func TestReserveFollowsTheMeasuredTail(t *testing.T) {
 	var tail Tail
 	settings := &measurement.Settings{AbsenceHorizon: 10 * time.Second, MaxLinkDelay: 3 * time.Second}
-	getReserve := func(seconds float64) time.Duration { return tail.GetReserve(settings, 100, getTime(seconds)) }
+	getReserve := func(seconds float64) time.Duration {
+		reserve, _ := tail.GetReserve(settings, 100, getTime(seconds))
+		return reserve
+	}
 	require.Equal(t, settings.AbsenceHorizon, getReserve(0))
 	tail.AgedBatchCount = 1
 	require.Equal(t, settings.MaxLinkDelay, getReserve(0))

@@ -41,7 +41,9 @@ type Guard struct {
 	// Spacing separates two events that must not share a flood window.
 	Spacing time.Duration
 	// HitReserve is how long after the last echo of a release a marker can still arrive.
-	HitReserve time.Duration
+	// Beyond MeasuredReserve no such marker has been seen, and each peer gets those of one batch in a
+	// window: a link delivers one burst in it.
+	HitReserve, MeasuredReserve time.Duration
 	// Releases is in release order. The owner removes those that have settled.
 	Releases []*Release
 }
@@ -63,19 +65,31 @@ func (b Backlog) AddLoad(load *Load) {
 
 // CountBacklog returns the replacements that can share a flood window with a burst at startAt or later.
 func (g *Guard) CountBacklog(peerCount int, startAt time.Time) Backlog {
-	backlog, windowStart := make(Backlog, peerCount+1), startAt.Add(-g.Spacing)
+	backlog, late, buffer := make(Backlog, peerCount+1), make(Backlog, peerCount+1), make(Backlog, peerCount+1)
+	windowStart := startAt.Add(-g.Spacing)
 	for _, release := range g.Releases {
-		if g.IsSettled(release, startAt) {
-			continue
-		}
-		backlog.AddLoad(&release.Load)
-		for _, hit := range release.Hits {
-			if hit.At.Before(windowStart) {
-				backlog[hit.Peer]--
+		if !release.HasSpread || windowStart.Sub(release.LastEchoAt) <= g.MeasuredReserve {
+			backlog.addRelease(release, windowStart)
+		} else if !g.IsSettled(release, startAt) {
+			buffer.addRelease(release, windowStart)
+			for peer, count := range buffer {
+				late[peer], buffer[peer] = max(late[peer], count), 0
 			}
 		}
 	}
+	for peer, count := range late {
+		backlog[peer] += count
+	}
 	return backlog
+}
+
+func (b Backlog) addRelease(release *Release, windowStart time.Time) {
+	b.AddLoad(&release.Load)
+	for _, hit := range release.Hits {
+		if hit.At.Before(windowStart) {
+			b[hit.Peer]--
+		}
+	}
 }
 
 // GetBurstTime returns the earliest start of the next burst, or false while a release is spreading.

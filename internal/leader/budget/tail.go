@@ -49,15 +49,15 @@ func (t *Tail) GetLateness(now time.Time) time.Duration {
 	return t.Outlier
 }
 
-// GetReserve returns Guard.HitReserve. A slow link shows only at a sink that no faster marker
+// GetReserve returns Guard.HitReserve and MeasuredReserve. A slow link shows only at a sink that no faster marker
 // hits, so the measurement replaces the operator's assumption after enough such roles.
-func (t *Tail) GetReserve(settings *measurement.Settings, peerCount int, now time.Time) time.Duration {
-	reserve := max(timing.MinHitReserve, t.GetLateness(now)*3/2)
+func (t *Tail) GetReserve(settings *measurement.Settings, peerCount int, now time.Time) (reserve, measured time.Duration) {
+	measured = min(max(timing.MinHitReserve, t.GetLateness(now)*3/2), 2*settings.AbsenceHorizon)
 	switch {
 	case t.AgedBatchCount == 0:
-		reserve = max(reserve, settings.AbsenceHorizon)
+		reserve = settings.AbsenceHorizon
 	case t.AgedRoleCount < min(peerCount, sufficientRoleCount):
-		reserve = max(reserve, settings.MaxLinkDelay)
+		reserve = settings.MaxLinkDelay
 	}
-	return min(reserve, 2*settings.AbsenceHorizon)
+	return max(reserve, measured), measured
 }

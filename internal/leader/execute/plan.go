@@ -56,7 +56,7 @@ func (e *Executor) GetPlanRequest(needsExclusive bool, now time.Time) *PlanReque
 		return nil
 	}
 	queue := e.listUnreleased()
-	if len(queue) >= maxQueueLength || !e.placement.IsStable(now) || now.Before(e.nextShapeAt) || now.Before(e.quietUntil) {
+	if len(queue) >= maxQueueLength || !e.placement.IsStable(now) || now.Before(e.nextShapeAt) || e.quietUntil.Sub(now) > timing.CreditReturn {
 		return nil
 	}
 	leadTime := e.policy.PlanningTime + timing.StagingTime

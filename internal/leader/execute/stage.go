@@ -95,7 +95,8 @@ func (s stager) stagePeers(b *batch, now time.Time) bool {
 
 func (s stager) stagePeer(b *batch, group, farGroup *grant.Group, peer measurement.PeerIndex) {
 	progress, senders := &b.peers[peer], s.placement.ListSenders(peer)
-	if len(senders) > 0 && senders[0].Region != s.placement.Roster.Peers[peer].Region {
+	isFar := len(senders) > 0 && senders[0].Region != s.placement.Roster.Peers[peer].Region
+	if isFar {
 		group = farGroup
 	}
 	if progress.openWriteCount > 0 && !progress.isQueried { // the stalled write has usually arrived
@@ -106,6 +107,9 @@ func (s stager) stagePeer(b *batch, group, farGroup *grant.Group, peer measureme
 	missing, capacity := b.getAllLayers()&^progress.delivered, s.issuer.GetCapacity(peer)
 	if count := min(missing.Count(), capacity); count > 0 {
 		write := control.Write{Peer: peer, Layers: b.selectLayers(peer, missing, count), Allowance: max(count, capacity-1)}
+		if isFar && capacity < s.guard.Limit { // two round trips and a wait for credits can outlast the lease
+			write.FrameSize = count
+		}
 		if failpoint.IsActive("no-credit-reserve") && len(senders) > 1 && b.grantWrite(group, senders[1:], write) {
 			progress.pending = nil // only the ledger would keep the owner from repeating the write
 		}
