@@ -36,6 +36,7 @@ func estimateBacklog(fit *offsetFit, pairs []samplePair, noise *noiseModel) (flo
 	limit := maxResidualPerMargin * noise.marginPerLevel
 	system.replaceEquations(func(block *equationBlock) {
 		start, end := block.selectRange(len(pairs))
+		block.reserveEquations(end-start, 2)
 		for _, pair := range pairs[start:end] {
 			residual, level := min(max(pair.computeResidual(), -limit), limit), noise.computePairLevel(pair)
 			block.addEquation([]term{{getPhase(pair.first), 1}, {getPhase(pair.second), -1}}, residual, 1/(level*level))

@@ -1,5 +1,7 @@
 package delay
 
+import "slices"
+
 // term is one nonzero coefficient of an equation.
 type term struct {
 	parameter   int32
@@ -48,6 +50,11 @@ type equationBlock struct {
 // selectRange returns the block's share of the indexes below count.
 func (b *equationBlock) selectRange(count int) (start, end int) {
 	return count * b.index / b.blockCount, count * (b.index + 1) / b.blockCount
+}
+
+// reserveEquations allocates capacity for count more equations of termCount terms each.
+func (b *equationBlock) reserveEquations(count, termCount int) {
+	b.terms, b.equations = slices.Grow(b.terms, count*termCount), slices.Grow(b.equations, count)
 }
 
 // addEquation modifies terms.

@@ -113,9 +113,13 @@ func TestPeerIndexesOutsideTheBatchAreIgnored(t *testing.T) {
 	require.Equal(t, expected, sweep.estimateDelays(t))
 }
 
-func BenchmarkFullSize(b *testing.B) {
+func BenchmarkFullSize(b *testing.B) { benchmarkEstimator(b, 15_000, 130_000) }
+func BenchmarkLarge(b *testing.B)    { benchmarkEstimator(b, 100_000, 1_000_000) }
+
+func benchmarkEstimator(b *testing.B, peerCount, linkCount int) {
+	b.Helper()
 	model := newSweepModel()
-	model.peerCount, model.linkCount, model.regionCount = 15_000, 130_000, 20
+	model.peerCount, model.linkCount, model.regionCount, model.batchCount = peerCount, linkCount, 20, 60
 	sweep := generateSweep(model, 1)
 	b.Run("AddResult", func(b *testing.B) {
 		for b.Loop() {

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// fitRoundCount is the number of rounds of iteratively reweighted least squares.
-	fitRoundCount = 4
 	// The number of random draws from the fit's error distribution is errorDrawBudget
 	// divided by the link count, within these limits. A draw costs one solution of the system.
 	minErrorDrawCount, maxErrorDrawCount = 8, 128
@@ -29,6 +27,8 @@ const (
 type offsetFit struct {
 	links   []linkSamples
 	batches []*batchReadings
+	// batchSamples lists the samples of links by batch.
+	batchSamples [][]*sample
 	// waits holds the queue wait of each reading, by batch and echo. It is nil without queues.
 	waits  [][][2]float32
 	model  *offsetModel
@@ -46,14 +46,13 @@ func (e *Estimator) fitOffsets(links []linkSamples) (*offsetFit, error) {
 		links: links, batches: e.batches, model: model, relay: getRelayModel(e.settings.RelayModel),
 		jitter: max(e.estimateJitter(), minJitter), system: newLinearSystem(len(model.parameters), model.knotCount, len(links)),
 	}
+	fit.batchSamples = groupSamplesByBatch(links, len(e.batches))
 	fit.alignSamples()
-	for range fitRoundCount {
-		if err := fit.refineOffsets(); err != nil {
+	// Each call of refineOffsets is a round of iteratively reweighted least squares.
+	for _, step := range []func() error{fit.refineOffsets, fit.refineOffsets, fit.subtractQueueWaits, fit.refineOffsets, fit.refineOffsets} {
+		if err := step(); err != nil {
 			return nil, err
 		}
-	}
-	if err := fit.subtractQueueWaits(); err != nil {
-		return nil, err
 	}
 	fit.errorDraws = make([][]float64, min(max(errorDrawBudget/max(1, len(links)), minErrorDrawCount), maxErrorDrawCount))
 	failures := make([]error, len(fit.errorDraws))
@@ -83,7 +82,7 @@ func (f *offsetFit) refineOffsets() error {
 
 // getClockTime returns the time of a reading of batch on its prober's clock.
 func (f *offsetFit) getClockTime(batch int32, timed reading) float64 {
-	return f.batches[batch].epochs[f.model.registry.connections[timed.getConnection()].clock] + float64(timed.at)/1000
+	return f.batches[batch].epochs[f.model.registry.connectionClocks[timed.getConnection()]] + float64(timed.at)/1000
 }
 
 // computeRelayTime returns the time of a relay according to one reading of its echo.
@@ -96,40 +95,33 @@ func (f *offsetFit) computeRelayTime(batch, echoIndex int32, readingIndex uint8)
 	return relayTime
 }
 
-// alignSamples computes all transits under the current model.
+// alignSamples computes all transits under the current model. It works by batch, whose echoes fit in the cache.
 func (f *offsetFit) alignSamples() {
-	parallel.ProcessRanges(len(f.links), linksPerTask, func(start, end int) {
-		for _, link := range f.links[start:end] {
-			for index := range link.samples {
-				timing := &link.samples[index]
-				timing.transit = f.alignEnd(timing.batch, &timing.sink) - f.alignEnd(timing.batch, &timing.source)
-			}
+	parallel.ProcessIndexes(len(f.batchSamples), func(batch int) {
+		for _, timing := range f.batchSamples[batch] {
+			timing.transit = f.alignEnd(int32(batch), &timing.sink) - f.alignEnd(int32(batch), &timing.source)
 		}
 	})
 }
 
 // alignEnd estimates the time of a relay. Noise only adds, so it selects the reading with the earlier time.
 func (f *offsetFit) alignEnd(batch int32, end *sampleEnd) float64 {
-	first := f.computeRelayTime(batch, end.echo, 0)
-	if !end.hasTwoReadings {
-		return first - f.jitter
+	readings, meanJitter := f.batches[batch].echoes[end.echo], f.jitter
+	selected, relayTime := readings[0], f.computeRelayTime(batch, end.echo, 0)
+	if end.hasTwoReadings {
+		meanJitter /= 2 // the mean of the smaller of two jitters
+		if second := f.computeRelayTime(batch, end.echo, 1); second < relayTime {
+			selected, relayTime = readings[1], second
+		}
 	}
-	second := f.computeRelayTime(batch, end.echo, 1)
-	if end.reading = 0; second < first {
-		end.reading = 1
-	}
-	return min(first, second) - f.jitter/2 // the mean of the smaller of two jitters
-}
-
-func (f *offsetFit) getSelectedReading(batch int32, end sampleEnd) reading {
-	return f.batches[batch].echoes[end.echo][end.reading]
+	end.connection, end.clockTime = selected.getConnection(), float32(f.getClockTime(batch, selected))
+	return relayTime - meanJitter
 }
 
 // appendSampleTerms appends the sink's offset minus the source's, multiplied by sign.
 func (f *offsetFit) appendSampleTerms(terms []term, timing *sample, sign float32) []term {
-	sink, source := f.getSelectedReading(timing.batch, timing.sink), f.getSelectedReading(timing.batch, timing.source)
-	terms = f.model.appendOffsetTerms(terms, sink.getConnection(), f.getClockTime(timing.batch, sink), sign)
-	return f.model.appendOffsetTerms(terms, source.getConnection(), f.getClockTime(timing.batch, source), -sign)
+	terms = f.model.appendOffsetTerms(terms, timing.sink.connection, float64(timing.sink.clockTime), sign)
+	return f.model.appendOffsetTerms(terms, timing.source.connection, float64(timing.source.clockTime), -sign)
 }
 
 // iteratePairs yields the pairs of consecutive direct samples of every step-th element of links.
@@ -167,6 +159,11 @@ func (f *offsetFit) estimateLinkDeviation() float64 {
 
 func (f *offsetFit) addLinkEquations(block *equationBlock, deviation float64) {
 	start, end := block.selectRange(len(f.links))
+	pairCount := 0
+	for _, link := range f.links[start:end] {
+		pairCount += max(0, len(link.samples)-1)
+	}
+	block.reserveEquations(pairCount, 4*offsetTermCount)
 	var terms []term
 	for pair := range f.iteratePairs(f.links[start:end], 1) {
 		terms = f.appendSampleTerms(f.appendSampleTerms(terms[:0], pair.first, 1), pair.second, -1)

@@ -80,7 +80,7 @@ func (m *noiseModel) listGroups(link *linkSamples, timing *sample) [5]int {
 	}
 	firstObservation := firstPeerGroup + len(registry.peerConnections) + int(timing.batch)*len(registry.clocks)
 	getObservation := func(end sampleEnd) int {
-		return firstObservation + int(registry.connections[m.fit.getSelectedReading(timing.batch, end).getConnection()].clock)
+		return firstObservation + int(registry.connectionClocks[end.connection])
 	}
 	return [5]int{exactness, firstPeerGroup + int(link.peers[0]), firstPeerGroup + int(link.peers[1]), getObservation(timing.source), getObservation(timing.sink)}
 }

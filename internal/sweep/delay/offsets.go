@@ -74,7 +74,7 @@ const offsetTermCount = 3
 
 // locateKnot returns the knot before a time on a connection's clock, and the weight of the next knot.
 func (m *offsetModel) locateKnot(connectionIndex int32, clockTime float64) (knot int32, fraction float32) {
-	spline := &m.splines[m.registry.connections[connectionIndex].clock]
+	spline := &m.splines[m.registry.connectionClocks[connectionIndex]]
 	position := clockTime / spline.interval
 	segment := min(max(int32(position), 0), spline.segmentCount-1)
 	// A multiple of 2^-16 and its complement are exact in float32, also in sums.

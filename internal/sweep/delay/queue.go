@@ -80,7 +80,7 @@ func (f *offsetFit) subtractQueueWaits() error {
 		}
 	}
 	f.alignSamples()
-	return f.refineOffsets()
+	return nil
 }
 
 // estimateRelativeDeviation divides the deviation of the link residuals by the interquartile range
@@ -150,7 +150,8 @@ func (q queueFit) measureQueue(batch int32, echoIndexes []int32) {
 		}
 	}
 	slices.SortFunc(arrivals, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
-	line, ranks := timeline{times: make([]float64, len(arrivals)), jitter: q.jitter}, make([][2]int32, len(echoIndexes))
+	line := timeline{times: make([]float64, len(arrivals)), intervals: make([]knownInterval, 0, len(echoIndexes)), jitter: q.jitter}
+	ranks := make([][2]int32, len(echoIndexes))
 	for rank, entry := range arrivals {
 		line.times[rank], ranks[entry.position][entry.reading] = entry.at, int32(rank)
 	}

@@ -15,6 +15,8 @@ type registry struct {
 	clockIndexes  map[clockKey]int32
 	clocks        []clock
 	connections   []connection
+	// connectionClocks holds the clock index of each connection, compactly, because the fit reads it most.
+	connectionClocks []int32
 	// peerConnections holds the connection indexes of each peer, oldest first.
 	peerConnections [][]int32
 	// addresses holds the directory address of each peer.
@@ -37,7 +39,6 @@ type clock struct {
 
 // connection is one TCP connection from a prober to a peer.
 type connection struct {
-	clock                       int32
 	number                      uint32
 	roundTripCount              int
 	minRoundTrip, lastRoundTrip float64
@@ -70,7 +71,8 @@ func (r *registry) registerConnection(clockIndex int32, record measurement.PeerR
 		return index
 	}
 	index = int32(len(r.connections))
-	r.connections = append(r.connections, connection{clock: clockIndex, number: record.Connection})
+	r.connections = append(r.connections, connection{number: record.Connection})
+	r.connectionClocks = append(r.connectionClocks, clockIndex)
 	r.peerConnections = extendSlice(r.peerConnections, int(record.Peer)+1)
 	r.peerConnections[record.Peer] = append(r.peerConnections[record.Peer], index)
 	return index
@@ -79,7 +81,7 @@ func (r *registry) registerConnection(clockIndex int32, record measurement.PeerR
 func (r *registry) findLatestConnection(clockIndex int32, peer measurement.PeerIndex) (int32, bool) {
 	if isInRange(peer, len(r.peerConnections)) {
 		for _, index := range slices.Backward(r.peerConnections[peer]) {
-			if r.connections[index].clock == clockIndex {
+			if r.connectionClocks[index] == clockIndex {
 				return index, true
 			}
 		}

@@ -13,8 +13,9 @@ const linksPerTask = 2048
 type sampleEnd struct {
 	// echo is an index of batchReadings.echoes.
 	echo int32
-	// reading selects the reading that has the least noise under the current fit.
-	reading                 uint8
+	// connection and clockTime belong to the reading with the least noise under the current fit.
+	connection              int32
+	clockTime               float32
 	isExact, hasTwoReadings bool
 }
 
@@ -84,6 +85,17 @@ func (e *Estimator) findSample(transit Transit) (sample, bool) {
 	return sample{
 		source: newEnd(int32(transit.Source)), sink: newEnd(batch.peerCount + int32(hitIndex)), batch: batchIndex, isUpperBound: isUnconfirmed,
 	}, true
+}
+
+func groupSamplesByBatch(links []linkSamples, batchCount int) [][]*sample {
+	groups := make([][]*sample, batchCount)
+	for _, link := range links {
+		for index := range link.samples {
+			timing := &link.samples[index]
+			groups[timing.batch] = append(groups[timing.batch], timing)
+		}
+	}
+	return groups
 }
 
 // samplePair is two direct samples of one link.

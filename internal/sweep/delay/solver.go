@@ -23,6 +23,8 @@ const (
 	diagonalLoading = 1e-11
 	// The number of blocks is independent of the number of cores, so that sums are reproducible.
 	equationsPerBlock, maxBlockCount = 8192, 16
+	// tasksPerDraw is small, because the draws run in parallel too.
+	tasksPerDraw = 2
 )
 
 var (
@@ -68,22 +70,24 @@ func (s *linearSystem) addZeroPriors(weight float64) {
 	}
 }
 
-// blockSums holds one vector for each block.
+// blockSums holds one vector for each parallel task.
 type blockSums [][]float64
 
-func (s *linearSystem) newBlockSums(length int) blockSums {
-	sums := make(blockSums, len(s.blocks))
+func (s *linearSystem) newBlockSums(maxTaskCount, length int) blockSums {
+	sums := make(blockSums, min(len(s.blocks), maxTaskCount))
 	for index := range sums {
 		sums[index] = make([]float64, length)
 	}
 	return sums
 }
 
-// sumBlocks calls accumulate for each block in parallel, and returns the total, which aliases sums.
+// sumBlocks calls accumulate for each block, and returns the total, which aliases sums.
 func (s *linearSystem) sumBlocks(sums blockSums, accumulate func(*equationBlock, []float64)) []float64 {
-	parallel.ProcessIndexes(len(s.blocks), func(index int) {
-		clear(sums[index])
-		accumulate(&s.blocks[index], sums[index])
+	parallel.ProcessIndexes(len(sums), func(task int) {
+		clear(sums[task])
+		for index := task; index < len(s.blocks); index += len(sums) {
+			accumulate(&s.blocks[index], sums[task])
+		}
 	})
 	parallel.ProcessRanges(len(sums[0]), equationsPerBlock, func(start, end int) {
 		for _, partial := range sums[1:] {
@@ -95,7 +99,7 @@ func (s *linearSystem) sumBlocks(sums blockSums, accumulate func(*equationBlock,
 
 func (s *linearSystem) buildPreconditioner() error {
 	size := s.denseCount
-	total := s.sumBlocks(s.newBlockSums(s.parameterCount+size*size), func(block *equationBlock, sums []float64) {
+	total := s.sumBlocks(s.newBlockSums(maxBlockCount, s.parameterCount+size*size), func(block *equationBlock, sums []float64) {
 		diagonal, dense := sums[:s.parameterCount], sums[s.parameterCount:]
 		for row, terms := range block.iterateEquations {
 			for position, first := range terms {
@@ -124,7 +128,7 @@ func (s *linearSystem) solveTargets() ([]float64, error) {
 	if err := s.buildPreconditioner(); err != nil {
 		return nil, err
 	}
-	return s.solveFor(func(block *equationBlock, gradient []float64) {
+	return s.solveFor(maxBlockCount, func(block *equationBlock, gradient []float64) {
 		for row, terms := range block.iterateEquations {
 			accumulateTerms(gradient, terms, float64(row.weight)*float64(row.target))
 		}
@@ -134,7 +138,7 @@ func (s *linearSystem) solveTargets() ([]float64, error) {
 // solveNoise follows solveTargets, and replaces each target by noise with the equation's
 // variance. The solution is a random draw from the error distribution of solveTargets.
 func (s *linearSystem) solveNoise(seed uint64) ([]float64, error) {
-	return s.solveFor(func(block *equationBlock, gradient []float64) {
+	return s.solveFor(tasksPerDraw, func(block *equationBlock, gradient []float64) {
 		random := rand.New(rand.NewPCG(seed, uint64(block.index)))
 		for row, terms := range block.iterateEquations {
 			accumulateTerms(gradient, terms, random.NormFloat64()*math.Sqrt(float64(row.weight)))
@@ -142,10 +146,10 @@ func (s *linearSystem) solveNoise(seed uint64) ([]float64, error) {
 	})
 }
 
-func (s *linearSystem) solveFor(accumulateGradient func(*equationBlock, []float64)) ([]float64, error) {
+func (s *linearSystem) solveFor(maxTaskCount int, accumulateGradient func(*equationBlock, []float64)) ([]float64, error) {
 	newVector := func() []float64 { return make([]float64, s.parameterCount) }
 	solution, gradient, preconditioned, direction := newVector(), newVector(), newVector(), newVector()
-	sums := s.newBlockSums(s.parameterCount)
+	sums := s.newBlockSums(maxTaskCount, s.parameterCount)
 	copy(gradient, s.sumBlocks(sums, accumulateGradient))
 	previousNorm, tolerance := math.Inf(1), solverTolerance*float64(s.parameterCount)
 	for iteration := 0; ; iteration++ {

@@ -78,13 +78,11 @@ func (t *timeline) removeStalls() {
 		}
 	}
 	var sum intervalSum
-	var limit float64
 	for rank, step := range steps {
-		if rank%stallWindowLength == 0 {
-			limit = stallPerQuartile * computeQuantile(steps[rank:min(rank+stallWindowLength, len(steps))], 0.75)
-		}
-		if sum.add(changes[rank], 1); step > limit && sum.count > 0 && sum.excess > maxExcessPerJitter*t.jitter*math.Sqrt(sum.count) {
-			steps[rank] = max(limit, step-sum.excess/sum.count)
+		sum.add(changes[rank], 1)
+		if step > binWidth/2 && sum.count > 0 && sum.excess > maxExcessPerJitter*t.jitter*math.Sqrt(sum.count) {
+			window := steps[max(0, rank-stallWindowLength/2):min(rank+stallWindowLength/2, len(steps))]
+			steps[rank] = max(min(step, stallPerQuartile*computeQuantile(window, 0.75)), step-sum.excess/sum.count)
 		}
 	}
 	floats.CumSum(t.times, steps)
