@@ -16,13 +16,15 @@ const (
 	minChangePerOffsetDeviation = 3
 	// A change must also exceed minChangePerOutlier times the largest outlier of the sweep.
 	minChangePerOutlier = 1.2
+	// A change below certainChangePerThreshold times the resulting threshold is only suspect.
+	certainChangePerThreshold = 2
 	// At most minChangeLimit links, plus one in linksPerAllowedChange, count as changed.
 	minChangeLimit, linksPerAllowedChange = 3, 50_000
 )
 
-// findChangedLinks reports, for each link, whether its delay differs before and after the
+// classifyLinks tells, for each link with samples, whether its delay differs before and after the
 // instant. A false detection withholds a real link, so the threshold rises with the lag.
-func findChangedLinks(noise *noiseModel, instant time.Time) []bool {
+func classifyLinks(noise *noiseModel, instant time.Time) []Status {
 	fit := noise.fit
 	percentile := computeQuantile(listAbsoluteResiduals(fit.selectPairs()), 0.99)
 	threshold := max(minChangePerJitter*max(fit.jitter, 1), minChangePerPercentile*percentile)
@@ -41,11 +43,18 @@ func findChangedLinks(noise *noiseModel, instant time.Time) []bool {
 		slices.Sort(largest)
 		threshold = largest[excessCount-1]
 	}
-	hasChanged := make([]bool, len(changes))
+	statuses := make([]Status, len(changes))
 	for index, change := range changes {
-		hasChanged[index] = change > threshold
+		switch {
+		case change > certainChangePerThreshold*threshold:
+			statuses[index] = StatusChanged
+		case change > threshold:
+			statuses[index] = StatusSuspect
+		default:
+			statuses[index] = StatusMeasured
+		}
 	}
-	return hasChanged
+	return statuses
 }
 
 // measureChange returns the smallest disagreement between a sample before the instant and

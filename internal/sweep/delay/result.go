@@ -28,6 +28,8 @@ const (
 	// StatusChanged means that the transits before and after the instant disagree, as they
 	// do if the link closed and reopened.
 	StatusChanged
+	// StatusSuspect is a smaller disagreement, which jitter causes on about one link in 10,000. Link.Delay is valid.
+	StatusSuspect
 )
 
 // Link is the estimate for one link.
@@ -88,11 +90,8 @@ func selectCalculator(fit *offsetFit, instant time.Time) (func(int) (snapshot.De
 	pairs := slices.Collect(fit.iteratePairs(fit.links, 1))
 	noise := newNoiseModel(fit, pairs)
 	backlog, err := estimateBacklog(fit, pairs, noise)
-	calculator, hasChanged := boundsCalculator{fit, noise, backlog, computeSizeFactor(len(fit.links))}, findChangedLinks(noise, instant)
+	calculator, statuses := boundsCalculator{fit, noise, backlog, computeSizeFactor(len(fit.links))}, classifyLinks(noise, instant)
 	return func(index int) (snapshot.Delay, Status) {
-		if hasChanged[index] {
-			return calculator.computeDelay(&fit.links[index]), StatusChanged
-		}
-		return calculator.computeDelay(&fit.links[index]), StatusMeasured
+		return calculator.computeDelay(&fit.links[index]), statuses[index]
 	}, err
 }
