@@ -104,10 +104,10 @@ func (r *Run) AdvanceUntil(elapsed time.Duration) bool {
 			r.inFlight = r.inFlight[1:]
 		}
 		r.Progress = append(r.Progress, r.engine.GetProgress())
-		switch step := r.engine.GetStep(); {
-		case step == sweep.StepPublish:
+		switch r.engine.GetStep() {
+		case sweep.StepPublish:
 			return true
-		case step == sweep.StepProbe:
+		case sweep.StepProbe:
 			r.startBatch()
 		default:
 			r.applyEvent(measurement.Event{Instant: new(r.engine.ChooseInstant(r.getTime()))})
