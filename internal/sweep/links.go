@@ -14,6 +14,10 @@ import (
 // linksPerTask is the number of links whose proofs one core collects at a time.
 const linksPerTask = 4096
 
+// maxNegligibleReopenedCount is the expected number of reopened links up to which a small
+// change of a delay counts as jitter, which causes it on about one link in 10,000.
+const maxNegligibleReopenedCount = 0.002
+
 // provedLink is a link with two independent proofs that rest on confirmed absences only.
 type provedLink struct {
 	*infer.History
@@ -53,12 +57,13 @@ func (e *Engine) collectProvedMap() (*provedMap, error) {
 		return nil, measurement.NewRefusal(RefusalDelays, "estimate the delays of %d links: %v", len(links), err)
 	}
 	proved := &provedMap{links: links[:0], candidateCount: candidateCount, delayReasons: estimates.DegradedReasons, churn: rates}
+	acceptsSuspects := rates.estimateReopenedLinks(links, e.state.GetInstant()) <= maxNegligibleReopenedCount
 	for index, estimate := range estimates.Links {
 		link := links[index]
 		if estimate.IsWide || estimate.Status == delay.StatusUnmeasured {
 			proved.imprecise = append(proved.imprecise, link.History)
 		}
-		if link.delay = estimate.Delay; estimate.Status == delay.StatusMeasured {
+		if link.delay = estimate.Delay; estimate.Status == delay.StatusMeasured || estimate.Status == delay.StatusSuspect && acceptsSuspects {
 			proved.links = append(proved.links, link)
 		}
 	}
