@@ -14,6 +14,8 @@ const (
 	// commonProcessingTime bounds the signature verification that lengthens all
 	// transits equally, and that residuals therefore do not show.
 	commonProcessingTime = 5
+	// typicalProcessingFactor times the median exceeds 94% of exponential processing times.
+	typicalProcessingFactor = 4
 	// maxPushRunLength is the largest number of samples that may all be pushes. A node pushes to about a third of its neighbors.
 	maxPushRunLength = 4
 )
@@ -78,7 +80,50 @@ func (c announceCalculator) computeDelay(link linkSamples) snapshot.Delay {
 }
 
 // interpretTransits takes the transits of one link in ascending order.
+// The shortest may have taken a path through a hidden relay, so the bounds also contain each
+// other delay that explains as many transits.
 func (c announceCalculator) interpretTransits(transits []float64, margin float64) snapshot.Delay {
+	for len(transits) > 1 && transits[0] < 0 { // the source's echo was stalled
+		transits = transits[1:]
+	}
+	first := c.interpretShortest(transits, margin)
+	best := first
+	for index, transit := range transits {
+		if index == 0 || c.countExplained(first, []float64{transit}) > 0 {
+			continue
+		}
+		best = c.mergeAlternative(best, c.interpretAsAnnouncement(transit, margin), transits)
+		// Slow links are rare, so a slow push must explain more transits.
+		if pushed := c.interpretAsPush(transit, margin); transit < c.relay.minRequestWait || c.countExplained(pushed, transits) > c.countExplained(best, transits) {
+			best = c.mergeAlternative(best, pushed, transits)
+		}
+	}
+	return best
+}
+
+func (c announceCalculator) mergeAlternative(best, alternative snapshot.Delay, transits []float64) snapshot.Delay {
+	if gain := c.countExplained(alternative, transits) - c.countExplained(best, transits); gain > 0 {
+		return extendBounds(alternative, best)
+	} else if gain == 0 {
+		return extendBounds(best, alternative)
+	}
+	return best
+}
+
+// countExplained counts the transits that idle peers would show on a link with the estimate of delay.
+func (c announceCalculator) countExplained(delay snapshot.Delay, transits []float64) (count int) {
+	tolerance := commonProcessingTime + typicalProcessingFactor*c.medianProcessing
+	for _, transit := range transits {
+		wait := transit - announcedCrossingCount*delay.Estimate
+		if math.Abs(transit-delay.Estimate) <= tolerance || wait >= c.relay.minRequestWait-tolerance && wait <= max(c.medianWait, c.relay.maxRequestWait)+tolerance {
+			count++
+		}
+	}
+	return count
+}
+
+// interpretShortest assumes that the shortest of the sorted transits crossed the link.
+func (c announceCalculator) interpretShortest(transits []float64, margin float64) snapshot.Delay {
 	shortest := transits[0]
 	pushed, announced := c.interpretAsPush(shortest, margin), c.interpretAsAnnouncement(shortest, margin)
 	// laterIndex is that of the first transit that a push of this length does not explain.

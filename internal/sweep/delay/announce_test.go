@@ -49,6 +49,8 @@ func TestTransitsAreInterpreted(t *testing.T) {
 		{"only slow pushes", []float64{752, 755}, 750, 700, 750},
 		{"few announcements", []float64{770, 775}, 90, 1, 760},
 		{"many announcements", []float64{770, 771, 772, 773, 774}, 90, 1, 110},
+		{"shortcut beside a slow link", []float64{148, 704, 2609, 2640}, 702, 1, 760},
+		{"stalled echo of the source", []float64{-208, 42, 636}, 40, 1, 60},
 		{"stalled push", []float64{182, 650}, 50, 130, 200},
 		{"shortcut through a hidden relay", []float64{60, 1310}, 270, 220, 310},
 	} {
