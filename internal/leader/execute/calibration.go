@@ -29,6 +29,7 @@ type calibrationHost struct {
 	now           time.Time
 	group         *grant.Group
 	tokens        map[measurement.PeerIndex]calibrate.Token
+	payloads      map[*gossip.Message]*control.Payload
 	hasSentBeacon bool
 }
 
@@ -44,7 +45,7 @@ func (h *calibrationHost) startCalibrator(config Config, now time.Time) error {
 
 func (h *calibrationHost) stepCalibrator(now time.Time) {
 	tokens := map[measurement.PeerIndex]calibrate.Token{}
-	h.now, h.tokens = now, tokens
+	h.now, h.tokens, h.payloads = now, tokens, map[*gossip.Message]*control.Payload{}
 	h.group = h.issuer.NewGroup(0, func(result grant.Result) { h.calibrator.HandleAnswer(h.buildAnswer(result, tokens[result.Peer], now)) }, now)
 	h.hasSentBeacon = !h.needsSeed() && !slices.ContainsFunc(h.batches, func(b *batch) bool {
 		return b.isSeed() && b.state != batchFinished && (b.release == nil || now.Sub(b.release.StartAt) < timing.MinSpreadTime)
@@ -83,11 +84,22 @@ func (h *calibrationHost) SendExchange(peer measurement.PeerIndex, messages, que
 		write.Allowance--
 	}
 	senders := h.placement.ListSenders(peer)
-	if len(senders) == 0 || h.group.AddExchange(senders[0], write, &control.Payload{Messages: messages, Query: query}) == nil {
+	if len(senders) == 0 || h.group.AddExchange(senders[0], write, h.getPayload(messages, query)) == nil {
 		return false
 	}
 	h.tokens[peer] = token
 	return true
+}
+
+// getPayload returns the same payload for exchanges that share a long query.
+func (h *calibrationHost) getPayload(messages, query []gossip.Message) *control.Payload {
+	if len(query) < budget.MinLimit {
+		return &control.Payload{Messages: messages, Query: query}
+	}
+	if h.payloads[&query[0]] == nil {
+		h.payloads[&query[0]] = &control.Payload{Messages: messages, Query: query}
+	}
+	return h.payloads[&query[0]]
 }
 
 func (h *calibrationHost) SaveState(current calibrate.State) {

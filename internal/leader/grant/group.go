@@ -1,6 +1,7 @@
 package grant
 
 import (
+	"slices"
 	"time"
 
 	"gossipmap/internal/control"
@@ -65,10 +66,11 @@ func (g *Group) add(sender *fleet.Prober, write control.Write, messageCount int,
 		*i.LastID++
 		grant.ID, i.grants, i.unsent = *i.LastID, append(i.grants, grant), append(i.unsent, grant)
 	}
-	if count := len(grant.payloads); payload != nil && (count == 0 || grant.payloads[count-1] != payload) {
-		grant.payloads = append(grant.payloads, payload)
+	payloadIndex := slices.Index(grant.payloads, payload)
+	if payloadIndex < 0 && payload != nil {
+		payloadIndex, grant.payloads = len(grant.payloads), append(grant.payloads, payload)
 	}
-	write.Allowance, write.PayloadIndex = open.Allowance, max(0, len(grant.payloads)-1)
+	write.Allowance, write.PayloadIndex = open.Allowance, max(0, payloadIndex)
 	grant.Writes, grant.MessageCounts, grant.open[write.Peer] = append(grant.Writes, write), append(grant.MessageCounts, uint8(messageCount)), open
 	return grant
 }

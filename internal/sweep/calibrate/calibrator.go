@@ -105,6 +105,7 @@ func New(config Config, host Host, now time.Time) *Calibrator {
 	c := &Calibrator{config: config, host: host, savedState: config.State, bumpCounts: map[int]int{}}
 	c.now, c.state = now.Sub(config.Sweep.StartedAt), config.State.continueWith(config.Sweep.ID, now)
 	c.expiry = expiryTest{shortest: gossip.ChannelExpiry, surveyAge: gossip.ChannelExpiry}
+	c.flood.frames = map[frameLayout][]gossip.Message{}
 	c.addEntries()
 	for _, e := range c.entries {
 		if e.openFloodFrameAt = c.state.FloodSentAt; c.state.Epoch > 1 {

@@ -41,7 +41,8 @@ type Host interface {
 	// CountUsedCredits returns the number of messages to peer that can share a flood window with a new one.
 	CountUsedCredits(peer measurement.PeerIndex) int
 	// SendExchange sends one frame of messages, if any, and then Has for query, or Ping. It
-	// returns false if no prober can send within GetBudget. Neither slice is modified afterwards.
+	// returns false if no prober can send within GetBudget. Neither slice is modified afterwards,
+	// and calls that share the memory of query have equal arguments but peer and token.
 	SendExchange(peer measurement.PeerIndex, messages, query []gossip.Message, token Token) bool
 	// SaveState saves state before any exchange of this step is sent.
 	SaveState(state State)

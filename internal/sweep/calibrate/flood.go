@@ -18,7 +18,30 @@ const (
 	minCombinedLength = 7
 )
 
-type floodTest struct{ sentCount, openCount, resultCount int }
+type floodTest struct {
+	sentCount, openCount, resultCount int
+	// frames lets peers share a frame, which a Host can then send to each prober once.
+	frames map[frameLayout][]gossip.Message
+}
+
+// frameLayout determines a flood frame. guess is 0 for a plain one.
+//
+//	plain:     bucket  1      2      3  4       5 ...
+//	combined:  rung 0  rung 1 rung 2 3  bucket  5 ... rung 3, last
+type frameLayout struct{ length, generation, bucket, bucketIndex, guess, ladderCount int }
+
+func (c *Calibrator) getFloodFrame(e *entry, layout frameLayout) []gossip.Message {
+	if c.flood.frames[layout] == nil {
+		frame := c.newFloodFrame()
+		if layout.guess != 0 {
+			ladder := c.newLadder(e, layout.guess)
+			copy(frame, ladder[:rungAbove])
+			frame[len(frame)-2] = ladder[rungAbove]
+		}
+		frame[layout.bucketIndex], c.flood.frames[layout] = c.identity.buckets[layout.bucket], frame
+	}
+	return c.flood.frames[layout]
+}
 
 // GetBudget returns the number of messages that every tested peer accepts in one window.
 func (c *Calibrator) GetBudget() int {
@@ -62,19 +85,12 @@ func (c *Calibrator) ListCommonVersions() []gossip.Message {
 
 // sendFloodFrame sends the whole budget into an empty window. A peer accepts a prefix of
 // the frame, so the last message held is a lower bound of its limit.
-//
-//	plain:     bucket  1      2      3  4       5 ...
-//	combined:  rung 0  rung 1 rung 2 3  bucket  5 ... rung 3, last
 func (c *Calibrator) sendFloodFrame(e *entry) {
-	frame, bucketIndex, generation := c.newFloodFrame(), 0, c.state.Generation
-	isCombined, lastRungIndex := len(frame) >= minCombinedLength && c.flood.resultCount >= slowStartCount/2, len(frame)-2
-	guess := c.chooseBump(e)
-	if isCombined {
-		ladder := c.newLadder(e, guess)
-		copy(frame, ladder[:rungAbove])
-		frame[lastRungIndex], bucketIndex = ladder[rungAbove], rungAbove+1
+	layout := frameLayout{length: c.GetBudget(), generation: c.state.Generation, bucket: int(e.Peer % bucketCount), ladderCount: e.bump.ladderCount}
+	if layout.length >= minCombinedLength && c.flood.resultCount >= slowStartCount/2 {
+		layout.guess, layout.bucketIndex = c.chooseBump(e), rungAbove+1
 	}
-	frame[bucketIndex] = c.identity.buckets[e.Peer%bucketCount]
+	frame := c.getFloodFrame(e, layout)
 	if !c.sendExchange(e, frame, frame, func(answer Answer) {
 		e.bump.ladderCount++
 		if c.flood.openCount--; !answer.IsAnswered {
@@ -83,11 +99,11 @@ func (c *Calibrator) sendFloodFrame(e *entry) {
 		if c.recordFloodResult(e, answer.Held, len(frame)); answer.Held == 0 {
 			return
 		}
-		if answer.isHeld(bucketIndex) {
-			e.identity.stored = generation
+		if answer.isHeld(layout.bucketIndex) {
+			e.identity.stored = layout.generation
 		}
-		if isCombined && answer.isHeld(len(frame)-1) {
-			c.recordLadder(e, guess, answer.Held&(1<<rungAbove-1)|answer.Held>>lastRungIndex&1<<rungAbove)
+		if layout.guess != 0 && answer.isHeld(len(frame)-1) {
+			c.recordLadder(e, layout.guess, answer.Held&(1<<rungAbove-1)|answer.Held>>(len(frame)-2)&1<<rungAbove)
 		}
 	}) {
 		return
