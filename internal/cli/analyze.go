@@ -14,7 +14,7 @@ func newAnalyzeCommand() *cobra.Command {
 	compute := func(ctx context.Context, a *analysis.Analyzer) (*analysis.Report, error) { return a.ComputeReport(ctx) }
 	command := newFindingCommand("analyze", "Compare a map's robustness with a random graph's; --json adds the curves", &flags, compute, formatAnalysis)
 	flags.addSampleFlags(command, analysis.DefaultSourceCount)
-	flags.addTrialFlag(command)
+	flags.addTrialFlag(command, analysis.DefaultTrialCount)
 	return command
 }
 

@@ -30,8 +30,8 @@ func (f *analysisFlags) addSampleFlags(command *cobra.Command, defaultSourceCoun
 	command.Flags().IntVar(&f.options.SourceCount, "source-count", defaultSourceCount, "peers sampled as the sources of a broadcast")
 }
 
-func (f *analysisFlags) addTrialFlag(command *cobra.Command) {
-	command.Flags().IntVar(&f.options.TrialCount, "trial-count", analysis.DefaultTrialCount, "random removal orders to average")
+func (f *analysisFlags) addTrialFlag(command *cobra.Command, defaultTrialCount int) {
+	command.Flags().IntVar(&f.options.TrialCount, "trial-count", defaultTrialCount, "random removal orders to average")
 }
 
 // loadAnalyzer downloads a snapshot of the cluster, so that no coordinator's limits apply to the computation.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -25,7 +26,8 @@ type invocation struct {
 	stdout, stderr io.Writer
 	printsJSON     bool
 	// withdrawals holds those that coordinators have reported, by snapshot number.
-	withdrawals map[uint64]snapshot.Withdrawal
+	withdrawals     map[uint64]snapshot.Withdrawal
+	withdrawalMutex sync.Mutex
 }
 
 // newClientCommand returns a command with the flags that all clients share.
@@ -62,6 +64,8 @@ func newClientCommand(usage, summary string, checkArguments cobra.PositionalArgs
 
 // reportWithdrawal warns once of each nonzero withdrawal.
 func (call *invocation) reportWithdrawal(number uint64, withdrawal snapshot.Withdrawal) {
+	call.withdrawalMutex.Lock()
+	defer call.withdrawalMutex.Unlock()
 	if withdrawal.Reason != "" && call.withdrawals[number] != withdrawal {
 		call.withdrawals[number] = withdrawal
 		fmt.Fprintf(call.stderr, "Warning: snapshot %d was withdrawn at %s: %q\n", number, formatTime(withdrawal.At.Time()), withdrawal.Reason)

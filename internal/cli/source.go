@@ -11,6 +11,7 @@ import (
 	"gossipmap/client"
 	"gossipmap/internal/directory"
 	"gossipmap/internal/serve/query"
+	"gossipmap/snapshot"
 )
 
 const latestReference = "latest"
@@ -35,16 +36,23 @@ func explainOpenError(reference string, err error) error {
 
 // loadIndex downloads or reads a whole snapshot.
 func (call *invocation) loadIndex(ctx context.Context, reference string) (*query.Index, error) {
+	return call.decodeIndex(ctx, reference, snapshot.Decode)
+}
+
+func (call *invocation) decodeIndex(ctx context.Context, reference string, decode func([]byte) (*snapshot.Snapshot, error)) (*query.Index, error) {
 	document, err := call.readDocument(ctx, reference)
 	if err != nil {
 		return nil, err
 	}
-	index, err := query.DecodeIndex(document)
+	content, err := decode(document)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", reference, err)
 	}
+	index := query.NewIndex(content)
 	if _, isRemote := parseSnapshotNumber(reference); isRemote {
-		index = index.WithWithdrawal(call.withdrawals[index.Snapshot.Number])
+		call.withdrawalMutex.Lock()
+		defer call.withdrawalMutex.Unlock()
+		return index.WithWithdrawal(call.withdrawals[content.Number]), nil
 	}
 	return index, nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"gossipmap/client"
 	"gossipmap/internal/serve/analysis"
+	"gossipmap/internal/serve/query"
 	"gossipmap/snapshot"
 )
 
@@ -22,7 +23,9 @@ func newTrendCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		trend, err := analysis.ComputeTrend(ctx, references, call.loadIndex, flags.options)
+		trend, err := analysis.ComputeTrend(ctx, references, func(ctx context.Context, reference string) (*query.Index, error) {
+			return call.decodeIndex(ctx, reference, snapshot.DecodeWithoutEvidence)
+		}, flags.options)
 		if err != nil {
 			return err
 		}
@@ -31,7 +34,7 @@ func newTrendCommand() *cobra.Command {
 	const summary = "Follow metrics, churn and link lifetimes over a range of maps; --json adds all metrics"
 	command := newClientCommand("trend {FIRST LAST | FILE FILE...}", summary, cobra.MinimumNArgs(2), run)
 	flags.addSampleFlags(command, analysis.DefaultSeriesSourceCount)
-	flags.addTrialFlag(command)
+	flags.addTrialFlag(command, analysis.DefaultSeriesTrialCount)
 	return command
 }
 

@@ -22,7 +22,8 @@ import (
 const (
 	DefaultSourceCount = 256
 	DefaultTrialCount  = 20
-	// DefaultSeriesSourceCount applies to a ranking and a trend, which evaluate many graphs.
+	// The next two apply to a ranking and a trend, which evaluate many graphs.
+	DefaultSeriesTrialCount  = 4
 	DefaultSeriesSourceCount = 64
 	maxTrialCount            = 10_000
 )
@@ -74,12 +75,11 @@ func (o Options) runTasks(ctx context.Context, taskCount int, run func(index int
 
 // Analyzer computes the findings of one snapshot. Its methods return ctx's error if ctx ends first.
 type Analyzer struct {
-	index   *query.Index
-	graph   *graph
-	basis   Basis
-	options Options
-	// seriesOptions has DefaultSeriesSourceCount as its default.
-	seriesOptions Options
+	index              *query.Index
+	graph              *graph
+	basis              Basis
+	options            Options
+	rankingSourceCount int
 }
 
 // NewAnalyzer validates options and builds the graph of index.
@@ -92,9 +92,10 @@ func NewAnalyzer(index *query.Index, options Options) (*Analyzer, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Analyzer{index: index, graph: g, basis: newBasis(index, g), options: resolved, seriesOptions: resolved}
-	a.seriesOptions.SourceCount = cmp.Or(options.SourceCount, DefaultSeriesSourceCount)
-	return a, nil
+	return &Analyzer{
+		index: index, graph: g, basis: newBasis(index, g),
+		options: resolved, rankingSourceCount: cmp.Or(options.SourceCount, DefaultSeriesSourceCount),
+	}, nil
 }
 
 // GetBasis describes the snapshot.

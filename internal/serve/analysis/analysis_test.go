@@ -149,3 +149,13 @@ func BenchmarkFullSize(b *testing.B) {
 		})
 	}
 }
+
+// One long delay puts all other arrivals into one bucket.
+func TestBroadcastIsIndependentOfBucketWidth(t *testing.T) {
+	source := snapshottest.NewRandom(300, 1500, 1)
+	source.Links[1].Delay = snapshot.Delay{}
+	source.Links[0].Delay = snapshot.Delay{Estimate: 1e9, Lower: 1e9, Upper: 1e9}
+	actual := mustAnalyze(t, source, Options{}).Map.Broadcast
+	source.Links = source.Links[1:]
+	assert.Equal(t, mustAnalyze(t, source, Options{}).Map.Broadcast, actual)
+}

@@ -35,6 +35,7 @@ type graph struct {
 	offsets   []int32
 	neighbors []int32
 	delays    [delayKindCount][]float64
+	maxDelays [delayKindCount]float64
 }
 
 // buildGraph returns the graph of the peers that are measured or have a link.
@@ -86,7 +87,9 @@ func newGraph(peers []snapshot.Peer, edges []edge) *graph {
 	addArc := func(from, to int32, delay snapshot.Delay) {
 		arc := next[from]
 		g.neighbors[arc] = to
-		g.delays[delayEstimate][arc], g.delays[delayLower][arc], g.delays[delayUpper][arc] = delay.Estimate, delay.Lower, delay.Upper
+		for kind, value := range [...]float64{delayEstimate: delay.Estimate, delayLower: delay.Lower, delayUpper: delay.Upper} {
+			g.delays[kind][arc], g.maxDelays[kind] = value, max(g.maxDelays[kind], value)
+		}
 		next[from]++
 	}
 	for _, link := range edges {

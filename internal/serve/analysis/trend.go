@@ -1,13 +1,17 @@
 package analysis
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
-	"golang.org/x/sync/errgroup"
-
+	"gossipmap/internal/platform/parallel"
 	"gossipmap/internal/serve/query"
 	"gossipmap/snapshot"
 )
+
+// maxConcurrentSnapshots bounds the memory for the documents of a trend.
+const maxConcurrentSnapshots = 8
 
 // Trend describes a sequence of snapshots.
 type Trend struct {
@@ -36,77 +40,60 @@ type WithdrawnSnapshot struct {
 	snapshot.Withdrawal
 }
 
-// ComputeTrend calls load for each of references, which must be in chronological order. It loads,
-// analyzes and compares in a pipeline, so its memory is that of five snapshots.
+// ComputeTrend calls load for each of references, which must be in chronological order. It
+// processes up to maxConcurrentSnapshots concurrently.
 func ComputeTrend[Reference any](
 	ctx context.Context, references []Reference, load func(context.Context, Reference) (*query.Index, error), options Options,
 ) (*Trend, error) {
-	trend := &Trend{Points: []TrendPoint{}, Withdrawn: []WithdrawnSnapshot{}}
-	churn := &churnTracker{steps: []TrendStep{}, lifetimes: []LifetimeRow{}}
-	loaded, compared := make(chan *query.Index), make(chan *Analyzer)
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		defer close(loaded)
-		for _, reference := range references {
-			index, err := load(ctx, reference)
-			if err != nil {
-				return err
-			}
-			if index.Withdrawal.Reason != "" {
-				trend.Withdrawn = append(trend.Withdrawn, WithdrawnSnapshot{index.Snapshot.Number, index.Withdrawal})
-			} else if err := sendValue(ctx, loaded, index); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	group.Go(func() error {
-		defer close(compared)
-		return compareSnapshots(ctx, churn, loaded, compared, options)
-	})
-	group.Go(func() error { return trend.addPoints(ctx, compared) })
-	if err := group.Wait(); err != nil {
+	options.SourceCount = cmp.Or(options.SourceCount, DefaultSeriesSourceCount)
+	options.TrialCount = cmp.Or(options.TrialCount, DefaultSeriesTrialCount)
+	options, err := options.applyDefaults()
+	if err != nil {
 		return nil, err
+	}
+	slots := make(chan struct{}, min(options.WorkerCount, maxConcurrentSnapshots))
+	options.WorkerCount /= cap(slots)
+	analyze := func(reference Reference) (analyzedSnapshot, error) {
+		slots <- struct{}{}
+		defer func() { <-slots }()
+		index, err := load(ctx, reference)
+		if err != nil {
+			return analyzedSnapshot{}, err
+		}
+		point, err := computeTrendPoint(ctx, index, options)
+		return analyzedSnapshot{index, point}, err
+	}
+	trend := &Trend{SourceCount: options.SourceCount, Points: []TrendPoint{}, Withdrawn: []WithdrawnSnapshot{}}
+	churn := &churnTracker{steps: []TrendStep{}, lifetimes: []LifetimeRow{}}
+	for analyzed, err := range parallel.Map(slices.Values(references), analyze) {
+		if err != nil {
+			return nil, err
+		}
+		if point := analyzed.point; point.Withdrawal.Reason != "" {
+			trend.Withdrawn = append(trend.Withdrawn, WithdrawnSnapshot{point.Snapshot, point.Withdrawal})
+			continue
+		}
+		trend.Points = append(trend.Points, analyzed.point)
+		if err := churn.addSnapshot(analyzed.index); err != nil {
+			return nil, err
+		}
 	}
 	churn.fillTrend(trend)
 	return trend, nil
 }
 
-func sendValue[Value any](ctx context.Context, channel chan<- Value, value Value) error {
-	select {
-	case channel <- value:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+type analyzedSnapshot struct {
+	index *query.Index
+	point TrendPoint
 }
 
-func compareSnapshots(ctx context.Context, churn *churnTracker, indexes <-chan *query.Index, analyzers chan<- *Analyzer, options Options) error {
-	for index := range indexes {
-		if err := churn.addSnapshot(index); err != nil {
-			return err
-		}
-		analyzer, err := NewAnalyzer(index, options)
-		if err != nil {
-			return err
-		}
-		if err := sendValue(ctx, analyzers, analyzer); err != nil {
-			return err
-		}
+func computeTrendPoint(ctx context.Context, index *query.Index, options Options) (TrendPoint, error) {
+	g, err := buildGraph(index.Snapshot)
+	if err != nil {
+		return TrendPoint{}, err
 	}
-	return nil
-}
-
-func (t *Trend) addPoints(ctx context.Context, analyzers <-chan *Analyzer) error {
-	for a := range analyzers {
-		t.SourceCount = a.seriesOptions.SourceCount
-		metrics, err := computeMetrics(ctx, a.graph, t.SourceCount, a.seriesOptions)
-		if err != nil {
-			return err
-		}
-		t.Points = append(t.Points, TrendPoint{a.basis, metrics.ListScalars(), metrics.Broadcast})
-	}
-	return nil
+	metrics, err := computeMetrics(ctx, g, options.SourceCount, options)
+	return TrendPoint{newBasis(index, g), metrics.ListScalars(), metrics.Broadcast}, err
 }
 
 // ListScalars returns the metrics that are one number, except the highest betweenness, which a sample overstates.

@@ -81,7 +81,8 @@ func (a *Analyzer) ComputeWhatIf(ctx context.Context, removed Selection) (*WhatI
 
 // RankValues ranks the values of an attribute by the damage of removing their peers.
 func (a *Analyzer) RankValues(ctx context.Context, attribute string) (*Ranking, error) {
-	g, options := a.graph, a.seriesOptions
+	g, options := a.graph, a.options
+	options.SourceCount = a.rankingSourceCount
 	groups, err := g.groupPeers(attribute)
 	if err != nil {
 		return nil, err

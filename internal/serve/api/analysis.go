@@ -116,7 +116,9 @@ func (s *server) getTrend(w http.ResponseWriter, r *http.Request, first snapshot
 	}
 	return serveCached(w, r, s.trends, manifests, func() (*document, error) {
 		options.WorkerCount = s.countAnalysisWorkers(r.Context())
-		trend, err := analysis.ComputeTrend(r.Context(), manifests, s.readIndex, options)
+		trend, err := analysis.ComputeTrend(r.Context(), manifests, func(ctx context.Context, manifest snapshot.Manifest) (*query.Index, error) {
+			return s.readIndex(ctx, manifest, snapshot.DecodeWithoutEvidence)
+		}, options)
 		if err != nil {
 			return nil, err
 		}

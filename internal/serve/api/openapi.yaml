@@ -401,7 +401,7 @@ components:
       in: query
       description: The default is 256, or 64 for a ranking or a trend.
       schema: {type: integer, minimum: 0, maximum: 1024}
-    TrialCount: {name: trial_count, in: query, schema: {type: integer, minimum: 0, maximum: 100, default: 20}}
+    TrialCount: {name: trial_count, in: query, description: "The default is 20, or 4 for a trend.", schema: {type: integer, minimum: 0, maximum: 100}}
   requestBodies:
     Attributes:
       description: A CSV file of up to 32 MiB with the column id and one column for each attribute. It is not stored.

@@ -11,23 +11,23 @@ import (
 
 // loadIndex is readIndex with a cache. A snapshot can be withdrawn after it is cached.
 func (s *server) loadIndex(ctx context.Context, manifest snapshot.Manifest) (*query.Index, error) {
-	index, err := s.indexes.getOrCompute(ctx, manifest.Number, func() (*query.Index, error) { return s.readIndex(ctx, manifest) })
+	index, err := s.indexes.getOrCompute(ctx, manifest.Number, func() (*query.Index, error) { return s.readIndex(ctx, manifest, snapshot.Decode) })
 	if err != nil {
 		return nil, err
 	}
 	return index.WithWithdrawal(manifest.Withdrawal), nil
 }
 
-func (s *server) readIndex(ctx context.Context, manifest snapshot.Manifest) (*query.Index, error) {
+func (s *server) readIndex(ctx context.Context, manifest snapshot.Manifest, decode func([]byte) (*snapshot.Snapshot, error)) (*query.Index, error) {
 	content, err := s.Archive.ReadSnapshot(ctx, manifest.Number)
 	if err != nil {
 		return nil, err
 	}
-	index, err := query.DecodeIndex(content)
+	decoded, err := decode(content)
 	if err != nil {
 		return nil, err
 	}
-	return index.WithWithdrawal(manifest.Withdrawal), nil
+	return query.NewIndex(decoded).WithWithdrawal(manifest.Withdrawal), nil
 }
 
 // indexQuery computes a response value from a snapshot.

@@ -112,15 +112,6 @@ func NewIndex(s *snapshot.Snapshot) *Index {
 	return x
 }
 
-// DecodeIndex decodes and indexes a snapshot's JSON document.
-func DecodeIndex(document []byte) (*Index, error) {
-	s, err := snapshot.Decode(document)
-	if err != nil {
-		return nil, err
-	}
-	return NewIndex(s), nil
-}
-
 // WithWithdrawal returns a copy of x whose results state withdrawal.
 func (x *Index) WithWithdrawal(withdrawal snapshot.Withdrawal) *Index {
 	marked := *x
