@@ -2,11 +2,9 @@ package devp2p
 
 import (
 	"context"
-	"io"
 	"net"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -177,27 +175,10 @@ func TestDialUsesCurrentForkID(t *testing.T) {
 }
 
 func TestDialWaitsAfterInboundLimit(t *testing.T) {
-	url := startNode(t).GetURL()
-	_, address, _ := strings.Cut(url, "@")
-	// A node exempts loopback addresses from the limit, so this listener applies it.
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	limiter, err := testnet.StartInboundLimiter(startNode(t).GetURL())
 	require.NoError(t, err)
-	defer listener.Close()
-	upstream, err := net.Dial("tcp", address)
-	require.NoError(t, err)
-	defer upstream.Close()
-	var attemptCount atomic.Int32
-	go func() {
-		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
-			if attemptCount.Add(1) > 1 {
-				_ = socket.Close()
-				continue
-			}
-			go func() { _, _ = io.Copy(upstream, socket) }()
-			go func() { _, _ = io.Copy(socket, upstream) }()
-		}
-	}()
-	dialer, entry := newDialer(t, "a"), gossip.DirectoryEntry{Address: strings.TrimSuffix(url, address) + listener.Addr().String()}
+	defer limiter.Close()
+	dialer, entry := newDialer(t, "a"), gossip.DirectoryEntry{Address: limiter.URL}
 	connection, err := dialer.Dial(t.Context(), entry, &client{closed: make(chan error, 1)})
 	require.NoError(t, err)
 	require.NoError(t, connection.Close())
@@ -206,6 +187,6 @@ func TestDialWaitsAfterInboundLimit(t *testing.T) {
 	require.ErrorIs(t, err, errKeyExchange)
 	_, err = dialer.Dial(t.Context(), entry, nil)
 	require.ErrorContains(t, err, "accepts the next connection in")
-	require.EqualValues(t, 2, attemptCount.Load())
-	require.Zero(t, dialer.throttle.getWait(entry.Address, time.Now().Add(RedialInterval)))
+	require.EqualValues(t, 2, limiter.AttemptCount.Load())
+	require.Zero(t, dialer.throttle.getWait(entry.Address, time.Now().Add(redialInterval)))
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"runtime"
@@ -38,7 +39,7 @@ type Network struct {
 	model      *network.Network
 	startedAt  time.Time
 	directory  gossip.Directory
-	proxies    []*proxy.Proxy
+	proxies    []io.Closer
 	blockMutex sync.Mutex
 	// nodes is parallel to model.Peers, and connections to model.Links.
 	nodes       []*Node

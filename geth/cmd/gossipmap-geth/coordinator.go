@@ -6,7 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"gossipmap/geth/devp2p"
 	"gossipmap/geth/wallet"
 	"gossipmap/protocol"
 	"gossipmap/server"
@@ -22,7 +21,7 @@ func newCoordinatorCommand() *cobra.Command {
 		readSecret func() ([]byte, error)
 	)
 	// A pending transaction never expires, so receipts take the place of exclusive channels.
-	capabilities := protocol.Capabilities{Receipts: true, RelayModel: "push-or-announce", MaxLinkDelay: maxLinkDelay, RedialInterval: devp2p.RedialInterval}
+	capabilities := protocol.Capabilities{Receipts: true, RelayModel: "push-or-announce", MaxLinkDelay: maxLinkDelay}
 	command = server.NewCoordinatorCommand(capabilities, func() (protocol.Preparer, error) {
 		if config.URL == "" {
 			if flags := command.Flags(); flags.Changed("min-tip") || flags.Changed("max-gas") {

@@ -89,6 +89,18 @@ func TestSweepMapsNetwork(t *testing.T) {
 	d.checkSettlement(t, record.Cost)
 }
 
+func TestSweepWithGenesisAccountsAndInboundLimit(t *testing.T) {
+	d := newDeployment(t, loadTinyScenario(t), writeGenesis(t, testSecret, defaultAccountCount), nil)
+	require.NoError(t, d.network.LimitInboundConnections())
+	d.startMapper(t, "--relay-model", "push-or-announce")
+	result, err := d.runSweep()
+	require.NoError(t, err)
+	require.Equal(t, measurement.OutcomePublished, result.Record.Outcome, result.Record.Reason)
+	report := d.scoreSnapshot(t, result.Record.Snapshot)
+	assert.Empty(t, report.ListBrokenPromises())
+	assert.Equal(t, d.config.Network.Links, report.Recall.Stable.Count)
+}
+
 func TestSweepStopsAtGasLimit(t *testing.T) {
 	const maxGas = 20 * chain.GasPerKey
 	d := newDeployment(t, loadTinyScenario(t), writeGenesis(t, userSecret, userCount), nil)

@@ -5,6 +5,7 @@
 package receipt
 
 import (
+	"fmt"
 	"slices"
 
 	"gossipmap/internal/measurement"
@@ -19,9 +20,6 @@ const (
 	// maxUnansweredCount is the number of consecutive failed queries after which a peer has failed.
 	maxUnansweredCount = 6
 )
-
-// RefusalNoReceipts means that most peers do not remember rejected versions.
-const RefusalNoReceipts measurement.RefusalCode = "no_receipts"
 
 // Pair is two peers. As a key it has the lower index first.
 type Pair = [2]measurement.PeerIndex
@@ -187,8 +185,7 @@ func (t *Tracker) ListFailedPeers() []measurement.PeerIndex {
 // CheckPeers returns the reason to refuse the sweep if most peers have failed.
 func (t *Tracker) CheckPeers() error {
 	if failedCount := len(t.ListFailedPeers()); t != nil && 2*failedCount > len(t.peers) {
-		return measurement.NewRefusal(RefusalNoReceipts,
-			"%d of %d peers failed the receipt test, so links cannot be told from paths through hidden relays", failedCount, len(t.peers))
+		return fmt.Errorf("%d of %d peers failed the receipt test, so links cannot be told from paths through hidden relays", failedCount, len(t.peers))
 	}
 	return nil
 }
