@@ -44,9 +44,10 @@ type NetworkReport struct {
 	LagP50Ms   float64 `json:"lag_p50_ms"`
 	LagMaxMs   float64 `json:"lag_max_ms"`
 	FrameCount uint64  `json:"frame_count"`
-	// The link lag covers only frames between peers.
-	LinkLagP50Ms float64 `json:"link_lag_p50_ms"`
-	LinkLagP99Ms float64 `json:"link_lag_p99_ms"`
+	// The link fields cover only frames between peers.
+	LinkFrameCount uint64  `json:"link_frame_count"`
+	LinkLagP50Ms   float64 `json:"link_lag_p50_ms"`
+	LinkLagP99Ms   float64 `json:"link_lag_p99_ms"`
 	// The echo lag covers only writes of echoes, which is the lag within delay samples.
 	EchoLagP50Ms float64 `json:"echo_lag_p50_ms"`
 	EchoLagP90Ms float64 `json:"echo_lag_p90_ms"`
@@ -105,7 +106,7 @@ func (d *Directory) buildReport() Report {
 	totals.EchoLagP50Ms, totals.EchoLagP90Ms = echoLag.GetQuantileMs(0.5), echoLag.GetQuantileMs(0.9)
 	totals.EchoLagP99Ms = echoLag.GetQuantileMs(0.99)
 	totals.LinkLagP50Ms, totals.LinkLagP99Ms = linkLag.GetQuantileMs(0.5), linkLag.GetQuantileMs(0.99)
-	totals.FrameCount = lag.CountSamples()
+	totals.FrameCount, totals.LinkFrameCount = lag.CountSamples(), linkLag.CountSamples()
 	return report
 }
 

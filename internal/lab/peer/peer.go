@@ -24,9 +24,6 @@ import (
 // ignoreDuration is how long a peer ignores an expired channel from which it relayed.
 const ignoreDuration = 10 * time.Minute
 
-// TypicalHeapSize is the heap that a peer needs during a sweep, garbage included, in bytes.
-const TypicalHeapSize = 80 << 10
-
 // ConnectionID is the caller's handle for a connection. It must be unique among
 // the past and present connections of one peer.
 type ConnectionID uint32

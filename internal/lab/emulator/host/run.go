@@ -15,8 +15,6 @@ import (
 	"gossipmap/internal/lab/emulator/control"
 	"gossipmap/internal/lab/emulator/mesh"
 	"gossipmap/internal/lab/emulator/reactor"
-	"gossipmap/internal/lab/peer"
-	"gossipmap/internal/platform/hugepage"
 )
 
 // Config holds the settings of a host. The directory supplies everything else.
@@ -76,7 +74,6 @@ func servePeers(ctx context.Context, config Config, listeners listeners) error {
 	logger.Info("received assignment", "hosts", assignment.Mesh.Grid.HostCount, "peers", len(assignment.Peers), "links", len(assignment.Links))
 	checkDescriptorLimit(len(assignment.Peers), logger)
 
-	hugepage.AdviseHeap(len(assignment.Peers) * peer.TypicalHeapSize)
 	h := newHost(assignment, session.clock, session.reports, logger)
 	h.mesh = mesh.Start(ctx, assignment.Mesh, loop, listeners.mesh, logger, h.receiveRemoteFrames)
 	go loop.ServeListener(listeners.prober, h.newProberConnection)

@@ -18,6 +18,9 @@ import (
 	"gossipmap/internal/platform/hugepage"
 )
 
+// heapSizePerPeer is typical of a simulated sweep, in bytes, with the mapper and garbage.
+const heapSizePerPeer = 160 << 10
+
 // Network is a running network.
 type Network struct {
 	now, churnDrawnUntil time.Duration
@@ -53,7 +56,7 @@ type node struct {
 
 // New starts the network of a valid scenario at virtual time 0.
 func New(config *scenario.Scenario) (*Network, error) {
-	hugepage.AdviseHeap(2 * config.Network.Peers * peer.TypicalHeapSize) // the mapper needs as much as the peers
+	hugepage.AdviseHeap(config.Network.Peers * heapSizePerPeer)
 	history, err := network.New(config)
 	if err != nil {
 		return nil, err
