@@ -107,7 +107,7 @@ func (e *Engine) listProofs(isExclusive bool, blocked pairs.Set) []plan.Proof {
 	case phaseFirstProofs:
 		requests = append(requests, e.listChurnSamples()...)
 	case phaseRefresh:
-		requests = slices.Concat(requests, e.listRefreshes())
+		requests = e.listRefreshes()
 	case phaseRemeasure:
 		requests = e.remeasurement.listRequests(e.record.Settings.ExclusiveChannels)
 	default:

@@ -100,7 +100,7 @@ func (e *Engine) listRefreshes() []request {
 	if !e.refresh.isRequired && e.getChannelWait() <= refreshLeadTime {
 		return nil
 	}
-	return slices.DeleteFunc(e.refresh.listRequests(false), e.isPending)
+	return append(slices.DeleteFunc(e.refresh.listRequests(false), e.isPending), e.work.requests...)
 }
 
 // listChurnSamples returns requests for a few random links of low degree, once discovery
@@ -128,7 +128,7 @@ func (e *Engine) listChurnSamples() (samples []request) {
 // isPending reports whether the survey may request the same link.
 func (e *Engine) isPending(repeated request) bool {
 	ends := normalizeProbe(repeated.Probe)
-	return slices.ContainsFunc(e.pending[ends[0]], func(link *infer.History) bool { return link.B == ends[1] })
+	return slices.ContainsFunc(e.pending[ends[0]], func(link pendingLink) bool { return link.history.B == ends[1] })
 }
 
 func (e *Engine) hasPreciseDelay(link *infer.History) bool {

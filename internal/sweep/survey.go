@@ -33,8 +33,24 @@ type linkSurvey struct {
 	proofs                   []infer.Proof
 }
 
-// surveyHistory records what the pair needs, and reports whether that is nothing until it changes.
-func (s *linkSurvey) surveyHistory(history *infer.History) (isFinished bool) {
+// surveyLinks returns the elements of links that are not finished.
+func (s *linkSurvey) surveyLinks(links []pendingLink) []pendingLink {
+	unfinished := links[:0]
+	for _, link := range links {
+		if link.secondProof != (plan.Proof{}) {
+			s.notProvedTwiceCount++
+			s.requestSecondProof(link.secondProof)
+		} else if s.surveyLink(&link) {
+			continue
+		}
+		unfinished = append(unfinished, link)
+	}
+	return unfinished
+}
+
+// surveyLink records what the pair needs, and reports whether that is nothing until it changes.
+func (s *linkSurvey) surveyLink(link *pendingLink) (isFinished bool) {
+	history := link.history
 	if !history.IsOpen() {
 		return s.surveyRefutedPair(history)
 	}
@@ -52,7 +68,9 @@ func (s *linkSurvey) surveyHistory(history *infer.History) (isFinished bool) {
 	case s.receipts.IsRejected(history.A, history.B):
 		return false
 	case status != infer.ProvedTwice:
-		s.surveySecondProof(history)
+		if proof := s.surveySecondProof(history); status >= s.state.GetRequiredFirstStatus() && history.GetLatestTrialTime().Before(s.state.GetInstant()) {
+			link.secondProof = proof
+		}
 		return false
 	case missingCount > 0: // the probes meanwhile are delay samples
 		s.countUnfinished(getProbe(history))
@@ -100,30 +118,40 @@ func (s *linkSurvey) requestRetest(link *infer.History, status infer.ProofStatus
 	return false
 }
 
-func (s *linkSurvey) surveySecondProof(link *infer.History) {
+// surveySecondProof returns the proof that it has requested, or the zero value.
+func (s *linkSurvey) surveySecondProof(link *infer.History) (requested plan.Proof) {
 	status := s.predictStatus(link)
-	if !s.state.HasFirstProof(s.proofs) {
-		if link.IsReopened() {
-			s.requestRetest(link, status)
-		} else if s.isAwaited(getProbe(link)) {
+	switch hasFirstProof := s.state.HasFirstProof(s.proofs); {
+	case !hasFirstProof && link.IsReopened():
+		s.requestRetest(link, status)
+	case !hasFirstProof:
+		if s.isAwaited(getProbe(link)) {
 			s.lateCount++
 		}
-		return
-	}
-	s.countUnfinished(getProbe(link))
-	if status == infer.ProvedTwice {
-		return
-	}
-	if s.isAwaitingRechecks(link, s.usable) {
+	case status == infer.ProvedTwice:
+		s.countUnfinished(getProbe(link))
+	case s.isAwaitingRechecks(link, s.usable):
+		s.countUnfinished(getProbe(link))
 		s.recheckLinks = append(s.recheckLinks, link)
-		return
+	default:
+		requested = s.newSecondProof(link)
+		s.requestSecondProof(requested)
 	}
+	return requested
+}
+
+func (s *linkSurvey) newSecondProof(link *infer.History) plan.Proof {
 	// The reverse direction improves the delay estimate. Also, a probe that met a new
 	// link would meet it again in the same direction.
 	proof := newReversedProof(link, true)
 	if s.refresh.isRequired { // the oldest first proofs go first
 		proof.Weight = float32(math.Pow(max(1, s.state.GetInstant().Sub(link.GetLatestTrialTime()).Seconds())/usualProofAge.Seconds(), 2))
 	}
+	return proof
+}
+
+func (s *linkSurvey) requestSecondProof(proof plan.Proof) {
+	s.countUnfinished(proof.Probe)
 	s.requests = append(s.requests, request{Proof: proof, probeCount: 1, needsExclusiveBatch: s.record.Settings.ExclusiveChannels})
 }
 

@@ -92,7 +92,13 @@ func (w *work) countUnconfirmed() float64 {
 
 // pendingLinks holds, under its lower end, each history that is not known to be finished.
 // A survey reads only these, so its cost follows the remaining work.
-type pendingLinks [][]*infer.History
+type pendingLinks [][]pendingLink
+
+type pendingLink struct {
+	history *infer.History
+	// secondProof, unless zero, is all that the link needs until its history changes.
+	secondProof plan.Proof
+}
 
 // addChanged adds the histories that have changed, or all if isAll.
 func (p *pendingLinks) addChanged(state *infer.State, isAll bool) {
@@ -100,15 +106,14 @@ func (p *pendingLinks) addChanged(state *infer.State, isAll bool) {
 	if isAll || isAllChanged {
 		*p = make(pendingLinks, state.GetPeerCount())
 		for history := range state.Histories() {
-			(*p)[history.A] = append((*p)[history.A], history)
+			(*p)[history.A] = append((*p)[history.A], pendingLink{history: history})
 		}
 		return
 	}
 	*p = append(*p, make(pendingLinks, state.GetPeerCount()-len(*p))...)
 	for _, history := range changed {
-		if !slices.Contains((*p)[history.A], history) {
-			(*p)[history.A] = append((*p)[history.A], history)
-		}
+		others := slices.DeleteFunc((*p)[history.A], func(link pendingLink) bool { return link.history == history })
+		(*p)[history.A] = append(others, pendingLink{history: history})
 	}
 }
 
@@ -126,7 +131,7 @@ func (e *Engine) surveyWork(isNewObjective bool) *work {
 	parallel.ProcessRanges(len(e.pending), peersPerSurvey, func(start, end int) {
 		part := &parts[start/peersPerSurvey]
 		for peer := start; peer < end; peer++ {
-			e.pending[peer] = slices.DeleteFunc(e.pending[peer], part.surveyHistory)
+			e.pending[peer] = part.surveyLinks(e.pending[peer])
 		}
 	})
 	for index := range parts {

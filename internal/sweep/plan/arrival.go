@@ -10,25 +10,26 @@ import (
 
 // arrivalSorter holds the buffers of sortByArrival.
 type arrivalSorter struct {
-	rivals []rival
-}
-
-type rival struct {
-	peer            peerIndex
-	delay, earliest milliseconds
+	// keys holds each neighbor's earliest arrival, in an order-preserving form, above its index.
+	keys      []uint64
+	neighbors []peerIndex
+	delays    []milliseconds
 }
 
 // sortByArrival sorts the neighbors of sink by their earliest arrival, completes its
 // options, and sorts those by rivalCount.
 func (s *arrivalSorter) sortByArrival(b *batch, sink peerIndex, options []option) {
 	neighbors, delays := b.getNeighbors(sink), b.getDelays(sink)
-	s.rivals = s.rivals[:0]
-	for index, neighbor := range neighbors {
-		s.rivals = append(s.rivals, rival{neighbor, delays[index], b.relays[neighbor].earliest + delays[index]})
+	s.keys, s.neighbors, s.delays = s.keys[:0], append(s.neighbors[:0], neighbors...), append(s.delays[:0], delays...)
+	getEarliest := func(index int) milliseconds { return b.relays[neighbors[index]].earliest + delays[index] }
+	for index := range neighbors {
+		key := math.Float32bits(getEarliest(index))
+		key ^= uint32(int32(key)>>31) | 1<<31
+		s.keys = append(s.keys, uint64(key)<<32|uint64(index))
 	}
-	slices.SortFunc(s.rivals, func(a, b rival) int { return cmp.Compare(a.earliest, b.earliest) })
-	for index, sorted := range s.rivals {
-		neighbors[index], delays[index] = sorted.peer, sorted.delay
+	slices.Sort(s.keys)
+	for index, key := range s.keys {
+		neighbors[index], delays[index] = s.neighbors[uint32(key)], s.delays[uint32(key)]
 	}
 	for index := range options {
 		o := &options[index]
@@ -41,10 +42,11 @@ func (s *arrivalSorter) sortByArrival(b *batch, sink peerIndex, options []option
 	rivalCount := 0
 	for index := range options {
 		o := &options[index]
-		for rivalCount < len(s.rivals) && s.rivals[rivalCount].earliest <= o.arrival.latest {
+		for rivalCount < len(neighbors) && getEarliest(rivalCount) <= o.arrival.latest {
 			rivalCount++
 		}
 		o.rivalCount = int32(rivalCount)
-		o.value *= float32(math.Pow(float64(rivalCount+2)/float64(len(neighbors)+2), rivalExponent))
+		// Without this factor, the slowest links would all be left to the end of a pass.
+		o.value *= float32(math.Sqrt(float64(rivalCount+2) / float64(len(neighbors)+2)))
 	}
 }

@@ -72,7 +72,7 @@ func (l *backlog) clearRows(peerCount int) {
 // sample is full.
 func (r *backlogRow) samplePairs(b *batch, peer peerIndex, tested []pairs.Set, firstIndex int) {
 	wordCount := len(b.usable)
-	readCount, pairCount := wordCount, 0
+	readCount, scannedCount, pairCount := wordCount, 0, 0
 	for index, word := range b.Table.UndecidedWords(peer, firstIndex) {
 		word &= b.usable[index]
 		for _, partners := range tested {
@@ -80,11 +80,10 @@ func (r *backlogRow) samplePairs(b *batch, peer peerIndex, tested []pairs.Set, f
 				break
 			}
 		}
-		if word == 0 {
-			continue
+		if word != 0 {
+			r.words, r.indexes, pairCount = append(r.words, word), append(r.indexes, int32(index)), pairCount+bits.OnesCount64(word)
 		}
-		r.words, r.indexes = append(r.words, word), append(r.indexes, int32(index))
-		if pairCount += bits.OnesCount64(word); len(r.words) == sampleWordLimit || pairCount >= samplePairLimit {
+		if scannedCount++; scannedCount == scanWordLimit || len(r.words) == sampleWordLimit || pairCount >= samplePairLimit {
 			readCount = (index-firstIndex+wordCount)%wordCount + 1
 			break
 		}
@@ -101,12 +100,12 @@ func (l *backlog) dropIdleSources(layer *measurement.Layer) {
 		isNeeded[target.Source] = true
 	}
 	if len(layer.Targets) < len(layer.Sinks) {
-		tested := predictCoverage(len(l.rows), layer)
+		sinks, levels := findDiscoverySinks(len(l.rows), layer), layer.GetLevels(len(l.rows))
 		splitRange(len(layer.Sources), func(first, end int) {
 			for _, source := range layer.Sources[first:end] {
 				row := &l.rows[source]
 				isSampled := row.scale > 1
-				isNeeded[source] = isNeeded[source] || isSampled || row.countPairs(tested.GetPartners(source)) > 0
+				isNeeded[source] = isNeeded[source] || isSampled || row.hasPairUpTo(levels[source], sinks, levels)
 			}
 		})
 	}
@@ -144,17 +143,20 @@ func (r *backlogRow) removePairs(partners pairs.Set) {
 	r.pairCount = r.scale * float32(pairCount)
 }
 
-// countPairs estimates the number of the row's pairs with partners.
-func (r *backlogRow) countPairs(partners pairs.Set) float32 {
-	pairCount, words := 0, r.words[:len(r.indexes)]
+// hasPairUpTo reports whether the row has a pair with one of sinks at maxLevel or below.
+func (r *backlogRow) hasPairUpTo(maxLevel uint8, sinks pairs.Set, levels []uint8) bool {
 	for position, index := range r.indexes {
-		pairCount += bits.OnesCount64(words[position] & partners[index])
+		for word := r.words[position] & sinks[index]; word != 0; word &= word - 1 {
+			if levels[int(index)*64+bits.TrailingZeros64(word)] <= maxLevel {
+				return true
+			}
+		}
 	}
-	return r.scale * float32(pairCount)
+	return false
 }
 
-// countPairsWithEach is countPairs for two sets of equal length, in one pass. It is the
-// planner's innermost loop.
+// countPairsWithEach estimates the number of the row's pairs with each of two sets of equal
+// length. It is the planner's innermost loop.
 func (r *backlogRow) countPairsWithEach(first, second pairs.Set) (firstCount, secondCount float32) {
 	var firstSum, secondSum int
 	words, second := r.words[:len(r.indexes)], second[:len(first)]

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"container/heap"
+	"math"
 	"slices"
 
 	"gossipmap/internal/measurement"
@@ -75,9 +76,12 @@ func (o *ordering) chooseSinks() {
 	}
 }
 
-// runRound takes sinks from the queue until the ranking is stale: roundShare of the
+// runRound takes sinks from the queue until the ranking is stale: a share of the
 // open peers, by count or by weight, have closed.
 func (o *ordering) runRound(openWeight float32) {
+	// A ranking's cost grows with the candidates and their links, so large rounds are coarser.
+	cost := float64(len(o.queue) * (o.hubDegree/2 + sampleWordLimit))
+	roundShare := min(maxRoundShare, minRoundShare*math.Sqrt(max(1, cost/fineRoundCost)))
 	minOpenCount, weightAllowance := int(float64(o.openCount)*(1-roundShare)), openWeight*float32(roundShare)
 	for len(o.queue) > 0 && o.openCount > minOpenCount && weightAllowance > 0 && !o.isFull() {
 		best := o.queue[0]
@@ -169,19 +173,35 @@ func (o *ordering) recountPairs(peer peerIndex) {
 	o.pairCounts[peer], o.sourcePairCounts[peer] = o.backlog.rows[peer].countPairsWithEach(o.open, o.discoverySinks)
 }
 
+// updateScore returns entry for the sinks added since its ranking. It reads the neighbors
+// and pairs again only if those sinks can have changed much.
+func (o *ordering) updateScore(entry scoredSink) scoredSink {
+	sink := entry.peer
+	switch options := o.demand.options[sink]; {
+	case !o.canBeSink(sink) || o.windows[sink].earliest == never:
+		return scoredSink{}
+	case entry.optionIndex < 0:
+		if o.pairCounts[sink] > stablePairCount && o.canDiscover(sink) {
+			return entry
+		}
+	case o.pairCounts[sink] == 0:
+		if served := &options[entry.optionIndex]; o.canServe(sink, served) && o.canJoinStar(sink, served.source) {
+			return entry
+		}
+	}
+	o.recountPairs(sink)
+	return o.scoreSink(sink)
+}
+
 // trySink adds entry.peer, unless the sinks added since the ranking have halved its score.
 // It returns the weight that has closed.
 func (o *ordering) trySink(entry scoredSink) (closedWeight float32) {
-	sink := entry.peer
-	if !o.canBeSink(sink) || o.windows[sink].earliest == never {
+	sink, current := entry.peer, o.updateScore(entry)
+	if current.score <= entry.score/2 {
 		return 0
 	}
-	o.recountPairs(sink)
-	current := o.scoreSink(sink)
 	served := o.newDiscoveryOption(sink)
-	if current.score < entry.score/2 {
-		return 0
-	} else if current.optionIndex >= 0 {
+	if current.optionIndex >= 0 {
 		served = o.demand.options[sink][current.optionIndex]
 	}
 	switch {

@@ -7,9 +7,17 @@ const (
 	// samplePairLimit pairs.
 	sampleWordLimit = 16
 	samplePairLimit = 256
-	// roundShare is the share of the open peers, by count or by weight, that close
-	// between two rankings.
-	roundShare = 0.2
+	// Sampling also stops after scanWordLimit words that have undecided pairs.
+	scanWordLimit = 256
+	// exactLevelPeerCount is the number of peers from which predictions merge levels.
+	exactLevelPeerCount = 30000
+	// stablePairCount is the number of a peer's pairs from which one round changes it little.
+	stablePairCount = 1024
+	// Between these shares of the open peers, by count or by weight, close between two
+	// rankings. The lower applies up to fineRoundCost words and links read by a ranking.
+	minRoundShare = 0.1
+	maxRoundShare = 0.4
+	fineRoundCost = 100000.0
 	// sinkRolePrice is the cost of using a sink role, in mean peer weights.
 	sinkRolePrice = 0.7
 	// tieBreakShare is the relative size of the random term in a sink's score.
@@ -31,9 +39,6 @@ const (
 	// it. The first batch of a proof pass has them for timedSinkFactor times an independent set.
 	sinkShareGrowth = 1.8
 	timedSinkFactor = 2.0
-	// A proof's value is scaled by the share of its sink's neighbors that are rivals, to the
-	// power of rivalExponent. Without that, the slowest links would all be left to the end.
-	rivalExponent = 0.4
 	// A predicted relay time has a margin of minMargin milliseconds plus marginFactor times
 	// its mean error, on each side.
 	marginFactor = 2.2

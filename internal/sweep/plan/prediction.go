@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"math/bits"
+
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/parallel"
 	"gossipmap/internal/sweep/pairs"
@@ -75,7 +77,12 @@ func predictCoverage(peerCount int, layer *measurement.Layer, hitSinks ...pairs.
 	for _, hit := range hitSinks {
 		sinks.Subtract(hit)
 	}
-	return pairs.NewCoverage(sinks, pairs.NewSet(peerCount, layer.Sources...), layer.GetLevels(peerCount))
+	// A coverage has two sets for each level, so a large network's levels are merged.
+	levels, shift := layer.GetLevels(peerCount), bits.Len(uint(peerCount/exactLevelPeerCount))
+	for peer := range levels {
+		levels[peer] >>= shift
+	}
+	return pairs.NewCoverage(sinks, pairs.NewSet(peerCount, layer.Sources...), levels)
 }
 
 // findDiscoverySinks returns the sinks of layer that serve no proof request.
