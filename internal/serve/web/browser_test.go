@@ -30,13 +30,13 @@ var screenshotDirectory = flag.String("screenshot-directory", "", "directory in 
 
 // page is a tab of a headless Chromium.
 type page struct {
-	t                 *testing.T
+	t                 testing.TB
 	ctx               context.Context
 	downloadDirectory string
 }
 
 // startBrowser skips the test if no Chromium is on PATH.
-func startBrowser(t *testing.T, extraOptions []chromedp.ExecAllocatorOption) context.Context {
+func startBrowser(t testing.TB, extraOptions []chromedp.ExecAllocatorOption) context.Context {
 	var executable string
 	for _, name := range []string{"google-chrome", "chromium-browser", "chromium"} {
 		if path, err := exec.LookPath(name); err == nil {
@@ -52,7 +52,7 @@ func startBrowser(t *testing.T, extraOptions []chromedp.ExecAllocatorOption) con
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0),
 		chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
-		chromedp.Flag("enable-unsafe-swiftshader", true), // WebGL without a GPU
+		chromedp.Flag("disable-gpu", true),
 	)
 	ctx, cancelTimeout := context.WithTimeout(context.WithoutCancel(t.Context()), 3*conditionTimeout)
 	t.Cleanup(cancelTimeout)
@@ -63,9 +63,10 @@ func startBrowser(t *testing.T, extraOptions []chromedp.ExecAllocatorOption) con
 	return ctx
 }
 
-// openPage opens baseURL. The test fails if the page throws an exception, violates
+// openPage opens address. The test fails if the page throws an exception, violates
 // its content security policy or sends a request to another origin.
-func openPage(t *testing.T, baseURL string, options ...chromedp.ExecAllocatorOption) *page {
+func openPage(t testing.TB, address string, options ...chromedp.ExecAllocatorOption) *page {
+	baseURL, _, _ := strings.Cut(address, "/#")
 	p := &page{t: t, downloadDirectory: t.TempDir(), ctx: startBrowser(t, options)}
 	var mutex sync.Mutex
 	var violations []string
@@ -84,7 +85,7 @@ func openPage(t *testing.T, baseURL string, options ...chromedp.ExecAllocatorOpt
 	_, err := chromedp.CallBrowser(p.ctx, browser.SetDownloadBehavior,
 		browser.SetDownloadBehaviorParams{Behavior: browser.SetDownloadBehaviorBehaviorAllow, DownloadPath: p.downloadDirectory})
 	require.NoError(t, err)
-	p.runActions(chromedp.EmulateViewport(1440, 1190), chromedp.Navigate(baseURL))
+	p.runActions(chromedp.EmulateViewport(1440, 960), chromedp.Navigate(address))
 	return p
 }
 
@@ -116,39 +117,80 @@ func evaluateScript[T any](p *page, script string) T {
 	return value
 }
 
-// waitForText waits until the element with the given ID is visible and contains expected.
-func (p *page) waitForText(id, expected string) {
+func (p *page) runScript(format string, arguments ...any) {
 	p.t.Helper()
-	script := fmt.Sprintf(`(element => element.checkVisibility() ? element.innerText : "")(document.getElementById(%q))`, id)
-	require.EventuallyWithT(p.t, func(collect *assert.CollectT) {
-		text, err := chromedp.Run(p.ctx, chromedp.Evaluate[string](script))
-		require.NoError(collect, err)
-		require.Contains(collect, text, expected)
-	}, conditionTimeout, pollInterval)
+	evaluateScript[chromedp.Void](p, fmt.Sprintf(format, arguments...))
 }
 
-// clickButton clicks the first button with the given label inside the element with the given ID.
-func (p *page) clickButton(id, label string) {
+// waitForValue waits until check accepts the value of script.
+func waitForValue[T any](p *page, script string, check func(*assert.CollectT, T)) {
 	p.t.Helper()
-	p.runActions(chromedp.Click(chromedp.JSPath(fmt.Sprintf(
-		`[...document.querySelectorAll("#%s button")].find(button => button.textContent === %q)`, id, label))))
+	require.EventuallyWithT(p.t, func(collect *assert.CollectT) {
+		value, err := chromedp.Run(p.ctx, chromedp.Evaluate[T](script))
+		require.NoError(collect, err)
+		check(collect, value)
+	}, conditionTimeout, pollInterval, script)
+}
+
+func (p *page) waitUntil(condition string) {
+	p.t.Helper()
+	waitForValue(p, condition, func(collect *assert.CollectT, isMet bool) { assert.True(collect, isMet) })
+}
+
+// buildTextScript returns a script for the visible text of an element, with each run of white space as one space.
+func buildTextScript(id string) string {
+	return fmt.Sprintf(`(element => element.checkVisibility() ? element.innerText.replace(/\s+/g, " ") : "")(document.getElementById(%q))`, id)
+}
+
+func (p *page) getText(id string) string {
+	p.t.Helper()
+	return evaluateScript[string](p, buildTextScript(id))
+}
+
+// waitForText waits until the element with the given ID is visible and contains every expected text.
+func (p *page) waitForText(id string, expected ...string) {
+	p.t.Helper()
+	waitForValue(p, buildTextScript(id), func(collect *assert.CollectT, text string) {
+		for _, part := range expected {
+			assert.Contains(collect, text, part)
+		}
+	})
+}
+
+// clickControl clicks the first button, link or summary inside the element with the given ID whose text starts with label.
+// One script finds and clicks it, so a concurrent rendering cannot detach it in between.
+func (p *page) clickControl(id, label string) {
+	p.t.Helper()
+	p.waitUntil(fmt.Sprintf(`[...document.getElementById(%q).querySelectorAll("button, a, summary")]
+		.some(control => control.checkVisibility() && !control.disabled && control.textContent.startsWith(%q) && !control.click())`, id, label))
+}
+
+func (p *page) setFragment(fragment string) {
+	p.t.Helper()
+	p.runScript(`location.assign(%q)`, fragment)
+}
+
+func (p *page) getFragment() string {
+	p.t.Helper()
+	return evaluateScript[string](p, `location.hash`)
 }
 
 func (p *page) typeText(id, text string) {
 	p.t.Helper()
-	evaluateScript[chromedp.Void](p, fmt.Sprintf(`document.getElementById(%q).select()`, id))
+	p.runScript(`document.getElementById(%q).select()`, id)
 	p.runActions(chromedp.SendKeys(chromedp.CSS("#"+id), text))
 }
 
 func (p *page) selectOption(id, value string) {
 	p.t.Helper()
-	evaluateScript[chromedp.Void](p, fmt.Sprintf(
-		`Object.assign(document.getElementById(%q), {value: %q}).dispatchEvent(new Event("change"))`, id, value))
+	p.runScript(`Object.assign(document.getElementById(%q), {value: %q}).dispatchEvent(new Event("change"))`, id, value)
 }
 
-func (p *page) waitForFrame() {
+// waitForDrawing waits until pending events are handled and the graph is completely drawn.
+func (p *page) waitForDrawing() {
 	p.t.Helper()
-	evaluateScript[chromedp.Void](p, `new Promise(resolve => requestAnimationFrame(() => requestAnimationFrame(resolve)))`)
+	p.runScript(`new Promise(resolve => requestAnimationFrame(() => requestAnimationFrame(resolve)))`)
+	p.waitUntil(`document.getElementById("graph").ariaBusy !== "true"`)
 }
 
 func (p *page) readDownload(fileName string) string {
@@ -166,8 +208,8 @@ func (p *page) saveScreenshot(name string, capture chromedp.Action[[]byte]) {
 	if *screenshotDirectory == "" {
 		return
 	}
-	evaluateScript[chromedp.Void](p, `scrollTo(0, 0)`)
-	p.waitForFrame()
+	p.runScript(`scrollTo(0, 0)`)
+	p.waitForDrawing()
 	image, err := chromedp.Run(p.ctx, capture)
 	require.NoError(p.t, err)
 	require.NoError(p.t, os.WriteFile(filepath.Join(*screenshotDirectory, name+".png"), image, 0o600))

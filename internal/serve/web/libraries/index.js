@@ -1,4 +1,5 @@
-export { bin, ticks, nice } from "d3-array";
+export { bin, extent, least } from "d3-array";
 export { packSiblings } from "d3-hierarchy";
-export { UndirectedGraph } from "graphology";
-export { Sigma } from "sigma";
+export { scaleLinear, scaleLog, scaleUtc } from "d3-scale";
+export { select } from "d3-selection";
+export { zoom, zoomIdentity, zoomTransform } from "d3-zoom";

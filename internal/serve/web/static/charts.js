@@ -1,13 +1,22 @@
-// SVG charts. All styling is in attributes, so a downloaded chart needs no style sheet.
-import { createElement, createLinkButton, saveFile } from "./dom.js";
-import { nice, ticks } from "./lib/libraries.min.js";
+// SVG charts. All styling is in attributes, so a saved chart needs no style sheet.
+//
+// Each function takes labels of the form {title, xLabel, yLabel, captionLines, fileName} and returns a card.
+import { createCard, createLinkButton } from "./dom.js";
+import { saveFile } from "./download.js";
+import { formatNumber } from "./format.js";
+import { extent, scaleLinear, scaleLog, scaleUtc } from "./lib/libraries.min.js";
 
 const width = 420;
-const height = 270;
-const plot = { left: 54, right: width - 14, top: 12, bottom: height - 42 };
+const height = 310;
+const plot = { left: 62, right: width - 20, top: 12, bottom: height - 80 };
+const tickCount = 5;
 const textColor = "#5b677d";
-
-export const seriesColors = ["#2f6fde", "#d9622b", "#17936b"];
+const markColor = "#2f6fde";
+/** A thin dark line on a wide light one: both are visible where they coincide, also in grayscale. */
+const curveStyles = [
+  { "stroke": "#7fabf0", "stroke-width": 5 },
+  { "stroke": "#172033", "stroke-width": 1.3, "stroke-dasharray": "5 3" },
+];
 
 function createSvgElement(tag, attributes, ...children) {
   const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
@@ -16,64 +25,87 @@ function createSvgElement(tag, attributes, ...children) {
   return element;
 }
 
-/** A chart with linear axes that start at 0. */
+/** Returns the [position, label] of each labelled tick. */
+function listTicks(scale) {
+  const isLogarithmic = "base" in scale;
+  const format = scale.tickFormat(tickCount, isLogarithmic ? "," : undefined);
+  return scale.ticks(tickCount).map((value) => [scale(value), format(value)]).filter(([, label]) => label);
+}
+
 class Chart {
-  constructor({ xLabel, yLabel }, maxX, maxY) {
-    this.scaleX = (value) => plot.left + ((plot.right - plot.left) * value) / maxX;
-    this.scaleY = (value) => plot.bottom - ((plot.bottom - plot.top) * value) / maxY;
+  /** Sets the ranges of scaleX and scaleY, and draws the axes and the caption. */
+  constructor({ title, xLabel, yLabel, captionLines, fileName }, scaleX, scaleY) {
     this.svg = createSvgElement("svg", {
-      "viewBox": `0 0 ${width} ${height}`, "role": "img", "aria-label": `${yLabel} by ${xLabel}`, "font-family": "sans-serif", "font-size": 11,
+      "viewBox": `0 0 ${width} ${height}`, "role": "img", "aria-label": [title, ...captionLines].join(". "), "font-family": "sans-serif", "font-size": 12,
     });
-    for (const value of ticks(0, maxY, 5).filter(Number.isInteger)) {
-      const y = this.scaleY(value);
-      this.addShape("line", { x1: plot.left, x2: plot.right, y1: y, y2: y, stroke: value === 0 ? textColor : "#e6eaf1" });
-      this.addText(value.toLocaleString("en-US"), plot.left - 6, y + 4, { "text-anchor": "end" });
+    for (const [y, label] of listTicks(scaleY.range([plot.bottom, plot.top]))) {
+      this.addShape("line", { x1: plot.left, x2: plot.right, y1: y, y2: y, stroke: "#dde2eb" });
+      this.addText(label, plot.left - 6, y + 4, { "text-anchor": "end" });
     }
-    for (const value of ticks(0, maxX, 6)) this.addText(value.toLocaleString("en-US"), this.scaleX(value), plot.bottom + 16);
-    this.addText(xLabel, (plot.left + plot.right) / 2, height - 6);
-    this.addText(yLabel, -(plot.top + plot.bottom) / 2, 10, { transform: "rotate(-90)" });
+    for (const [x, label] of listTicks(scaleX.range([plot.left, plot.right]))) this.addText(label, x, plot.bottom + 17);
+    this.addText(xLabel, (plot.left + plot.right) / 2, plot.bottom + 35);
+    this.addText(yLabel, -(plot.top + plot.bottom) / 2, 11, { transform: "rotate(-90)" });
+    captionLines.forEach((line, index) => this.addText(line, 2, plot.bottom + 59 + 16 * index, { "text-anchor": "start" }));
+    const saveChart = () => saveFile(new Blob([new XMLSerializer().serializeToString(this.svg)], { type: "image/svg+xml" }), `${fileName}.svg`);
+    this.card = createCard(title, this.svg, createLinkButton("SVG", saveChart));
   }
 
-  addShape(tag, attributes, ...children) {
-    this.svg.append(createSvgElement(tag, attributes, ...children));
+  addShape(tag, attributes, tooltip) {
+    this.svg.append(createSvgElement(tag, attributes, tooltip ? createSvgElement("title", {}, tooltip) : ""));
   }
 
   addText(text, x, y, attributes = {}) {
-    this.addShape("text", { x, y, "fill": textColor, "text-anchor": "middle", ...attributes }, text);
+    this.svg.append(createSvgElement("text", { x, y, "fill": textColor, "text-anchor": "middle", ...attributes }, text));
   }
 
-  createFigure(fileName) {
-    const saveChart = () => saveFile(new Blob([new XMLSerializer().serializeToString(this.svg)], { type: "image/svg+xml" }), fileName);
-    return createElement("div.chart", this.svg, createLinkButton("SVG", saveChart));
+  addCurve(points, style) {
+    this.addShape("polyline", { points: points.flat().map((value) => value.toFixed(1)).join(" "), fill: "none", ...style });
   }
 }
 
-/** Draws bins of the form {start, end, count, label}. options has xLabel, yLabel and fileName. */
-export function createHistogram(bins, options) {
-  const computeLimit = (values) => nice(0, Math.max(1, ...values), 6)[1];
-  const chart = new Chart(options, computeLimit(bins.map((bin) => bin.end)), computeLimit(bins.map((bin) => bin.count)));
-  for (const { start, end, count, label } of bins.filter((bin) => bin.count > 0)) {
-    const barHeight = Math.max(1, plot.bottom - chart.scaleY(count));
-    const barWidth = Math.max(1, chart.scaleX(end) - chart.scaleX(start) - 0.7);
-    chart.addShape("rect", { x: chart.scaleX(start), y: plot.bottom - barHeight, width: barWidth, height: barHeight, fill: seriesColors[0] },
-      createSvgElement("title", {}, `${label}: ${count.toLocaleString("en-US")}`));
+/** Draws bins of the form {x0, x1, length}. */
+export function createHistogram(labels, bins) {
+  const scaleX = scaleLinear().domain([0, bins.at(-1)?.x1 || 1]).nice(tickCount);
+  const scaleY = scaleLinear().domain([0, Math.max(tickCount, ...bins.map((bin) => bin.length))]).nice(tickCount);
+  const chart = new Chart(labels, scaleX, scaleY);
+  for (const { x0, x1, length } of bins.filter((bin) => bin.length > 0)) {
+    const size = { width: Math.max(1, scaleX(x1) - scaleX(x0) - 0.7), height: Math.max(1, plot.bottom - scaleY(length)) };
+    chart.addShape("rect", { x: scaleX(x0), y: plot.bottom - size.height, ...size, fill: markColor }, `${x0} – ${x1}: ${formatNumber(length)}`);
   }
-  return chart.createFigure(options.fileName);
+  return chart.card;
 }
 
-/** Draws series of the form {name, color, isDashed, shares}, where shares[p] is the value at p percent. */
-export function createPercentCurves(series, options) {
-  const chart = new Chart(options, 100, 100);
-  let legendY = plot.top + 12;
-  for (const { name, color = textColor, isDashed, shares = [] } of series) {
-    const style = { "fill": "none", "stroke": color, "stroke-width": isDashed ? 1.2 : 2, "stroke-dasharray": isDashed ? "4 3" : "none" };
-    const points = shares.map((share, percent) => `${chart.scaleX(percent).toFixed(1)},${chart.scaleY(100 * share).toFixed(1)}`);
-    if (points.length > 0) chart.addShape("polyline", { points: points.join(" "), ...style });
-    if (name) {
-      chart.addShape("line", { x1: plot.right - 118, x2: plot.right - 99, y1: legendY, y2: legendY, ...style });
-      chart.addText(name, plot.right - 93, legendY + 4, { "text-anchor": "start" });
-      legendY += 21;
-    }
+/** Draws points of the form {x, y}, both at least 1, on logarithmic axes. */
+export function createLogScatterPlot(labels, points) {
+  const [scaleX, scaleY] = ["x", "y"].map((axis) => scaleLog().domain([1, Math.max(10, ...points.map((point) => point[axis]))]).nice());
+  const chart = new Chart(labels, scaleX, scaleY);
+  for (const { x, y } of points) chart.addShape("circle", { cx: scaleX(x), cy: scaleY(y), r: 2.5, fill: markColor }, `${x}: ${formatNumber(y)}`);
+  return chart.card;
+}
+
+/** Draws two series of the form {name, shares}, where shares[p] is the value at p percent. */
+export function createPercentCurves(labels, series) {
+  const [scaleX, scaleY] = [scaleLinear().domain([0, 100]), scaleLinear().domain([0, 100])];
+  const chart = new Chart(labels, scaleX, scaleY);
+  series.forEach(({ name, shares }, index) => {
+    const legendY = plot.top + 13 + 18 * index;
+    chart.addCurve(shares.map((share, percent) => [scaleX(percent), scaleY(100 * share)]), curveStyles[index]);
+    chart.addShape("line", { x1: plot.right - 124, x2: plot.right - 101, y1: legendY, y2: legendY, ...curveStyles[index] });
+    chart.addText(name, plot.right - 95, legendY + 4, { "text-anchor": "start" });
+  });
+  return chart.card;
+}
+
+/** Draws points of the form {time, estimate, lower, upper, isHollow, tooltip}. The bounds are optional. */
+export function createTimeSeries(labels, points) {
+  const scaleX = scaleUtc().domain(extent(points, (point) => point.time));
+  const scaleY = scaleLinear().domain(extent(points.flatMap(({ estimate, lower, upper }) => [0, estimate, lower, upper]))).nice(tickCount);
+  const chart = new Chart(labels, scaleX, scaleY);
+  chart.addCurve(points.map(({ time, estimate }) => [scaleX(time), scaleY(estimate)]), { stroke: markColor });
+  for (const { time, estimate, lower = estimate, upper = estimate, isHollow, tooltip } of points) {
+    const x = scaleX(time);
+    chart.addShape("line", { x1: x, x2: x, y1: scaleY(lower), y2: scaleY(upper), ...curveStyles[0] });
+    chart.addShape("circle", { cx: x, cy: scaleY(estimate), r: 3, stroke: markColor, fill: isHollow ? "white" : markColor }, tooltip);
   }
-  return chart.createFigure(options.fileName);
+  return chart.card;
 }

@@ -1,58 +1,90 @@
-// The running sweep and the load of the probers.
-import {
-  createBadge, createElement, createFigures, createNote, createNumberColumn, createProgressBar,
-  createTable, createTextColumn, getElement, setContent,
-} from "./dom.js";
+// The Cluster view: the running sweep, the coordinators and the probers.
+import { createCard, createElement, createFields, createFigures, createNote, createNotice, createProgressBar, setContent } from "./dom.js";
 import { formatMilliseconds, formatNumber, formatTime } from "./format.js";
+import { createLoadError } from "./loading.js";
+import { describeProgress } from "./status.js";
+import { createCountColumn, createNumberColumn, createTable, createTextColumn } from "./table.js";
+import { createBadge, getDefinition } from "./terms.js";
 
-export function setLiveStatus(state, text) {
-  getElement("live-status").dataset.state = state;
-  setContent("live-status", text);
-}
-
-export function renderCluster({ leader, term, budget, sweep, probers }) {
-  setContent("cluster-summary",
-    `Leader ${leader} in term ${term} · ${budget.credits_in_use} of ${budget.limit} message credits in use · ${budget.layers_per_batch} layers per batch`);
-  renderProbers(probers ?? []);
-  if (sweep) {
-    renderProgress(sweep);
-  } else {
-    setLiveStatus("healthy", "idle");
-    setContent("sweep-progress", createNote("No sweep is running."));
+/** Shows nothing of an earlier response after an error. Without a leader, /node still lists the coordinators. */
+export function renderCluster({ node, cluster, sweeps }) {
+  if (!cluster.body) {
+    setContent("cluster-view",
+      cluster.error ? createLoadError("the cluster's status", cluster.error) : createNote("Loading the cluster's status…"),
+      node.body ? createCoordinatorCard(node.body.name, node.body.members, node.body) : "");
+    return;
   }
+  const { leader, coordinators, probers, sweep, budget, dial_errors } = cluster.body;
+  setContent("cluster-view",
+    sweep ? createProgressCard(sweep, budget) : createIdleCard(sweeps.body?.sweeps.at(-1)),
+    createCard("Schedule", describeSchedule(cluster.body)),
+    createCoordinatorCard(leader, coordinators, cluster.body),
+    dial_errors ? createDialErrorCard(dial_errors) : "",
+    createProberCard(probers ?? []));
 }
 
-function renderProgress(sweep) {
-  const progress = sweep.progress ?? {};
-  const fraction = progress.fraction ?? 0;
-  const title = `Sweep ${sweep.id}: ${progress.phase || "starting"}, ${formatNumber(100 * fraction)}%`;
-  const counts = {
-    "Peers": progress.peer_count,
-    "Layers": sweep.layer_count,
-    "Undecided pairs": progress.undecided_pairs,
-    "Candidate links": progress.candidate_links,
-    "Proved once": progress.proved_once,
-    "Proved twice": progress.proved_twice,
-  };
-  const figures = Object.fromEntries(Object.entries(counts).map(([label, count]) => [label, formatNumber(count ?? 0)]));
-  setLiveStatus("running", title);
-  setContent("sweep-progress",
-    createElement("h3", title, createElement("span.muted", ` · started ${formatTime(sweep.started_at)} UTC`)),
-    createProgressBar(fraction, 1),
-    createElement("dl.figures", ...createFigures(figures)));
+function describeSchedule({ schedule_paused, next_sweep_at }) {
+  if (schedule_paused) return "The schedule is paused after a restore, until a sweep is requested.";
+  return next_sweep_at ? `The next sweep is due at ${formatTime(next_sweep_at)}.` : "No sweep is scheduled.";
 }
 
-function renderProbers(probers) {
+function createIdleCard(lastSweep) {
+  return createCard("Sweep", "No sweep is running.",
+    lastSweep?.outcome === "refused" ? createNotice(`Sweep ${lastSweep.id} was refused: ${lastSweep.reason}`) : "");
+}
+
+function createProgressCard(sweep, budget) {
+  const { progress = {} } = sweep;
+  const { directory = {} } = progress;
+  const counts = [
+    ["Peers", progress.peer_count],
+    ["Layers", sweep.layer_count],
+    ["Undecided pairs", progress.undecided_pairs],
+    ["Candidate links", progress.candidate_links],
+    ["Proved once", progress.proved_once],
+    ["Proved twice", progress.proved_twice],
+  ];
+  return createCard(describeProgress(sweep),
+    createNote(getDefinition(progress.phase)),
+    createProgressBar(progress.fraction ?? 0, 1),
+    createElement("dl.figures", ...createFigures(counts.map(([label, count]) => [label, formatNumber(count)]))),
+    createFields([
+      ["Started", formatTime(sweep.started_at)],
+      ["Budget", `${budget.credits_in_use} of ${budget.limit} message credits in use, ${budget.layers_per_batch} layers per batch`],
+      ["Invalid entries", directory.skipped_count && `${formatNumber(directory.skipped_count)} in the directory; the first: ${directory.skip_reason}`],
+      ["Opted-out peers", directory.opt_out_count],
+      ["Dropped attributes", directory.dropped_attribute_count],
+    ].filter(([, value]) => value)));
+}
+
+function createCoordinatorCard(reporterName, members, { leader, term }) {
+  return createCard(`Coordinators, as ${reporterName} sees them`, createTable(members, [
+    createTextColumn("Name", ({ name }) => name),
+    createTextColumn("Address", ({ address }) => address),
+    createTextColumn("State", ({ connected }) => createBadge(connected ? "connected" : "disconnected")),
+    createTextColumn("Role", ({ name }) => (name === leader ? `leader in term ${term}` : "")),
+    createTextColumn("Disconnected since", ({ disconnected_since }) => (disconnected_since ? formatTime(disconnected_since) : "")),
+  ]));
+}
+
+function createDialErrorCard(countsByCause) {
+  return createCard("Failed peer connections", createTable(Object.entries(countsByCause).sort((a, b) => b[1] - a[1]), [
+    createTextColumn("Cause", ([cause]) => cause),
+    createNumberColumn("Connections", ([, count]) => formatNumber(count)),
+  ]));
+}
+
+function createProberCard(probers) {
   const countPeers = (prober) => prober.owned_peers + prober.witnessed_peers;
   const maxPeerCount = Math.max(1, ...probers.map(countPeers));
-  setContent("probers", createTable(probers.toSorted((a, b) => a.name.localeCompare(b.name, "en", { numeric: true })), [
+  return createCard("Probers", createTable(probers.toSorted((a, b) => a.name.localeCompare(b.name, "en", { numeric: true })), [
     createTextColumn("Name", (prober) => prober.name),
     createTextColumn("Region", (prober) => prober.region),
     createTextColumn("State", (prober) => createBadge(prober.state)),
     createTextColumn("Relative load", (prober) => createProgressBar(countPeers(prober), maxPeerCount)),
-    createNumberColumn("Owned peers", (prober) => formatNumber(prober.owned_peers)),
-    createNumberColumn("Witnessed peers", (prober) => formatNumber(prober.witnessed_peers)),
-    createNumberColumn("Connections", (prober) => formatNumber(prober.connections)),
+    createCountColumn("Owned peers", "owned_peers"),
+    createCountColumn("Witnessed peers", "witnessed_peers"),
+    createCountColumn("Connections", "connections"),
     createNumberColumn("Lag", (prober) => formatMilliseconds(prober.lag_ms)),
-  ], "No prober is connected."));
+  ], { emptyText: "No prober is connected. Start each with the command gossipmap prober.", pageSize: probers.length }));
 }

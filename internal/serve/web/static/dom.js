@@ -25,11 +25,12 @@ export function createLinkButton(label, onClick) {
   return Object.assign(createElement("button.link", label), { type: "button", onclick: onClick });
 }
 
-/** Creates a label whose color style.css derives from state. */
-export function createBadge(state) {
-  const badge = createElement("span.badge", state);
-  badge.dataset.state = state;
-  return badge;
+export function createNotice(...children) {
+  return Object.assign(createElement("p.notice", ...children), { role: "alert" });
+}
+
+export function createCard(title, ...children) {
+  return createElement("div.card", createElement("h3", title), ...children);
 }
 
 export function createSwatch(color) {
@@ -42,29 +43,17 @@ export function createProgressBar(value, max) {
   return Object.assign(createElement("progress"), { max, value });
 }
 
-/** Returns the children of a dl.figures for an object of values by label. */
-export function createFigures(values) {
-  return Object.entries(values).map(([label, value]) => createElement("div", createElement("dt", label), createElement("dd", value)));
+/** Returns the children of a dl.figures for [label, value] entries. */
+export function createFigures(entries) {
+  return entries.map(([label, value]) => createElement("div", createElement("dt", label), createElement("dd", value)));
 }
 
-export function createTextColumn(title, renderCell) {
-  return { title, renderCell, className: "text" };
+export function createFields(entries) {
+  return createElement("dl.fields", ...createFigures(entries));
 }
 
-export function createNumberColumn(title, renderCell) {
-  return { title, renderCell, className: "number" };
-}
-
-export function createTable(rows, columns, emptyText = "None.") {
-  if (rows.length === 0) return createNote(emptyText);
-  const createRow = (tag, getContent) => createElement("tr", ...columns.map((column) => createElement(`${tag}.${column.className}`, getContent(column))));
-  const body = createElement("tbody");
-  for (const row of rows) body.append(createRow("td", (column) => column.renderCell(row)));
-  return createElement("table", createElement("thead", createRow("th", (column) => column.title)), body);
-}
-
-export function saveFile(blob, fileName) {
-  const url = URL.createObjectURL(blob);
-  Object.assign(createElement("a"), { href: url, download: fileName }).click();
-  URL.revokeObjectURL(url);
+/** Replaces the options of a select element by [value, label] entries. */
+export function setOptions(id, entries, selectedValue) {
+  setContent(id, ...entries.map(([value, label]) => new Option(label, value)));
+  getElement(id).value = selectedValue;
 }

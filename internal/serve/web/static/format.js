@@ -1,7 +1,8 @@
 // Text forms of numbers and times.
 
+/** Formats a missing value as a dash. */
 export function formatNumber(value, fractionDigits = 0) {
-  if (value === null) return "undefined";
+  if (value === null || value === undefined) return "–";
   return value.toLocaleString("en-US", { minimumFractionDigits: fractionDigits, maximumFractionDigits: fractionDigits });
 }
 
@@ -13,9 +14,22 @@ export function formatBounds(delay) {
   return `${formatNumber(delay.lower, 1)} – ${formatNumber(delay.upper, 1)}`;
 }
 
+/** Formats an {estimate, lower, upper} in milliseconds. */
+export function formatInterval(interval) {
+  return interval ? `${formatMilliseconds(interval.estimate)} (${formatBounds(interval)})` : "–";
+}
+
+export function formatPercent(share, fractionDigits = 0) {
+  return share === null ? "–" : `${formatNumber(100 * share, fractionDigits)}%`;
+}
+
+export function formatCount(count, noun) {
+  return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
 /** Formats an RFC 3339 time as a UTC date and time. */
 export function formatTime(time) {
-  return new Date(time).toISOString().slice(0, 19).replace("T", " ");
+  return `${new Date(time).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 }
 
 export function formatDuration(startTime, endTime) {

@@ -1,163 +1,157 @@
-// The WebGL view of a topology.
+// The graph's controls: layout, pan, zoom and selection by pointer.
 import { createElement, createSwatch, getElement, setContent } from "./dom.js";
-import { formatNumber } from "./format.js";
-import { computeDistanceLayout, computeRegionLayout } from "./layout.js";
-import { Sigma, UndirectedGraph } from "./lib/libraries.min.js";
+import { formatNumber, formatPercent } from "./format.js";
+import { computeDistanceLayout, computeRegionLayout, fitLayout } from "./layout.js";
+import { least, select, zoom, zoomIdentity, zoomTransform } from "./lib/libraries.min.js";
+import { drawScene, linksPerFrame } from "./scene.js";
 
-/** More links than this cover every pixel, so the view draws an evenly spaced sample. */
-const maxSampledLinkCount = 3000;
-const maxSparseLinkCount = 600;
-const clickTolerancePixels = 6;
-const colors = { background: "#0d1526", denseLink: "#2c4066", sparseLink: "#6a82b3", incidentLink: "#d5e1f7", selected: "#ffffff" };
-
-function drawLabel(context, { label, x, y, size }) {
-  if (!label) return;
-  context.font = "12px system-ui, sans-serif";
-  context.fillStyle = `${colors.background}d9`;
-  context.beginPath();
-  context.roundRect(x + size + 2, y - 9, context.measureText(label).width + 10, 18, 4);
-  context.fill();
-  context.fillStyle = colors.selected;
-  context.fillText(label, x + size + 7, y + 4);
-}
-
-function isWebGlAvailable() {
-  const context = createElement("canvas").getContext("webgl");
-  context?.getExtension("WEBGL_lose_context")?.loseContext();
-  return context !== null;
-}
+const clickTolerancePixels = 8;
+const panStepPixels = 60;
+const zoomStep = 1.5;
+/** A graph with more peers is magnified when it moves to a selected one. */
+const maxLegiblePeerCount = 1000;
 
 export class GraphView {
-  #topology;
-  #graph = new UndirectedGraph();
-  /** Null without WebGL. */
-  #renderer = null;
-  #peer = null;
-  #otherPeer = null;
-  #neighbors = new Set();
+  #element = getElement("graph");
+  #zoom = zoom().scaleExtent([0.5, 100]).clickDistance(4).on("zoom", () => this.#scheduleDrawing());
+  #topology = null;
+  /** The size of the element, and the peers' positions in it at a zoom of 100%. */
+  #size;
+  #positions;
+  /** Indexes of the drawn links, and of the selected peers. */
+  #links;
+  #selection = [];
+  #clickedPeers = [];
+  #frameRequest = 0;
 
   /** onSelect receives no peer, a clicked peer, or both ends of a clicked link. */
-  constructor(topology, onSelect) {
+  constructor(onSelect) {
+    select(this.#element).call(this.#zoom);
+    this.#element.onclick = ({ offsetX, offsetY }) => {
+      this.#clickedPeers = this.#findPeersAt(offsetX, offsetY);
+      onSelect(...this.#clickedPeers);
+    };
+    getElement("all-links").onchange = () => this.#sampleLinks();
+    getElement("layout-select").onchange = () => this.#applyLayout();
+    new ResizeObserver(() => {
+      const { clientWidth, clientHeight } = this.#element;
+      if (clientWidth > 0 && (clientWidth !== this.#size.width || clientHeight !== this.#size.height)) this.#applyLayout();
+    }).observe(this.#element);
+    this.#bindCameraControls();
+  }
+
+  setTopology(topology) {
     this.#topology = topology;
+    this.#selection = [];
     setContent("region-legend", ...topology.regions.map(({ name, members, color }) =>
       createElement("li", createSwatch(color), name, createElement("span.muted", ` ${formatNumber(members.length)}`))));
-    if (!isWebGlAvailable()) {
-      setContent("graph-status", "The graph view needs WebGL, which this browser does not provide.");
-      return;
-    }
-    getElement("all-links-label").hidden = topology.a.length <= maxSampledLinkCount;
-    this.#addPeers();
-    this.#replaceLinks();
-    this.#createRenderer(onSelect);
+    getElement("all-links-label").hidden = topology.a.length <= linksPerFrame;
+    this.#sampleLinks();
     this.#applyLayout();
-    getElement("all-links").onchange = () => this.#replaceLinks();
-    getElement("layout-select").onchange = () => this.#applyLayout();
-    getElement("reset-view").onclick = () => this.#renderer.getCamera().animatedReset();
   }
 
-  destroy() {
-    this.#renderer?.kill();
+  /** Highlights the mapped ones of up to two peers, and moves to them unless they were clicked. */
+  setSelection(peers) {
+    const selection = peers.filter((peer) => this.#positions[peer]);
+    const wasClicked = String(selection) === String(this.#clickedPeers);
+    this.#clickedPeers = [];
+    if (String(selection) === String(this.#selection)) return;
+    this.#selection = selection;
+    if (selection.length > 0 && getElement("layout-select").value === "distance") this.#applyLayout();
+    else if (!wasClicked) this.#moveToSelection();
+    this.#scheduleDrawing();
   }
 
-  /** Highlights a peer with all of its links, and optionally its link to otherPeer. */
-  setSelection(peer = null, otherPeer = null) {
-    if (!this.#renderer || (peer === this.#peer && otherPeer === this.#otherPeer)) return;
-    this.#peer = peer;
-    this.#otherPeer = otherPeer;
-    this.#neighbors = new Set(this.#topology.neighbors[peer]);
-    this.#addIncidentLinks();
-    if (peer !== null && getElement("layout-select").value === "distance") this.#applyLayout();
-    this.#renderer.scheduleRefresh();
-  }
-
-  #createRenderer(onSelect) {
-    this.#renderer = new Sigma(this.#graph, getElement("graph"), {
-      allowInvalidContainer: true,
-      defaultDrawNodeHover: drawLabel,
-      defaultDrawNodeLabel: drawLabel,
-      defaultEdgeColor: this.#graph.size > maxSparseLinkCount ? colors.denseLink : colors.sparseLink,
-      enableEdgeEvents: true,
-      hideEdgesOnMove: this.#graph.size > maxSampledLinkCount,
-      labelRenderedSizeThreshold: 11,
-      maxCameraRatio: 2,
-      minEdgeThickness: 1,
-      stagePadding: 44,
-      zIndex: true,
-      nodeReducer: (node, attributes) => this.#styleNode(Number(node), attributes),
-      edgeReducer: (edge, attributes) => this.#styleEdge(edge, attributes),
-    });
-    for (const type of ["clickStage", "clickNode", "clickEdge"]) {
-      this.#renderer.on(type, (click) => onSelect(...this.#findClickedPeers(click)));
-    }
-  }
-
-  /** Prefers a nearby peer to a link, because a peer of a large graph is about one pixel wide. */
-  #findClickedPeers({ event, node, edge }) {
-    let nearest = { node, distance: node ? 0 : clickTolerancePixels };
-    this.#graph.forEachNode((candidate, position) => {
-      const { x, y } = this.#renderer.graphToViewport(position);
-      const distance = Math.hypot(x - event.x, y - event.y);
-      if (distance < nearest.distance) nearest = { node: candidate, distance };
-    });
-    if (nearest.node) return [Number(nearest.node)];
-    const ends = edge ? this.#graph.extremities(edge).map(Number) : [];
-    return ends[1] === this.#peer ? ends.reverse() : ends;
-  }
-
-  #addPeers() {
-    const { peers, a, colors: peerColors } = this.#topology;
-    const meanDegree = (2 * a.length) / peers.length;
-    const meanSize = Math.min(9, Math.max(1, 100 / Math.sqrt(peers.length)));
-    peers.forEach(({ id }, peer) => {
-      const size = meanSize * Math.min(4, Math.sqrt((this.#topology.getDegree(peer) + 2) / (meanDegree + 2)));
-      this.#graph.addNode(peer, { label: id, color: peerColors[peer], size, x: 0, y: 0 });
-    });
+  #bindCameraControls() {
+    const target = select(this.#element);
+    const panBy = (x, y) => {
+      const step = panStepPixels / zoomTransform(this.#element).k;
+      this.#zoom.translateBy(target, x * step, y * step);
+    };
+    const zoomIn = () => this.#zoom.scaleBy(target, zoomStep);
+    const zoomOut = () => this.#zoom.scaleBy(target, 1 / zoomStep);
+    const resetView = () => this.#zoom.transform(target, zoomIdentity);
+    const actionsByKey = {
+      "+": zoomIn, "=": zoomIn, "-": zoomOut, "0": resetView,
+      "ArrowLeft": () => panBy(1, 0), "ArrowRight": () => panBy(-1, 0), "ArrowUp": () => panBy(0, 1), "ArrowDown": () => panBy(0, -1),
+    };
+    getElement("zoom-in").onclick = zoomIn;
+    getElement("zoom-out").onclick = zoomOut;
+    getElement("reset-view").onclick = resetView;
+    this.#element.onkeydown = (event) => {
+      if (!actionsByKey[event.key] || event.ctrlKey || event.metaKey || event.altKey) return;
+      event.preventDefault();
+      actionsByKey[event.key]();
+    };
   }
 
   #applyLayout() {
-    const root = this.#peer ?? this.#topology.peersByDegree[0];
+    const root = this.#selection[0] ?? this.#topology.mappedPeers[0];
     const isRadial = getElement("layout-select").value === "distance" && root !== undefined;
-    const positions = isRadial ? computeDistanceLayout(this.#topology, root) : computeRegionLayout(this.#topology);
-    const radius = positions.reduce((largest, { x, y }) => Math.max(largest, Math.hypot(x, y)), 1);
-    this.#renderer.setCustomBBox(isRadial ? { x: [-radius, radius], y: [-radius, radius] } : null);
-    this.#graph.updateEachNodeAttributes((node, attributes) => ({ ...attributes, ...positions[node] }));
+    const layout = isRadial ? computeDistanceLayout(this.#topology, root) : computeRegionLayout(this.#topology);
+    this.#size = { width: this.#element.clientWidth, height: this.#element.clientHeight };
+    this.#positions = fitLayout(layout, this.#size.width, this.#size.height);
+    this.#moveToSelection();
   }
 
-  /** Builds a new graph, because the renderer processes each change of an attached one. */
-  #replaceLinks() {
-    const { a, b } = this.#topology;
-    const drawnCount = getElement("all-links").checked ? a.length : Math.min(a.length, maxSampledLinkCount);
-    this.#graph = this.#graph.emptyCopy();
-    for (let index = 0; index < drawnCount; index++) {
-      const link = Math.floor((index * a.length) / drawnCount);
-      this.#graph.addEdge(a[link], b[link]);
+  /** Centers a single selected peer. Shows the whole graph otherwise, because a link can span it. */
+  #moveToSelection() {
+    let transform = zoomIdentity;
+    if (this.#selection.length === 1) {
+      const { x, y } = this.#positions[this.#selection[0]];
+      const isRadial = getElement("layout-select").value === "distance";
+      const scale = isRadial ? 1 : Math.max(1, Math.sqrt(this.#topology.mappedPeers.length / maxLegiblePeerCount));
+      transform = zoomIdentity.translate(this.#size.width / 2, this.#size.height / 2).scale(scale).translate(-x, -y);
     }
-    this.#addIncidentLinks();
-    this.#renderer?.setGraph(this.#graph);
-    this.#renderer?.setSetting("hideEdgesOnMove", drawnCount > maxSampledLinkCount);
-    setContent("graph-status", drawnCount === a.length
-      ? `All ${formatNumber(a.length)} links are drawn.`
-      : `${formatNumber(drawnCount)} of ${formatNumber(a.length)} links are drawn, and all links of the selected peer.`);
+    this.#zoom.transform(select(this.#element), transform);
   }
 
-  /** Adds the selected peer's links that the sample lacks. Only #styleEdge makes them visible. */
-  #addIncidentLinks() {
-    for (const neighbor of this.#neighbors) {
-      if (!this.#graph.hasEdge(this.#peer, neighbor)) this.#graph.addEdge(this.#peer, neighbor, { hidden: true });
-    }
+  #sampleLinks() {
+    const linkCount = this.#topology.a.length;
+    const length = getElement("all-links").checked ? linkCount : Math.min(linkCount, linksPerFrame);
+    this.#links = Array.from({ length }, (_, index) => Math.floor((index * linkCount) / length));
+    setContent("graph-status", length === linkCount
+      ? `All ${formatNumber(linkCount)} links are drawn.`
+      : `${formatNumber(length)} of ${formatNumber(linkCount)} links are drawn, and all links of the selected peer.`);
+    this.#scheduleDrawing();
   }
 
-  #styleNode(peer, attributes) {
-    if (peer === this.#peer || peer === this.#otherPeer) {
-      return { ...attributes, color: colors.selected, size: Math.max(7, attributes.size), highlighted: true, zIndex: 2 };
-    }
-    return this.#neighbors.has(peer) ? { ...attributes, size: attributes.size + 2, zIndex: 1 } : attributes;
+  /** Restarts the drawing, of which each animation frame does one step. */
+  #scheduleDrawing() {
+    cancelAnimationFrame(this.#frameRequest);
+    this.#element.ariaBusy = true;
+    this.#frameRequest = requestAnimationFrame(() => {
+      const transform = zoomTransform(this.#element);
+      const points = this.#positions.map(({ x, y }) => ({ x: transform.applyX(x), y: transform.applyY(y) }));
+      setContent("zoom-level", formatPercent(transform.k));
+      this.#drawStep(drawScene({ ...this.#size, topology: this.#topology, points, scale: transform.k, links: this.#links, selection: this.#selection }));
+    });
   }
 
-  #styleEdge(edge, attributes) {
-    if (this.#peer === null || !this.#graph.hasExtremity(edge, this.#peer)) return attributes;
-    return this.#graph.hasExtremity(edge, this.#otherPeer)
-      ? { color: colors.selected, size: 3.5, zIndex: 2 }
-      : { color: colors.incidentLink, size: 1.7, zIndex: 1 };
+  #drawStep(steps) {
+    if (steps.next().done) this.#element.ariaBusy = false;
+    else this.#frameRequest = requestAnimationFrame(() => this.#drawStep(steps));
   }
+
+  /** Prefers a peer to a link of the selected peer, and that to any other drawn link. */
+  #findPeersAt(offsetX, offsetY) {
+    const { a, b, mappedPeers, neighbors } = this.#topology;
+    const transform = zoomTransform(this.#element);
+    const point = { x: transform.invertX(offsetX), y: transform.invertY(offsetY) };
+    const getDistance = (ends) => transform.k * computeSegmentDistance(point, this.#positions[ends[0]], this.#positions[ends.at(-1)]);
+    const [selected] = this.#selection;
+    const candidateGroups = [
+      mappedPeers.map((peer) => [peer]),
+      (neighbors[selected] ?? []).map((neighbor) => [selected, neighbor]),
+      this.#links.map((link) => [a[link], b[link]]),
+    ];
+    return candidateGroups.map((group) => least(group, getDistance)).find((ends) => ends && getDistance(ends) <= clickTolerancePixels) ?? [];
+  }
+}
+
+function computeSegmentDistance(point, start, end) {
+  const [dx, dy] = [end.x - start.x, end.y - start.y];
+  const projection = ((point.x - start.x) * dx + (point.y - start.y) * dy) / (dx * dx + dy * dy || 1);
+  const fraction = Math.min(1, Math.max(0, projection));
+  return Math.hypot(start.x + fraction * dx - point.x, start.y + fraction * dy - point.y);
 }

@@ -1,8 +1,13 @@
-// The lists of snapshots and sweeps.
-import { buildSnapshotPath, downloadFile } from "./api.js";
-import { createBadge, createElement, createLinkButton, createNumberColumn, createTable, createTextColumn, getElement, setContent } from "./dom.js";
-import { runTask } from "./errors.js";
+// The History view: the lists of snapshots and sweeps.
+import { buildSnapshotPath } from "./api.js";
+import { createLabelBadges } from "./basis.js";
+import { createElement, setContent } from "./dom.js";
+import { createDownloadButton } from "./download.js";
 import { formatDuration, formatNumber, formatTime } from "./format.js";
+import { createLoadError } from "./loading.js";
+import { createSnapshotLink } from "./route.js";
+import { createCountColumn, createNumberColumn, createTable, createTextColumn } from "./table.js";
+import { createBadge } from "./terms.js";
 
 const downloadSuffixes = {
   JSON: "?format=json",
@@ -12,37 +17,33 @@ const downloadSuffixes = {
   Evidence: "/evidence",
 };
 
-function createDownloadButtons(number) {
-  return Object.entries(downloadSuffixes).map(([label, suffix]) => createLinkButton(label, async ({ target }) => {
-    target.disabled = true;
-    await runTask("download the file", () => downloadFile(buildSnapshotPath(number) + suffix));
-    target.disabled = false;
-  }));
+function createDownloadButtons({ number }) {
+  return createElement("span.toolbar",
+    ...Object.entries(downloadSuffixes).map(([label, suffix]) => createDownloadButton(label, buildSnapshotPath(number) + suffix)));
 }
 
-export function renderSnapshots(manifests, showSnapshot) {
-  setContent("snapshots", createTable(manifests, [
-    createTextColumn("Snapshot", ({ number }) => createLinkButton(`Snapshot ${number}`, () => {
-      showSnapshot(number);
-      getElement("map").scrollIntoView();
-    })),
+export function renderSnapshots({ body, error }) {
+  setContent("snapshots", error ? createLoadError("the list of snapshots", error) : createTable(body.snapshots.toReversed(), [
+    createTextColumn("Snapshot", ({ number }) => createSnapshotLink(number)),
     createTextColumn("Instant", (manifest) => formatTime(manifest.window.instant)),
-    createNumberColumn("Peers", (manifest) => formatNumber(manifest.peer_count)),
-    createNumberColumn("Links", (manifest) => formatNumber(manifest.link_count)),
+    createTextColumn("Grade", (manifest) => createElement("div", createLabelBadges(manifest), manifest.withdrawal?.reason ?? "")),
+    createNumberColumn("Peers", ({ mapped_peer_count, peer_count }) =>
+      (mapped_peer_count ? formatNumber(mapped_peer_count) : `${formatNumber(peer_count)} listed`)),
+    createCountColumn("Links", "link_count"),
     createNumberColumn("JSON size", (manifest) => `${formatNumber(manifest.size / 1e6, 1)} MB`),
     createTextColumn("JSON SHA-256", (manifest) => createElement("code.checksum", manifest.sha256)),
-    createTextColumn("Download", (manifest) => createElement("span.buttons", ...createDownloadButtons(manifest.number))),
-  ], "No snapshot has been published yet."));
+    createTextColumn("Download", createDownloadButtons),
+  ], { emptyText: "No snapshot has been published yet." }));
 }
 
-export function renderSweeps(sweeps) {
-  setContent("sweeps", createTable(sweeps.toSorted((a, b) => b.id - a.id), [
+export function renderSweeps({ body, error }) {
+  setContent("sweeps", error ? createLoadError("the list of sweeps", error) : createTable(body.sweeps.toReversed(), [
     createTextColumn("Sweep", (sweep) => sweep.id),
     createTextColumn("Started", (sweep) => formatTime(sweep.started_at)),
     createTextColumn("Trigger", (sweep) => (sweep.scheduled_for ? "schedule" : "request")),
     createNumberColumn("Duration", (sweep) => (sweep.ended_at ? formatDuration(sweep.started_at, sweep.ended_at) : "")),
     createNumberColumn("Layers", (sweep) => (sweep.ended_at ? formatNumber(sweep.layer_count) : "")),
     createTextColumn("Outcome", (sweep) => createBadge(sweep.outcome)),
-    createTextColumn("Result", (sweep) => createElement("span.wrap", sweep.snapshot ? `Snapshot ${sweep.snapshot}` : sweep.reason ?? "")),
-  ], "No sweep has been started yet."));
+    createTextColumn("Result", (sweep) => (sweep.snapshot ? createSnapshotLink(sweep.snapshot) : sweep.reason ?? "")),
+  ], { emptyText: "No sweep has been started yet." }));
 }

@@ -1,138 +1,99 @@
-// The panel beside the graph: peer search, a peer's neighbors and a pair's evidence.
+// The panel beside the graph: search results, a peer's neighbors, or a pair's state and evidence.
 import { buildSnapshotPath, fetchJson } from "./api.js";
-import {
-  createBadge, createElement, createFigures, createLinkButton, createNote, createNumberColumn,
-  createSwatch, createTable, createTextColumn, getElement, saveFile, setContent,
-} from "./dom.js";
-import { runTask } from "./errors.js";
+import { createElement, createFields, createFigures, createNote, createSwatch } from "./dom.js";
+import { createDownloadButton } from "./download.js";
 import { formatBounds, formatMilliseconds, formatNumber } from "./format.js";
-import { GraphView } from "./graph.js";
+import { Panel } from "./loading.js";
+import { createRouteLink } from "./route.js";
+import { createNumberColumn, createTable, createTextColumn } from "./table.js";
+import { createBadge, getDefinition } from "./terms.js";
 
-const maxSearchResultCount = 50;
+const panel = new Panel("inspector", "the selection");
 
-export class Inspector {
-  hasSelection = false;
-  #number;
-  #topology;
-  #view;
-  /** Aborted when the selection changes. */
-  #request = new AbortController();
-
-  constructor(number, topology) {
-    this.#number = number;
-    this.#topology = topology;
-    this.#view = new GraphView(topology, (peer, otherPeer) => {
-      if (otherPeer !== undefined) this.#showLink(peer, otherPeer);
-      else if (peer !== undefined) this.#showPeer(peer);
-      else this.#showSearchResults();
-    });
-    getElement("search").oninput = () => this.#showSearchResults();
-    getElement("search-form").onsubmit = (event) => {
-      event.preventDefault();
-      const [firstMatch] = this.#findMatches();
-      if (firstMatch !== undefined) this.#showPeer(firstMatch);
-    };
-    this.#showSearchResults();
+export function showInspector(manifest, topology, { peer, other, search = "", status }) {
+  const snapshot = manifest.number;
+  const context = { topology, listParameters: { snapshot, search, status } };
+  if (!peer) {
+    panel.show(createSearchResults(context, topology.searchPeers(search.trim(), status)));
+    return;
   }
+  const path = other ? buildSnapshotPath(snapshot, "pairs", peer, other) : buildSnapshotPath(snapshot, "peers", peer);
+  panel.load(path, async (signal) => {
+    const body = await fetchJson(path, signal);
+    return other ? createPairDetails(context, body, manifest.coverage) : createPeerDetails(context, body);
+  });
+}
 
-  destroy() {
-    this.#request.abort();
-    this.#view.destroy();
-  }
+function createPeerLabel({ topology, listParameters }, id) {
+  const color = topology.colors[topology.peerIndexes.get(id)] ?? "lightgray";
+  return createElement("span", createSwatch(color), createRouteLink(id, "map", { ...listParameters, peer: id }));
+}
 
-  showPeerById(id) {
-    this.#showPeer(this.#topology.peerIndexes.get(id));
-  }
+function formatDegree(status, degree) {
+  return { measured: formatNumber(degree), partial: `≥ ${formatNumber(degree)}` }[status] ?? status;
+}
 
-  #selectPeers(...peers) {
-    this.hasSelection = peers.length > 0;
-    this.#request.abort();
-    this.#request = new AbortController();
-    this.#view.setSelection(...peers);
-  }
+function createSearchResults(context, matches) {
+  const { topology } = context;
+  return createTable(matches, [
+    createTextColumn("Peer", (peer) => createPeerLabel(context, topology.peers[peer].id)),
+    createTextColumn("Region", (peer) => topology.peers[peer].region),
+    createNumberColumn("Degree", (peer) => formatDegree(topology.peers[peer].status, topology.getDegree(peer))),
+  ], { emptyText: "No peer matches." });
+}
 
-  /** Selects peers, queries the resource for them and shows the elements that render returns. */
-  #showResource(resource, peers, render) {
-    this.#selectPeers(...peers);
-    setContent("inspector", createNote("Loading…"));
-    const path = buildSnapshotPath(this.#number, resource, ...peers.map((peer) => this.#topology.peers[peer].id));
-    runTask("load the selection", async () => setContent("inspector", ...render(await fetchJson(path, this.#request.signal))));
-  }
+function createPeerDetails(context, { snapshot, peer: { id, region, status, aliases, attributes = {}, rules = {} }, neighbors }) {
+  return [
+    createElement("div.toolbar.controls",
+      createRouteLink("← All matches", "map", context.listParameters), "·", createRouteLink("What if it fails?", "what-if", { snapshot, peers: id })),
+    createElement("h3.toolbar", id, createBadge(status)),
+    createNote(getDefinition(status)),
+    createFields([
+      ["Region", region],
+      ["Degree", formatDegree(status, neighbors.length)],
+      ["Aliases", aliases?.join(", ")],
+      ["Flood limit", rules.flood_limit && `at least ${rules.flood_limit} messages`],
+      ["Replaces at", rules.replace_bump_percent && `a rank ${rules.replace_bump_percent}% higher`],
+      ["Channel expiry", rules.channel_expiry_ns && `at most ${formatNumber(rules.channel_expiry_ns / 1e9, 1)} s`],
+    ].filter(([, value]) => value)),
+    ...(Object.keys(attributes).length > 0 ? [createElement("h4", "Attributes in the directory"), createFields(Object.entries(attributes))] : []),
+    createTable(neighbors.toSorted((a, b) => a.delay_ms.estimate - b.delay_ms.estimate), [
+      createTextColumn("Neighbor", (neighbor) => createPeerLabel(context, neighbor.id)),
+      createNumberColumn("Delay", (neighbor) => formatMilliseconds(neighbor.delay_ms.estimate)),
+      createNumberColumn("Bounds", (neighbor) => formatBounds(neighbor.delay_ms)),
+      createNumberColumn("", (neighbor) => createRouteLink("Evidence", "map", { ...context.listParameters, peer: id, other: neighbor.id })),
+    ], { emptyText: status === "measured" ? "The peer has no link to a measured peer." : "No link was proved. The peer is not known to be isolated." }),
+  ];
+}
 
-  #createPeerButton(peer) {
-    const { id, region } = this.#topology.peers[peer];
-    const element = createElement("span.peer", createSwatch(this.#topology.colors[peer]), createLinkButton(id, () => this.#showPeer(peer)));
-    return Object.assign(element, { title: `${id} (${region})` });
+function createPairDetails(context, { a, b, state, link }, { absence_horizon_ms }) {
+  const heading = createElement("h3.toolbar", createPeerLabel(context, a), "–", createPeerLabel(context, b), createBadge(state));
+  if (!link) {
+    const horizon = state === "absent" && absence_horizon_ms ? ` This holds for link delays up to ${formatMilliseconds(absence_horizon_ms)}.` : "";
+    return [heading, createNote(getDefinition(state) + horizon)];
   }
-
-  #findMatches() {
-    return this.#topology.searchPeers(getElement("search").value.trim());
-  }
-
-  #formatDegree(peer) {
-    const { status } = this.#topology.peers[peer];
-    const degree = formatNumber(this.#topology.getDegree(peer));
-    return { measured: degree, partial: `≥ ${degree}` }[status] ?? status;
-  }
-
-  #showSearchResults() {
-    this.#selectPeers();
-    const matches = this.#findMatches();
-    const table = createTable(matches.slice(0, maxSearchResultCount), [
-      createTextColumn("Peer", (peer) => this.#createPeerButton(peer)),
-      createTextColumn("Region", (peer) => this.#topology.peers[peer].region),
-      createNumberColumn("Degree", (peer) => this.#formatDegree(peer)),
-    ], "No peer matches.");
-    setContent("inspector", table);
-    if (matches.length > maxSearchResultCount) {
-      table.after(createNote(`The first ${maxSearchResultCount} of ${formatNumber(matches.length)} peers are listed.`));
-    }
-  }
-
-  #showPeer(peer) {
-    const getIndex = (neighbor) => this.#topology.peerIndexes.get(neighbor.id);
-    this.#showResource("peers", [peer], ({ peer: { id, region, status }, neighbors }) => [
-      createLinkButton("← Search results", () => this.#showSearchResults()),
-      createElement("h3", id, createBadge(status)),
-      createNote(`${region} · degree ${this.#formatDegree(peer)}`),
-      createTable(neighbors.toSorted((a, b) => a.delay_ms.estimate - b.delay_ms.estimate), [
-        createTextColumn("Neighbor", (neighbor) => this.#createPeerButton(getIndex(neighbor))),
-        createNumberColumn("Delay", (neighbor) => formatMilliseconds(neighbor.delay_ms.estimate)),
-        createNumberColumn("Bounds", (neighbor) => formatBounds(neighbor.delay_ms)),
-        createNumberColumn("", (neighbor) => createLinkButton("Evidence", () => this.#showLink(peer, getIndex(neighbor)))),
-      ], status === "measured" ? "The peer has no link to a measured peer." : "No link was proved. The peer is not known to be isolated."),
-    ]);
-  }
-
-  #showLink(peer, otherPeer) {
-    this.#showResource("pairs", [peer, otherPeer], ({ link }) => [
-      createElement("h3", this.#createPeerButton(peer), "–", this.#createPeerButton(otherPeer)),
-      createElement("dl.figures", ...createFigures({
-        "One-way delay": formatMilliseconds(link.delay_ms.estimate),
-        "Bounds (ms)": formatBounds(link.delay_ms),
-      })),
-      ...link.evidence.map((evidence, index) => createProof(link, evidence, index)),
-    ]);
-  }
+  return [
+    heading,
+    createElement("dl.figures", ...createFigures([
+      ["One-way delay", formatMilliseconds(link.delay_ms.estimate)],
+      ["Bounds (ms)", formatBounds(link.delay_ms)],
+    ])),
+    ...link.evidence.map((evidence, index) => createProof(link, evidence, index)),
+  ];
 }
 
 function createProof(link, evidence, index) {
-  const formatExactTime = (time) => time.replace("T", " ").replace("Z", "");
+  const formatExactTime = (time) => time.replace("T", " ").replace("Z", " UTC");
+  const id = evidence.observation_id;
   return createElement("div.proof",
     createElement("h4", `Proof ${index + 1} `, createBadge(evidence.kind)),
-    createElement("dl.fields", ...createFigures({
-      "Marker": `${evidence.source} → ${evidence.source === link.a ? link.b : link.a}`,
-      "Released": formatExactTime(evidence.released_at),
-      "Observed": formatExactTime(evidence.observed_at),
-      "Prober": evidence.prober,
-      "Batch": `${evidence.batch_id}, layer ${evidence.layer}`,
-      "Observation": createLinkButton(evidence.observation_id, () => downloadObservation(evidence.observation_id)),
-    })));
-}
-
-function downloadObservation(id) {
-  runTask("download the observation", async () => {
-    const observation = await fetchJson(`observations/${encodeURIComponent(id)}`);
-    saveFile(new Blob([JSON.stringify(observation)], { type: "application/json" }), `observation-${id}.json`);
-  });
+    createNote(getDefinition(evidence.kind)),
+    createFields([
+      ["Marker", `${evidence.source} → ${evidence.source === link.a ? link.b : link.a}`],
+      ["Released", formatExactTime(evidence.released_at)],
+      ["Observed", formatExactTime(evidence.observed_at)],
+      ["Prober", evidence.prober],
+      ["Batch", `${evidence.batch_id}, layer ${evidence.layer}`],
+      ["Observation", createDownloadButton(id, `observations/${encodeURIComponent(id)}`, `observation-${id}.json`)],
+    ]));
 }

@@ -1,5 +1,5 @@
-// Layouts that take linear time. Each returns an {x, y} for each peer.
-import { packSiblings } from "./lib/libraries.min.js";
+// Layouts that take linear time. Each returns an {x, y} for each mapped peer, by peer index.
+import { extent, packSiblings } from "./lib/libraries.min.js";
 
 const goldenAngle = Math.PI * (3 - Math.sqrt(5));
 
@@ -9,7 +9,7 @@ function computePosition(center, radius, angle) {
 
 /** Arranges each region as a disc of uniform density, with the highest degrees at its center. */
 export function computeRegionLayout(topology) {
-  const padding = 0.09 * Math.sqrt(topology.peers.length);
+  const padding = 0.09 * Math.sqrt(topology.mappedPeers.length);
   const discs = packSiblings(topology.regions.map(({ members }) => ({ members, r: Math.sqrt(members.length) + padding })));
   const positions = new Array(topology.peers.length);
   for (const disc of discs) {
@@ -28,7 +28,7 @@ function groupByDistance(topology, root) {
     rings.push(ring);
     ring = ring.flatMap((peer) => topology.neighbors[peer].filter((neighbor) => !visited.has(neighbor) && visited.add(neighbor)));
   }
-  return [...rings, [...topology.peers.keys()].filter((peer) => !visited.has(peer))];
+  return [...rings, topology.mappedPeers.filter((peer) => !visited.has(peer))];
 }
 
 /** Arranges the peers in one ring for each hop distance from root. */
@@ -42,4 +42,12 @@ export function computeDistanceLayout(topology, root) {
     });
   });
   return positions;
+}
+
+/** Scales and translates positions to the center of an area of width x height pixels. */
+export function fitLayout(positions, width, height) {
+  const [left, right] = extent(positions, (position) => position?.x);
+  const [top, bottom] = extent(positions, (position) => position?.y);
+  const scale = 0.94 * Math.min(width / (right - left + 1), height / (bottom - top + 1));
+  return positions.map(({ x, y }) => ({ x: width / 2 + scale * (x - (left + right) / 2), y: height / 2 + scale * (y - (top + bottom) / 2) }));
 }

@@ -1,66 +1,91 @@
-// The delay histogram and the analysis report.
-import { createHistogram, createPercentCurves, seriesColors } from "./charts.js";
-import { createElement, createLinkButton, createNumberColumn, createTable, createTextColumn, getElement, setContent } from "./dom.js";
-import { formatMilliseconds, formatNumber } from "./format.js";
+// The Robustness view: the analysis of one snapshot.
+import { buildSnapshotPath, fetchJson } from "./api.js";
+import { createFindingCard, describeBasis } from "./basis.js";
+import { createHistogram, createLogScatterPlot, createPercentCurves } from "./charts.js";
+import { createNote } from "./dom.js";
+import { formatCount, formatInterval, formatNumber } from "./format.js";
 import { bin } from "./lib/libraries.min.js";
+import { Panel } from "./loading.js";
+import { getBroadcastTime, metrics } from "./metrics.js";
+import { createPeerLink } from "./route.js";
+import { createCountColumn, createLinkTable, createNumberColumn, createPeerTable, createTable, createTextColumn } from "./table.js";
+import { getDefinition } from "./terms.js";
+import { loadTopology } from "./topology.js";
 
-const removalOrders = { random: "At random", by_degree: "By degree", by_region: "By region" };
+const removalOrders = { random: "at random", by_degree: "by degree", by_region: "by region" };
+const panel = new Panel("analysis", "the analysis");
 
-const metricFormatters = {
-  "Components": (metrics) => formatNumber(metrics.components.count),
-  "Bridges": (metrics) => formatNumber(metrics.bridges.length),
-  "Articulation points": (metrics) => formatNumber(metrics.articulation_points.length),
-  "Highest k-core": (metrics) => formatNumber(metrics.cores.max_core_number),
-  "Average clustering": (metrics) => formatNumber(metrics.clustering.average, 4),
-  "Degree assortativity": (metrics) => formatNumber(metrics.assortativity, 4),
-  "Highest betweenness": (metrics) => formatNumber(metrics.betweenness.max, 4),
-  "Broadcast to 90%": (metrics) => formatMilliseconds(metrics.broadcast.find((entry) => entry.reached_percent === 90).mean_ms),
-  "Robustness, random removal": (metrics) => formatNumber(metrics.removal.random.robustness, 3),
-  "Robustness, removal by degree": (metrics) => formatNumber(metrics.removal.by_degree.robustness, 3),
-};
-
-/** Shows the histogram of a new snapshot, and hides the analysis of the previous one. */
-export function renderDelayHistogram(delays) {
-  const bins = delays.length === 0 ? [] : bin().thresholds(60)(delays);
-  setContent("delay-histogram", createHistogram(
-    bins.map(({ x0, x1, length }) => ({ start: x0, end: x1, count: length, label: `${x0} – ${x1} ms` })),
-    { xLabel: "One-way delay (ms)", yLabel: "Links", fileName: "delay-histogram.svg" }));
-  getElement("robustness").classList.remove("analyzed");
-  setContent("analysis-status", "Analyzing…");
+export function showRobustness({ manifest }) {
+  panel.load(manifest, async (signal) => {
+    const [report, { delays }] = await Promise.all([fetchJson(buildSnapshotPath(manifest.number, "analysis"), signal), loadTopology(manifest.number, signal)]);
+    return [
+      createMetricsCard(manifest, report),
+      createBroadcastCard(manifest, report),
+      createCentralityCard(manifest, report),
+      ...createRemovalCharts(manifest, report),
+      createDegreeChart(manifest, report.map),
+      createDelayChart(manifest, delays),
+      ...createSeparatorCards(manifest, report.map),
+    ];
+  });
 }
 
-export function renderAnalysis(report, showPeer) {
-  getElement("robustness").classList.add("analyzed");
-  const exclusion = report.excluded_peer_count > 0 ? ` · ${formatNumber(report.excluded_peer_count)} unmeasured peers are excluded` : "";
-  setContent("analysis-status", `${formatNumber(report.peer_count)} peers with a mean degree of ${formatNumber(report.map.degrees.mean, 1)}${exclusion}`);
-  renderCharts(report);
-  setContent("metrics", createTable(Object.entries(metricFormatters), [
-    createTextColumn("Metric", ([name]) => name),
-    createNumberColumn("Map", ([, format]) => format(report.map)),
-    createNumberColumn("Random", ([, format]) => format(report.random)),
-  ]));
-  setContent("central-peers", createTable(report.map.betweenness.top, [
-    createTextColumn("Peer", (peer) => createElement("span.peer", createLinkButton(peer.id, () => showPeer(peer.id)))),
-    createTextColumn("Region", (peer) => peer.region),
-    createNumberColumn("Degree", (peer) => formatNumber(peer.degree)),
-    createNumberColumn("Betweenness", (peer) => formatNumber(peer.betweenness, 4)),
-  ]));
-  setContent("region-removal", createTable(report.map.removal.regions, [
-    createTextColumn("Region", (removal) => removal.region),
-    createNumberColumn("Removed", (removal) => formatNumber(removal.peer_count)),
-    createNumberColumn("Connected", (removal) => formatNumber(removal.largest_size)),
-    createNumberColumn("Disconnected", (removal) => formatNumber(removal.disconnected_peer_count)),
+function createComparisonColumns({ map, random }, formatCell) {
+  return [createNumberColumn("Map", (row) => formatCell(row, map)), createNumberColumn("Random graph", (row) => formatCell(row, random))];
+}
+
+function createMetricsCard(manifest, report) {
+  return createFindingCard(manifest, "Metrics",
+    createNote(`${formatCount(report.peer_count, "peer")} analyzed, ${formatNumber(report.partial_peer_count)} of them partial; `
+      + `${formatNumber(report.excluded_peer_count)} unmeasured and excluded. The random graph has the same degrees.`),
+    createTable(metrics.filter(({ name }) => name !== "broadcast"), [
+      createTextColumn("Metric", ({ label }) => label),
+      ...createComparisonColumns(report, (metric, graph) => metric.formatValue(metric.readReport(graph))),
+    ]));
+}
+
+function createBroadcastCard(manifest, report) {
+  return createFindingCard(manifest, "Broadcast time", createNote(getDefinition("broadcast")), createTable(report.map.broadcast, [
+    createTextColumn("Reached", ({ reached_percent }) => `${reached_percent}%`),
+    ...createComparisonColumns(report, ({ reached_percent }, graph) => formatInterval(getBroadcastTime(graph, reached_percent))),
   ]));
 }
 
-function renderCharts({ map, random }) {
-  setContent("degree-histogram", createHistogram(
-    map.degrees.histogram.map(({ value, peer_count }) => ({ start: Math.max(0, value - 0.5), end: value + 0.5, count: peer_count, label: `Degree ${value}` })),
-    { xLabel: "Degree", yLabel: "Peers", fileName: "degree-histogram.svg" }));
-  const series = Object.entries(removalOrders).flatMap(([order, name], index) => [
-    { color: seriesColors[index], shares: random.removal[order].largest_component, isDashed: true },
-    { color: seriesColors[index], shares: map.removal[order].largest_component, name },
-  ]);
-  setContent("removal-curves", createPercentCurves([...series, { name: "Random graph", isDashed: true }],
-    { xLabel: "Peers removed (%)", yLabel: "Largest component (% of peers)", fileName: "removal-curves.svg" }));
+function createCentralityCard(manifest, { map, random }) {
+  const { exact, source_count, top } = map.betweenness;
+  const method = exact ? "Exact betweenness." : `Estimated from ${formatNumber(source_count)} sources, which overstates the highest values and can misorder them.`;
+  return createFindingCard(manifest, exact ? "Most central peers" : "Most central peers (sampled)",
+    createNote(`${method} The random graph's highest is ${formatNumber(random.betweenness.max, 4)}.`),
+    createTable(top, [
+      createTextColumn("Peer", ({ id }) => createPeerLink(manifest.number, id)),
+      createCountColumn("Degree", "degree"),
+      createNumberColumn("Betweenness", (peer) => formatNumber(peer.betweenness, 4)),
+    ]));
+}
+
+function createSeparatorCards(manifest, { bridges, articulation_points }) {
+  const createSeparatorCard = (term, items, createList) => createFindingCard(manifest, `${formatCount(items.length, term)} among measured peers`,
+    createNote(`${getDefinition(term)} A hidden peer or an undecided pair can bypass it.`), createList(manifest.number, items));
+  return [createSeparatorCard("bridge", bridges, createLinkTable), createSeparatorCard("articulation point", articulation_points, createPeerTable)];
+}
+
+function buildChartLabels(manifest, title, xLabel, yLabel) {
+  const fileName = `snapshot-${manifest.number}-${title.toLowerCase().replaceAll(" ", "-")}`;
+  return { title, xLabel, yLabel, fileName, captionLines: describeBasis(manifest) };
+}
+
+function createRemovalCharts(manifest, { map, random }) {
+  return Object.entries(removalOrders).map(([order, name]) => createPercentCurves(
+    buildChartLabels(manifest, `Removal ${name}`, `Peers removed ${name} (%)`, "Largest component (% of peers)"),
+    [{ name: "Map", shares: map.removal[order].largest_component }, { name: "Random graph", shares: random.removal[order].largest_component }]));
+}
+
+function createDegreeChart(manifest, { degrees, components }) {
+  const omission = components.isolated_peer_count > 0 ? `; omits ${formatCount(components.isolated_peer_count, "isolated peer")}` : "";
+  return createLogScatterPlot(buildChartLabels(manifest, "Degrees", `Degree (log scale${omission})`, "Peers (log scale)"),
+    degrees.histogram.map(({ value, peer_count }) => ({ x: value, y: peer_count })).filter(({ x }) => x > 0));
+}
+
+function createDelayChart(manifest, delays) {
+  return createHistogram(buildChartLabels(manifest, "Link delays", "One-way delay (ms)", "Links"), bin().thresholds(60)(delays));
 }

@@ -1,20 +1,35 @@
+// The peers and links of a snapshot.
+import { buildSnapshotPath, fetchJson } from "./api.js";
+
 const regionColors = ["#5ab0ff", "#ffb454", "#4fd6a5", "#f27eb2", "#b59cff", "#e4dc5c", "#ff8468", "#62d9e8"];
 
+let cachedTopology = null;
+
+/** Returns the Topology of a snapshot. The last one is cached, because several views need it. */
+export async function loadTopology(number, signal) {
+  if (cachedTopology?.number !== number) cachedTopology = new Topology(await fetchJson(buildSnapshotPath(number, "graph"), signal));
+  return cachedTopology;
+}
+
 /** The response of /graph with lookup tables. Peers and links are identified by index. */
-export class Topology {
-  constructor({ peers, a, b }) {
+class Topology {
+  constructor({ snapshot, peers, a, b, delay_ms }) {
+    this.number = snapshot;
     this.peers = peers;
     this.a = a;
     this.b = b;
-    this.peerIndexes = new Map(peers.map((peer, index) => [peer.id, index]));
+    this.delays = delay_ms;
+    /** Peer indexes by ID and by alias. */
+    this.peerIndexes = new Map(peers.flatMap(({ id, aliases = [] }, index) => [id, ...aliases].map((name) => [name, index])));
     this.neighbors = peers.map(() => []);
     a.forEach((first, link) => {
       this.neighbors[first].push(b[link]);
       this.neighbors[b[link]].push(first);
     });
     this.peersByDegree = [...peers.keys()].sort((first, second) => this.getDegree(second) - this.getDegree(first));
-    /** Regions in descending order of size, each with its peers in descending order of degree. */
-    this.regions = [...Map.groupBy(this.peersByDegree, (peer) => peers[peer].region)]
+    this.mappedPeers = this.peersByDegree.filter((peer) => peers[peer].status !== "unknown");
+    /** Regions in descending order of size, each with its mapped peers in descending order of degree. */
+    this.regions = [...Map.groupBy(this.mappedPeers, (peer) => peers[peer].region)]
       .sort((first, second) => second[1].length - first[1].length)
       .map(([name, members], index) => ({ name, members, color: regionColors[index % regionColors.length] }));
     this.colors = new Array(peers.length);
@@ -27,12 +42,20 @@ export class Topology {
     return this.neighbors[peer].length;
   }
 
-  /** Returns the peers whose ID or region contains query: an exact ID first, then by degree. */
-  searchPeers(query) {
+  listAttributeNames() {
+    return [...new Set(["region", ...this.mappedPeers.flatMap((peer) => Object.keys(this.peers[peer].attributes ?? {}))])];
+  }
+
+  /**
+   * Returns the peers whose ID, alias, region or attribute value contains query: an exact ID first, then by degree.
+   * An empty status matches every status.
+   */
+  searchPeers(query, status) {
     const exact = this.peerIndexes.get(query);
     const lowerCaseQuery = query.toLowerCase();
-    const containsQuery = (text) => text.toLowerCase().includes(lowerCaseQuery);
-    const matches = this.peersByDegree.filter((peer) => peer !== exact && (containsQuery(this.peers[peer].id) || containsQuery(this.peers[peer].region)));
-    return exact === undefined ? matches : [exact, ...matches];
+    const containsQuery = ({ id, region, aliases = [], attributes = {} }) =>
+      [id, region, ...aliases, ...Object.values(attributes)].some((text) => text.toLowerCase().includes(lowerCaseQuery));
+    const matches = this.peersByDegree.filter((peer) => peer !== exact && containsQuery(this.peers[peer]));
+    return (exact === undefined ? matches : [exact, ...matches]).filter((peer) => !status || this.peers[peer].status === status);
   }
 }

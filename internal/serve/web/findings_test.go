@@ -1,0 +1,101 @@
+package web_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/assert"
+
+	"gossipmap/internal/serve/analysis"
+	"gossipmap/snapshot"
+)
+
+// waitForBasis waits until every finding in the element with the given ID states basis.
+func (p *page) waitForBasis(id, basis string) {
+	p.t.Helper()
+	waitForValue(p, `[...document.querySelectorAll("#`+id+` div.card")].map(card => card.textContent)`, func(collect *assert.CollectT, cards []string) {
+		assert.NotEmpty(collect, cards)
+		for _, text := range cards {
+			assert.Contains(collect, text, basis)
+		}
+	})
+}
+
+func TestFindingsStateTheirUncertainty(t *testing.T) {
+	const basis = "simulated · degraded · 7 hidden peers estimated"
+	c := startCoordinator(t, newAnnotatedSnapshot())
+	p := openPage(t, c.URL+"/#robustness")
+	p.waitForText("snapshot-header", "simulated degraded testnet at 2027-01-15 08:02:00 UTC", "gossipmap v9.9", "degraded: delay bounds are wide")
+	p.waitForText("analysis", "90% 17.5 ms (14.0 – 22.8)", "Exact betweenness",
+		"1 bridge among measured peers", "hub leaf Evidence", "1 articulation point among measured peers", "Peer hub Snapshot 1")
+	p.waitForBasis("analysis", basis)
+
+	p.clickControl("analysis", "SVG")
+	chart := p.readDownload("snapshot-1-removal-at-random.svg")
+	assert.Contains(t, chart, ">Snapshot 1 · 2027-01-15 08:02:00 UTC<")
+	assert.Contains(t, chart, ">"+basis+"<")
+	assert.Equal(t, slices.Repeat([]string{"5 solid,1.3 dashed"}, 3), evaluateScript[[]string](p,
+		`[...document.querySelectorAll("#analysis svg:has(polyline)")].map(chart => [...chart.querySelectorAll("polyline")]
+			.map(curve => curve.getAttribute("stroke-width") + (curve.hasAttribute("stroke-dasharray") ? " dashed" : " solid")).join())`),
+		"curves in drawing order")
+	positions := evaluateScript[[3]float64](p, `[...document.querySelectorAll("svg[aria-label^=Degrees] circle")].map(point => point.cx.baseVal.value)`)
+	assert.InDelta(t, 1.585, (positions[2]-positions[0])/(positions[1]-positions[0]), 0.001, "log(3) / log(2) for the degrees 1, 2 and 3")
+
+	c.cluster.Withdraw(1, "wrong directory")
+	p.waitForText("snapshot-notices", "Snapshot 1 was withdrawn", "wrong directory")
+	p.waitForBasis("analysis", "withdrawn · "+basis)
+
+	editResponse(c, "/v1/snapshots/1/analysis", func(report *analysis.Report) {
+		report.Map.Betweenness.Exact, report.Map.Betweenness.SourceCount = false, 256
+	})
+	p.runActions(chromedp.Reload())
+	p.waitForText("analysis", "Most central peers (sampled) Estimated from 256 sources")
+	p.clickControl("navigation", "History")
+	p.waitForText("snapshots", "withdrawn simulated degraded wrong directory 4 4")
+}
+
+func TestWhatIf(t *testing.T) {
+	p := openPage(t, startCoordinator(t, newAnnotatedSnapshot()).URL+"/#what-if")
+	p.waitForText("ranking", "europe 2 0 2")
+	p.selectOption("ranked-attribute", "provider")
+	p.waitForText("ranking", "acme 1 1 2", "Peers without this attribute: 3")
+	p.clickControl("ranking", "acme")
+	p.waitForText("removal", "Components 1 2", "90% 17.5 ms (14.0 – 22.8) 10.0 ms (8.0 – 13.0)", "1 peer disconnected among measured peers Peer leaf")
+	p.waitForBasis("what-if-view", "degraded · 7 hidden peers estimated")
+
+	p.typeText("removed-peers", " left \r\r")
+	p.clickControl("what-if-form", "Simulate")
+	p.waitForText("removal", "Removal of 2 peers")
+	p.typeText("removed-peers", "missing")
+	p.clickControl("what-if-form", "Simulate")
+	p.waitForText("removal", "Could not load", `"missing"`)
+	assert.NotContains(t, p.getText("removal"), "Retrying")
+}
+
+func TestComparisonAndTrends(t *testing.T) {
+	c := startCoordinator(t, newSeries()...)
+	p := openPage(t, c.URL+"/#compare?snapshot=2")
+	p.waitForText("comparison", "2 links in both", "Gone: 1", "Not measured: 1 · linked", "Peer joined: 1", "New: 0", "Snapshot 1 is degraded")
+	p.clickControl("comparison", "Gone")
+	p.clickControl("comparison", "Evidence")
+	p.waitForText("inspector", "left – right linked")
+	p.clickControl("navigation", "Compare")
+	p.waitForText("comparison", "There is no snapshot before snapshot 1")
+
+	p.setFragment("#trends")
+	p.waitForText("trend", "Snapshots 1 to 4", "up to 7 hidden peers", "17.5 ms (14.0 – 22.8)", "1 → 2 2 1 1 0 0 0 1 6.76%", "6.0 h 1 1 50.0%")
+	p.selectOption("trend-metric", "bridge_count")
+	p.waitForText("trend", "Bridges among measured peers")
+	assert.Equal(t, []string{"Snapshot 1: 1", "Snapshot 2: 3", "Snapshot 3: 0", "Snapshot 4: 1"},
+		evaluateScript[[]string](p, `[...document.querySelectorAll("#trend circle")].map(point => point.textContent)`))
+
+	c.cluster.Withdraw(3, "wrong directory")
+	editResponse(c, "/v1/snapshots", func(list *map[string][]snapshot.Manifest) {
+		(*list)["snapshots"] = slices.Delete((*list)["snapshots"], 2, 3) // a gap in the numbers
+	})
+	p.runActions(chromedp.Reload())
+	p.waitForText("trend", "2 → 4", "Left out Snapshot 3 was withdrawn")
+	p.clickControl("navigation", "Compare")
+	p.waitForText("comparison", "Snapshot 2 ·", "Snapshot 4 ·", "New: 1")
+}

@@ -1,0 +1,42 @@
+// What a finding rests on: a snapshot's grade, hidden peers, provenance and withdrawal.
+import { createCard, createElement, createNotice } from "./dom.js";
+import { formatCount, formatTime } from "./format.js";
+import { createBadge } from "./terms.js";
+
+/** Takes a manifest or a point of a trend. */
+export function listLabels({ quality, provenance, withdrawal }) {
+  return [withdrawal && "withdrawn", provenance?.simulated && "simulated", quality?.grade ?? "ungraded"].filter(Boolean);
+}
+
+export function createLabelBadges(manifest) {
+  return createElement("span.toolbar", ...listLabels(manifest).map(createBadge));
+}
+
+export function formatHiddenPeers(estimate) {
+  return `${formatCount(Math.round(estimate), "hidden peer")} estimated`;
+}
+
+/** Returns two lines of text. */
+export function describeBasis(manifest) {
+  return [
+    `Snapshot ${manifest.number} · ${formatTime(manifest.window.instant)}`,
+    [...listLabels(manifest), formatHiddenPeers(manifest.coverage.estimated_hidden_relays)].join(" · "),
+  ];
+}
+
+export function createBasisNote(manifest) {
+  return createElement("p.basis", describeBasis(manifest).join(" · "));
+}
+
+export function createFindingCard(manifest, title, ...children) {
+  return createCard(title, ...children, createBasisNote(manifest));
+}
+
+export function createBasisNotices({ number, quality, withdrawal }) {
+  const notices = (quality?.reasons ?? []).map((reason) => createElement("p.notice.warning", `Snapshot ${number} is ${quality.grade}: ${reason}`));
+  return withdrawal ? [createWithdrawalNotice(number, withdrawal), ...notices] : notices;
+}
+
+export function createWithdrawalNotice(number, { at, reason }) {
+  return createNotice(`Snapshot ${number} was withdrawn at ${formatTime(at)}: ${reason}`);
+}

@@ -1,0 +1,34 @@
+// The scalar metrics that both an analysis and a trend report.
+import { formatInterval, formatNumber } from "./format.js";
+
+/** Returns the {estimate, lower, upper} of the mean time to reach percent, if finding has broadcast times. */
+export function getBroadcastTime(finding, percent = 90) {
+  const entry = finding.broadcast?.find(({ reached_percent }) => reached_percent === percent);
+  return entry && { estimate: entry.mean_ms, lower: entry.mean_lower_ms, upper: entry.mean_upper_ms };
+}
+
+function defineMetric(name, label, fractionDigits, getValue) {
+  return {
+    name,
+    label,
+    readReport: (report) => ({ estimate: getValue(report) }),
+    readTrendPoint: (point) => ({ estimate: point.metrics[name] }),
+    formatValue: ({ estimate }) => formatNumber(estimate, fractionDigits),
+  };
+}
+
+/** readReport takes the field map or random of an analysis. Both readers return the argument of formatValue. */
+export const metrics = [
+  { name: "broadcast", label: "Broadcast to 90%", unit: "ms", readReport: getBroadcastTime, readTrendPoint: getBroadcastTime, formatValue: formatInterval },
+  defineMetric("mean_degree", "Mean degree", 1, (report) => report.degrees.mean),
+  defineMetric("component_count", "Components", 0, (report) => report.components.count),
+  defineMetric("largest_component_size", "Largest component", 0, (report) => report.components.largest_size),
+  defineMetric("bridge_count", "Bridges among measured peers", 0, (report) => report.bridges.length),
+  defineMetric("articulation_point_count", "Articulation points", 0, (report) => report.articulation_points.length),
+  defineMetric("max_core_number", "Highest k-core", 0, (report) => report.cores.max_core_number),
+  defineMetric("average_clustering", "Average clustering", 4, (report) => report.clustering.average),
+  defineMetric("assortativity", "Degree assortativity", 4, (report) => report.assortativity),
+  defineMetric("robustness_random", "Robustness, at random", 3, (report) => report.removal.random.robustness),
+  defineMetric("robustness_by_degree", "Robustness, by degree", 3, (report) => report.removal.by_degree.robustness),
+  defineMetric("robustness_by_region", "Robustness, by region", 3, (report) => report.removal.by_region.robustness),
+];

@@ -1,0 +1,54 @@
+// The terms that the page uses, each with its definition and the severity that colors its badge.
+import { createElement, createFigures, setContent } from "./dom.js";
+
+const terms = new Map([
+  ["measured", "good", "The peer's links to other measured peers are all known."],
+  ["partial", "warning", "Some pairs of the peer are undecided, so it can have more links than are shown."],
+  ["unknown", "", "The directory lists the peer, but none of its pairs was decided. It may be dead. It is neither drawn nor analyzed."],
+  ["alias", "", "A further ID under which the directory lists the same peer."],
+  ["hidden peer", "", "A peer that relays messages but is not in the map. It can bypass a bridge or an articulation point."],
+  ["linked", "good", "Two independent probes proved the link, one before the snapshot's instant and one after it."],
+  ["absent", "", "A probe showed that the two peers have no link."],
+  ["undecided", "warning", "The sweep proved neither a link nor its absence."],
+  ["strict", "good", "The marker reached no other peer, so it crossed this link."],
+  ["star", "info", "The marker reached several peers, and the receiver has no link to the others."],
+  ["rechecked-star", "good", "The marker reached several peers, and later probes showed no link from the receiver to the others."],
+  ["good", "good", "The sweep detected no weakness of the map."],
+  ["degraded", "warning", "The map has a weakness that a study must consider."],
+  ["ungraded", "", "The release that published the map did not grade it."],
+  ["simulated", "warning", "The map is of an emulated network, not a real one."],
+  ["withdrawn", "error", "An operator has stated that the map must not be relied on."],
+  ["bridge", "", "A link whose removal splits a component."],
+  ["articulation point", "", "A peer whose removal splits a component."],
+  ["betweenness", "", "The share of shortest paths, by hop count, that pass through a peer."],
+  ["k-core", "", "The largest set of peers in which each has at least k links to the others."],
+  ["robustness", "", "The mean of a removal curve: 0.5 for a complete graph, and lower for one that fragments."],
+  ["broadcast", "", "The mean time for a flood to reach a share of the largest component. Its interval puts every link at its lower, or upper, delay bound."],
+  ["churn", "", "The rate at which links close. A link that was not measured, or whose peer left, counts neither way."],
+  ["calibrate", "", "The sweep tests each peer's flood limit and replacement rule before it relies on them."],
+  ["back-off", "", "The sweep has stopped sending, because another mapper is probing the network."],
+  ["running", "info", "The sweep has not ended."],
+  ["published", "good", "The sweep ended with a snapshot."],
+  ["refused", "error", "The sweep ended without a snapshot, because it could not produce a right map safely."],
+  ["healthy", "good", "The prober responds and keeps up with its peers."],
+  ["overloaded", "warning", "The prober lags behind its work."],
+  ["unresponsive", "error", "The prober does not respond to the leader."],
+  ["drained", "", "An operator has moved all peers away from the prober."],
+  ["connected", "good", "The reporting coordinator reaches this one."],
+  ["disconnected", "error", "The reporting coordinator does not reach this one."],
+].map(([term, severity, definition]) => [term, { severity, definition }]));
+
+/** Returns "" for a term without a definition. */
+export function getDefinition(term) {
+  return terms.get(term)?.definition ?? "";
+}
+
+export function createBadge(term) {
+  const badge = Object.assign(createElement("span.badge", term), { title: getDefinition(term) });
+  badge.dataset.severity = terms.get(term)?.severity ?? "";
+  return badge;
+}
+
+export function renderTerms() {
+  setContent("definitions", ...createFigures([...terms.keys()].sort().map((term) => [term, getDefinition(term)])));
+}

@@ -1,0 +1,102 @@
+// The Trends view: a metric's series, churn and link lifetimes up to the selected snapshot.
+import { buildSnapshotPath, fetchJson } from "./api.js";
+import { createLabelBadges, createWithdrawalNotice, formatHiddenPeers, listLabels } from "./basis.js";
+import { createTimeSeries } from "./charts.js";
+import { linkChanges } from "./compare.js";
+import { createCard, createElement, createFigures, createNote, setOptions } from "./dom.js";
+import { formatNumber, formatPercent, formatTime } from "./format.js";
+import { createNoEarlierSnapshotNote, selectEarlierSnapshot } from "./header.js";
+import { Panel } from "./loading.js";
+import { metrics } from "./metrics.js";
+import { createRouteLink, createSnapshotLink } from "./route.js";
+import { createCountColumn, createNumberColumn, createTable, createTextColumn } from "./table.js";
+import { getDefinition } from "./terms.js";
+
+/** One week of the default schedule. */
+const defaultStepCount = 28;
+const panel = new Panel("trend", "the trend");
+
+export function showTrends(selection) {
+  const { manifest, manifests, parameters } = selection;
+  const first = selectEarlierSnapshot("trend-from", selection, defaultStepCount);
+  const metric = metrics.find(({ name }) => name === parameters.metric) ?? metrics[0];
+  setOptions("trend-metric", metrics.map(({ name, label }) => [name, label]), metric.name);
+  if (!first) {
+    panel.show(createNoEarlierSnapshotNote(selection));
+    return;
+  }
+  const path = buildSnapshotPath(first.number, "trend", manifest.number);
+  panel.load([path, metric.name, manifests.filter(({ withdrawal }) => withdrawal)], async (signal) => {
+    const trend = await fetchJson(path, signal);
+    const omissions = trend.withdrawn.map((withdrawal) => createWithdrawalNotice(withdrawal.snapshot, withdrawal));
+    const cards = trend.points.length === 0 ? [] : [
+      createElement("div.columns", createSeriesChart(trend, metric), createLifetimeCard(trend)),
+      createPointCard(trend, metric),
+      createStepCard(trend),
+    ];
+    return omissions.length > 0 ? [...cards, createCard("Left out", ...omissions)] : cards;
+  });
+}
+
+/** Returns two lines of text, as describeBasis does for one snapshot. */
+function describeRange(points) {
+  const [first, last] = [points[0], points.at(-1)];
+  const maxHiddenCount = Math.max(...points.map((point) => point.estimated_hidden_relays));
+  return [
+    `Snapshots ${first.snapshot} to ${last.snapshot} · ${first.instant.slice(0, 10)} to ${last.instant.slice(0, 10)}`,
+    [...new Set(points.flatMap(listLabels)), `up to ${formatHiddenPeers(maxHiddenCount)}`].join(" · "),
+  ];
+}
+
+function createSeriesChart({ points }, { name, label, unit, readTrendPoint, formatValue }) {
+  const labels = {
+    title: label,
+    xLabel: "Time (UTC); a hollow point is a degraded map",
+    yLabel: unit ? `${label} (${unit})` : label,
+    captionLines: describeRange(points),
+    fileName: `snapshots-${points[0].snapshot}-${points.at(-1).snapshot}-${name}`,
+  };
+  return createTimeSeries(labels, points.map((point) => ({
+    ...readTrendPoint(point),
+    time: new Date(point.instant),
+    isHollow: point.quality?.grade === "degraded",
+    tooltip: `Snapshot ${point.snapshot}: ${formatValue(readTrendPoint(point))}`,
+  })).filter(({ estimate }) => estimate !== undefined));
+}
+
+function createLifetimeCard({ points, churn_per_hour, mean_lifetime_hours, lifetimes }) {
+  return createCard("Churn and link lifetimes",
+    createNote(getDefinition("churn")),
+    createElement("dl.figures", ...createFigures([
+      ["Churn per hour", formatPercent(churn_per_hour, 2)],
+      ["Mean lifetime (hours)", formatNumber(mean_lifetime_hours, 1)],
+    ])),
+    createTable(lifetimes, [
+      createTextColumn("Age of a new link", ({ age_hours }) => `${formatNumber(age_hours, 1)} h`),
+      createCountColumn("Linked", "linked"),
+      createCountColumn("Gone", "gone"),
+      createNumberColumn("Survival", ({ survival }) => formatPercent(survival, 1)),
+    ], { emptyText: "No new link was followed into a later snapshot.", pageSize: 8 }),
+    createElement("p.basis", describeRange(points).join(" · ")));
+}
+
+function createPointCard({ points }, metric) {
+  return createCard("Snapshots", createTable(points.toReversed(), [
+    createTextColumn("Snapshot", ({ snapshot }) => createSnapshotLink(snapshot)),
+    createTextColumn("Instant", ({ instant }) => formatTime(instant)),
+    createTextColumn("Grade", createLabelBadges),
+    createCountColumn("Hidden peers (estimate)", "estimated_hidden_relays"),
+    createCountColumn("Peers", "peer_count"),
+    createCountColumn("Links", "link_count"),
+    createNumberColumn(metric.label, (point) => metric.formatValue(metric.readTrendPoint(point))),
+  ], { pageSize: 10 }));
+}
+
+function createStepCard({ steps }) {
+  return createCard("Changes of links", createTable(steps.toReversed(), [
+    createTextColumn("Snapshots", ({ from, to }) => createRouteLink(`${from} → ${to}`, "compare", { snapshot: to, from })),
+    createCountColumn("In both", "common"),
+    ...linkChanges.map(([fieldName, label]) => createCountColumn(label, fieldName)),
+    createNumberColumn("Churn per hour", ({ churn_per_hour }) => formatPercent(churn_per_hour, 2)),
+  ], { pageSize: 10 }));
+}

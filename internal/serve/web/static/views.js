@@ -1,0 +1,69 @@
+// Shows the view that the address names.
+import { showComparison } from "./compare.js";
+import { getElement, setContent } from "./dom.js";
+import { clearDownloadError } from "./download.js";
+import { renderSnapshotHeader } from "./header.js";
+import { showMap } from "./map.js";
+import { showRobustness } from "./robustness.js";
+import { buildAddress, createRouteLink, getRoute, updateRoute } from "./route.js";
+import { showTrends } from "./trends.js";
+import { showWhatIf } from "./whatif.js";
+
+/** A view of a snapshot has a function show({manifest, manifests, parameters}). */
+const views = [
+  ["map", showMap], ["robustness", showRobustness], ["what-if", showWhatIf], ["compare", showComparison], ["trends", showTrends],
+  ["cluster"], ["history"], ["terms"],
+].map(([name, show]) => {
+  const section = getElement(`${name}-view`);
+  return { name, show, section, link: createRouteLink(section.ariaLabel, name, {}) };
+});
+
+let manifests = null;
+let listError;
+let currentView;
+let currentManifest;
+
+/** Takes the result of /snapshots. Snapshots are immutable, so those already listed stay available after an error. */
+export function setSnapshotList({ body, error }) {
+  manifests = body?.snapshots.toReversed() ?? manifests;
+  listError = error;
+  renderView();
+}
+
+function renderView() {
+  const { view: name, parameters } = getRoute();
+  const view = views.find((candidate) => candidate.name === name) ?? views[0];
+  const manifest = renderSnapshotHeader(manifests, listError, parameters.snapshot);
+  getElement("snapshot-header").hidden = !view.show;
+  for (const candidate of views) {
+    candidate.section.hidden = candidate !== view || Boolean(view.show && !manifest);
+    candidate.link.href = buildAddress(candidate.name, { snapshot: parameters.snapshot });
+    candidate.link.ariaCurrent = candidate === view ? "page" : null;
+  }
+  document.title = [parameters.peer, parameters.other, view.section.ariaLabel, "gossipmap"].filter(Boolean).join(" · ");
+  if (view !== currentView) scrollTo(0, 0);
+  currentView = view;
+  currentManifest = manifest;
+  if (manifest) view.show?.({ manifest, manifests, parameters });
+}
+
+function applyRoute() {
+  const { parameters } = getRoute();
+  for (const field of document.querySelectorAll("input[name], textarea, #status-filter")) field.value = parameters[field.name] ?? "";
+  clearDownloadError();
+  renderView();
+}
+
+export function bindViews() {
+  setContent("navigation", ...views.map(({ link }) => link));
+  getElement("snapshot-select").onchange = ({ target }) => updateRoute({ snapshot: target.value, from: null });
+  for (const form of document.querySelectorAll("form.parameters")) {
+    form.onsubmit = (event) => {
+      event.preventDefault();
+      updateRoute({ snapshot: currentManifest.number, ...Object.fromEntries(new FormData(form)) });
+    };
+    for (const select of form.querySelectorAll("select")) select.onchange = () => form.requestSubmit();
+  }
+  addEventListener("hashchange", applyRoute);
+  applyRoute();
+}
