@@ -81,8 +81,9 @@ func (s *State) addAbsence(history *History, applied *batch) {
 	}
 }
 
-// rebuildHistories undoes the effect of the retracted verdicts of sinks on their histories.
-func (s *State) rebuildHistories(sinks pairs.Set) {
+// rebuildHistories undoes the effect of the retracted verdicts of sinks on their histories,
+// and reports whether one of those had a verdict.
+func (s *State) rebuildHistories(sinks pairs.Set) (hasRebuilt bool) {
 	for sink := range sinks.All() {
 		for _, entry := range slices.Clone(s.peers[sink].histories) {
 			isRebuilt := entry.partner < sink && sinks.Contains(entry.partner)
@@ -91,9 +92,11 @@ func (s *State) rebuildHistories(sinks pairs.Set) {
 				s.changes.addHistory(history)
 				history.replayVerdicts(s.layers)
 				s.indexHistory(history, wasOpen)
+				hasRebuilt = true
 			}
 		}
 	}
+	return hasRebuilt
 }
 
 // indexHistory updates the table, the counts and the indexes after history has changed.

@@ -93,9 +93,10 @@ func (s *State) applyHorizons(result *measurement.Result) {
 	if retracted.Count() == 0 {
 		return
 	}
-	s.generation++
 	s.retractionCount++
-	s.rebuildHistories(retracted)
+	if isRebuilt := s.rebuildHistories(retracted); isRebuilt || affected.Count() > 0 {
+		s.generation++ // otherwise only a recheck can be lost, and its link is not confirmed
+	}
 	if affected.Count() > 0 {
 		s.restoreUndecidedPairs(pairs.NewSet(len(s.peers), slices.Collect(retracted.Common(partners))...), partners)
 	}

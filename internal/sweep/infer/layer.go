@@ -18,7 +18,7 @@ type batch struct {
 	firstLayerNumber int
 	// members is nil for an open batch.
 	members *measurement.Membership
-	// testsOpenProofs is true if the batch follows an instant before which no relay was detected.
+	// testsOpenProofs is true if the batch follows the instant, and no hidden relay was suspected before it.
 	testsOpenProofs bool
 }
 

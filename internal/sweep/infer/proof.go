@@ -58,7 +58,7 @@ const (
 )
 
 // GetProofStatus returns the status of the pair's proofs. It takes constant time once
-// the status is the strongest that the phase permits.
+// the status is the strongest that the phase permits, and after the instant once IsConfirmed holds.
 func (s *State) GetProofStatus(history *History) ProofStatus {
 	finalStatus := ProvedOnce
 	if s.HasInstant() {
@@ -66,7 +66,7 @@ func (s *State) GetProofStatus(history *History) ProofStatus {
 	} else if s.exclusiveBatchCount > 0 {
 		finalStatus = ProvedExclusively
 	}
-	if history.status != finalStatus || history.statusGeneration != s.generation {
+	if history.status != finalStatus || history.statusGeneration != s.generation || s.HasInstant() && !history.isConfirmed {
 		history.status = s.SummarizeProofs(s.AppendProofs(make([]Proof, 0, usualProofCount), history))
 		history.statusGeneration, history.isConfirmed = s.generation, false
 	}

@@ -46,7 +46,7 @@ type State struct {
 	jitter                            time.Duration
 	instant, now                      time.Time
 	// generation counts the events that could void earlier proofs, and retractionCount
-	// those of them that retracted an absence.
+	// the events that retracted an absence.
 	generation, retractionCount int32
 }
 
