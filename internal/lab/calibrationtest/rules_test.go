@@ -120,6 +120,15 @@ func TestCancelledSweepsKeepTheFloodCooldown(t *testing.T) {
 	}
 }
 
+func TestClaimsThatExpireDuringACooldownAreRepeated(t *testing.T) {
+	h := newHost(t, "network.channel_expiry=20s", "network.directory.alias_fraction=0.5")
+	h.config.State.FloodIntentAt = h.network.GetWallTime().Add(-25 * time.Second)
+	h.startSweep()
+	h.dialEntries(30 * time.Second)
+	require.NoError(t, h.runFor(100*time.Second))
+	h.requireTrueRules(t)
+}
+
 func TestUnusableRulesAreRefused(t *testing.T) {
 	for override, expected := range map[string]measurement.RefusalCode{
 		"network.flood_limit=2":                                    calibrate.RefusalFloodLimit,

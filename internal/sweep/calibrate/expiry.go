@@ -1,6 +1,7 @@
 package calibrate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -76,12 +77,12 @@ func (c *Calibrator) newExpiryQuery(e *entry) []gossip.Message {
 func (c *Calibrator) stepExpiry(e *entry) {
 	t, own := &c.expiry, &e.expiry
 	switch {
-	case !c.config.Sweep.Settings.ExclusiveChannels || e.Rules.ChannelExpiry != 0 || own.heldAge > maxExpiry:
+	case !c.config.Sweep.Settings.ExclusiveChannels || e.Rules.ChannelExpiry != 0:
 		return
 	case e.IdleSince == 0:
 		c.restartExpiryTest(e)
 		return
-	case own.storedAt < t.cohortStart+cohortDuration || own.heldAge >= t.surveyAge:
+	case own.storedAt < t.cohortStart+cohortDuration || own.heldAge >= min(t.surveyAge, cmp.Or(t.upperBound, maxExpiry)):
 		c.current.awaitedExpiryCount++
 	}
 	if !own.isSentinel && own.heldAge >= t.surveyAge {
@@ -158,6 +159,10 @@ func (t *expiryTest) recordSurvivedAge(age time.Duration) {
 func (c *Calibrator) updateExpiry() {
 	t := &c.expiry
 	if t.longest != 0 {
+		if c.previous.longestHeldAge > t.longest+sentinelPollInterval {
+			c.refuseSweep(RefusalExpiry, "a peer that was tested late keeps idle channels for longer than the %s on which exclusive batches have relied",
+				t.longest.Round(time.Second))
+		}
 		return
 	}
 	if c.previous.sentinelCount == 0 && t.lastExpiredAge > 0 {
@@ -167,7 +172,7 @@ func (c *Calibrator) updateExpiry() {
 	case c.previous.longestHeldAge > maxExpiry:
 		c.refuseSweep(RefusalExpiry, "peers do not expire channels: %d still hold one that has been idle for %s. %s",
 			c.previous.awaitedExpiryCount, maxExpiry, WaiverAdvice)
-	case c.previous.awaitedExpiryCount > 0 || 2*t.resultCount <= min(t.startedCount, c.previous.availableCount):
+	case c.previous.awaitedExpiryCount > 0 || 4*t.resultCount <= 3*min(t.startedCount, c.previous.availableCount):
 	case c.host.IsConnecting() && 10*t.resultCount < 8*t.startedCount, c.previous.availableCount == 0:
 	case t.upperBound < minExpiry:
 		c.refuseSweep(RefusalExpiry, "peers expire a channel within %s, and a sweep needs at least %s", t.upperBound.Round(time.Second), minExpiry)

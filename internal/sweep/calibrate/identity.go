@@ -32,8 +32,8 @@ const (
 )
 
 type identityTest struct {
-	// validUntil is when the keys of the current generation may begin to expire.
-	validUntil time.Duration
+	// startedAt is the start of the current generation.
+	startedAt time.Duration
 	// buckets holds all versions of the current generation's bucket key.
 	buckets        []gossip.Message
 	openClaimCount int
@@ -60,9 +60,14 @@ func (c *Calibrator) newIdentityMessage(keyIndex, versionIndex int) gossip.Messa
 	return c.newMessage(firstIdentityChannel+offset%(ChannelCount-firstIdentityChannel), 0, versionIndex)
 }
 
+// isGenerationValid reports whether no key of the current generation can have expired.
+func (c *Calibrator) isGenerationValid() bool {
+	return c.identity.buckets != nil && c.now-c.identity.startedAt < 3*min(c.expiry.shortest, max(minExpiry, c.state.SurvivedAge))/4
+}
+
 func (c *Calibrator) startGeneration() {
 	c.state.Generation++
-	c.identity.validUntil, c.identity.buckets = c.now+2*c.expiry.shortest/3, make([]gossip.Message, bucketCount)
+	c.identity.startedAt, c.identity.buckets = c.now, make([]gossip.Message, bucketCount)
 	for index := range c.identity.buckets {
 		c.identity.buckets[index] = c.newIdentityMessage(bucketKey, index)
 	}
@@ -75,7 +80,7 @@ func (c *Calibrator) stepIdentity(e *entry) {
 	if !c.canSend(e) {
 		return
 	}
-	if c.now >= c.identity.validUntil {
+	if !c.isGenerationValid() {
 		c.startGeneration()
 	}
 	switch context := (lookupContext{c.state.Generation, c.flood.sentCount}); {
@@ -168,7 +173,7 @@ func (c *Calibrator) queryCandidates(e *entry) {
 // rewriteIdentity stores the keys of the current generation at an identified peer.
 func (c *Calibrator) rewriteIdentity(e *entry) {
 	generation := c.state.Generation
-	if e.identity.stored == generation || c.now >= c.identity.validUntil {
+	if e.identity.stored == generation || !c.isGenerationValid() {
 		return
 	}
 	if c.current.missingIdentityCount++; !c.canSend(e) {
