@@ -41,7 +41,7 @@ func (e *Engine) PlanBatch(constraints measurement.Constraints) (measurement.Pla
 	}
 	layers := e.planLayers(constraints, usable.GetComplement(e.state.GetPeerCount()))
 	if len(layers) == 0 && len(receiptPairs) == 0 {
-		awaitsHorizon := e.phase == phaseSecondProofs && e.work.countUnconfirmed() > 0
+		awaitsHorizon := e.phase == phaseSecondProofs && (e.work.unconfirmedPairCount > 0 || e.work.unconfirmedCount > 0)
 		if !awaitsHorizon && slices.ContainsFunc(e.inFlight, func(planned plannedBatch) bool { return planned.isExclusive == constraints.IsExclusive }) {
 			return measurement.Plan{}, false
 		}
@@ -53,7 +53,7 @@ func (e *Engine) PlanBatch(constraints measurement.Constraints) (measurement.Pla
 	if len(receiptPairs) > 0 {
 		planned = e.receipts.ExtendPlan(planned, receiptPairs, slices.Collect(usable.All()), e.random)
 	}
-	e.inFlight = append(e.inFlight, plannedBatch{id: constraints.Batch, plan: planned, isExclusive: constraints.IsExclusive, isAfterInstant: e.hasInstant()})
+	e.inFlight = append(e.inFlight, plannedBatch{id: constraints.Batch, plan: planned, isExclusive: constraints.IsExclusive})
 	return planned, true
 }
 
@@ -131,7 +131,7 @@ func (e *Engine) listProofs(isExclusive bool, blocked pairs.Set) []plan.Proof {
 func (e *Engine) listTargetsInFlight(exclusiveOnly bool) [][]measurement.PeerIndex {
 	partners := make([][]measurement.PeerIndex, e.state.GetPeerCount())
 	for _, planned := range e.inFlight {
-		if exclusiveOnly && !planned.isExclusive || planned.isAfterInstant != e.hasInstant() {
+		if exclusiveOnly && !planned.isExclusive {
 			continue
 		}
 		for _, layer := range planned.plan.Layers {

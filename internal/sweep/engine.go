@@ -71,7 +71,7 @@ type Engine struct {
 	trend           discoveryTrend
 	stars           starPolicy
 	refresh         refresh
-	remeasurement   remeasurement
+	remeasurement   repetition
 	// fraction is the highest Progress.Fraction so far.
 	fraction float64
 	// eventError is the first malformed event. It ends the sweep with a refusal.
@@ -79,10 +79,10 @@ type Engine struct {
 }
 
 type plannedBatch struct {
-	id                          measurement.BatchID
-	plan                        measurement.Plan
-	earlyHits                   []measurement.Probe
-	isExclusive, isAfterInstant bool
+	id          measurement.BatchID
+	plan        measurement.Plan
+	earlyHits   []measurement.Probe
+	isExclusive bool
 }
 
 // ValidateSettings returns an error if settings names an unknown planner or relay model.

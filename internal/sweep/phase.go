@@ -43,7 +43,7 @@ func (e *Engine) updatePhase() {
 	}
 	e.updateWork()
 	// If many links turn out to have no first proof, the sweep places its instant again, once.
-	if e.rejectedInstant.IsZero() && float64(e.work.lateCount) > lateLinkShare*float64(e.work.linkCount) {
+	if e.rejectedInstant.IsZero() && float64(e.work.lateCount) > maxLostShare*float64(e.work.linkCount) {
 		e.rejectedInstant = e.state.GetInstant()
 		e.updateWork()
 	}
@@ -60,7 +60,7 @@ func (e *Engine) updateWork() {
 		e.refresh = refresh{}
 	}
 	if isNewObjective {
-		e.objective, e.phase, e.stars, e.remeasurement = current, firstPhase, e.newStarPolicy(), remeasurement{}
+		e.objective, e.phase, e.stars, e.remeasurement = current, firstPhase, e.newStarPolicy(), repetition{}
 		e.resetStallDetector()
 	}
 	e.work = e.surveyWork(isNewObjective)
@@ -88,7 +88,7 @@ func (e *Engine) chooseNextPhase() phase {
 		return phasePublish
 	case e.phase == phaseStars && e.areRechecksDeferred():
 		return phaseStars
-	case e.phase < phaseRemeasure && !e.work.canLeaveOver(e.work.countUnfinished()+e.work.countUnconfirmed()):
+	case e.phase < phaseRemeasure && !e.work.canLeaveOver(e.work.weighUnpublishable(e.state.IsChurnRare())):
 		return phaseSecondProofs
 	case e.continueRemeasurement():
 		return phaseRemeasure

@@ -114,5 +114,5 @@ func TestNoisyTimingIsMeasuredAgainWithinTheTimeout(t *testing.T) {
 	assert.True(t, slices.ContainsFunc(run.Events[quietEventCount:], func(event measurement.Event) bool {
 		return len(event.Result.Batch.Layers[0].Targets) > 10
 	}))
-	assert.Less(t, run.Elapsed, quietDuration+36*time.Second)
+	assert.Less(t, run.Elapsed, quietDuration+16*time.Second)
 }

@@ -14,9 +14,7 @@ const (
 	// refreshes stop. A later batch would not be checked before the instant.
 	refreshLeadTime = 3500 * time.Millisecond
 	// maxReopenedLinkCount is the expected number of false links above which a refresh is required.
-	maxReopenedLinkCount = 0.01
-	// refreshLeftoverShare is the share of the links that a required refresh may leave out.
-	refreshLeftoverShare = 0.05
+	maxReopenedLinkCount = 0.005
 	// Churn samples start at churnSampleStart undecided pairs for each link. A batch has at
 	// most maxChurnSampleCount, with the plan.Proof.Weight churnSampleWeight.
 	churnSampleStart    = 4
@@ -53,6 +51,7 @@ type refresh struct {
 	repetition
 	isFinal bool
 	// isRequired is true if that risk is so high that the instant waits for the final pass.
+	// That pass then keeps every batch full with the links whose proofs are oldest.
 	isRequired bool
 }
 
@@ -71,8 +70,7 @@ func (e *Engine) continueRefresh() bool {
 	if wait <= passTime+refreshLeadTime && (!r.isFinal || isOutdated) {
 		r.repetition, r.isFinal = repetition{slices.Collect(e.state.Histories()), now}, true
 	}
-	return wait > instantLeadTime || r.isRequired && now.Sub(r.startedAt) < 2*passTime+refreshLeadTime &&
-		float64(len(r.listRequests(false))) > refreshLeftoverShare*float64(e.work.linkCount)
+	return wait > instantLeadTime || r.isRequired && now.Sub(r.startedAt) < passTime+refreshLeadTime
 }
 
 // getChannelWait returns the time until second proofs can be planned.
@@ -97,10 +95,30 @@ func (e *Engine) forecastReopenedLinks(passTime time.Duration) float64 {
 
 // listRefreshes returns the requests of phaseRefresh.
 func (e *Engine) listRefreshes() []request {
-	if !e.refresh.isRequired && e.getChannelWait() <= refreshLeadTime {
+	var requests []request
+	switch {
+	case e.refresh.isRequired && e.refresh.isFinal:
+		table := e.state.GetTable()
+		for link := range e.state.Histories() {
+			if link.IsOpen() {
+				// A strict probe that is released after the instant is a second proof.
+				proof := newReversedProof(link, float64(max(len(table.GetNeighbors(link.A)), len(table.GetNeighbors(link.B)))) <= strictLoadLimit)
+				proof.Weight = weighAge(e.state.GetTime().Sub(link.GetLatestTrialTime()))
+				requests = append(requests, request{Proof: proof, probeCount: 1})
+			}
+		}
+	case e.getChannelWait() <= refreshLeadTime:
 		return nil
+	default:
+		requests = e.refresh.listRequests(false)
 	}
-	return append(slices.DeleteFunc(e.refresh.listRequests(false), e.isPending), e.work.requests...)
+	return append(slices.DeleteFunc(requests, e.isPending), e.work.requests...)
+}
+
+// weighAge returns the plan.Proof.Weight of a link whose latest proof has the given age.
+func weighAge(age time.Duration) float32 {
+	ratio := float32(max(time.Second, age).Seconds() / usualProofAge.Seconds())
+	return ratio * ratio
 }
 
 // listChurnSamples returns requests for a few random links of low degree, once discovery

@@ -8,33 +8,18 @@ import (
 )
 
 // remeasurementTimeout is the longest time that noisy timing adds to a sweep.
-const remeasurementTimeout = 30 * time.Second
+const remeasurementTimeout = 10 * time.Second
 
-// remeasurement repeats the proofs of links whose delay bounds are wide.
-type remeasurement struct {
-	repetition
-	deadline time.Time
-}
-
-// continueRemeasurement starts a pass if none is running and the delays need one. It
-// reports whether a pass is then running.
+// continueRemeasurement starts the one pass over the links with imprecise delays, and reports
+// whether it is still running.
 func (e *Engine) continueRemeasurement() bool {
 	r, now := &e.remeasurement, e.state.GetTime()
-	if r.deadline.IsZero() {
-		r.deadline = now.Add(remeasurementTimeout)
-	}
-	if !now.Before(r.deadline) {
-		return false
+	if r.startedAt.IsZero() {
+		*r = repetition{e.listImpreciseLinks(), now}
 	}
 	usable := e.selectUsableMembers()
-	isRunning := func() bool {
-		r.links = slices.DeleteFunc(r.links, func(link *infer.History) bool { return !usable.Contains(link.A) || !usable.Contains(link.B) })
-		return float64(len(r.listRequests(false))) > leftoverShare*float64(e.work.linkCount)
-	}
-	if !isRunning() {
-		r.repetition = repetition{e.listImpreciseLinks(), now}
-	}
-	return isRunning()
+	r.links = slices.DeleteFunc(r.links, func(link *infer.History) bool { return !usable.Contains(link.A) || !usable.Contains(link.B) })
+	return now.Sub(r.startedAt) < remeasurementTimeout && float64(len(r.listRequests(false))) > leftoverShare*float64(e.work.linkCount)
 }
 
 // listImpreciseLinks returns the proved links without a timed proof, and those with wide

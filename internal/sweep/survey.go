@@ -140,12 +140,17 @@ func (s *linkSurvey) surveySecondProof(link *infer.History) (requested plan.Proo
 	return requested
 }
 
+// newSecondProof requires the proofs of link in s.proofs.
 func (s *linkSurvey) newSecondProof(link *infer.History) plan.Proof {
 	// The reverse direction improves the delay estimate. Also, a probe that met a new
 	// link would meet it again in the same direction.
 	proof := newReversedProof(link, true)
 	if s.refresh.isRequired { // the oldest first proofs go first
-		proof.Weight = float32(math.Pow(max(1, s.state.GetInstant().Sub(link.GetLatestTrialTime()).Seconds())/usualProofAge.Seconds(), 2))
+		age := usualProofAge
+		if instant := s.state.GetInstant(); s.proofs[len(s.proofs)-1].IsBefore(instant) {
+			age = instant.Sub(link.GetLatestTrialTime())
+		}
+		proof.Weight = weighAge(age)
 	}
 	return proof
 }

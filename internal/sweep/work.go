@@ -15,11 +15,11 @@ const (
 	// phase ends. Link churn always leaves some, and it is published as undecided. It
 	// rounds to zero on small networks.
 	leftoverShare = 0.0003
-	// unconfirmedPairWeight discounts an absence that lacks only its horizon. Leaving it over
-	// loses no link, and each link that closes adds one until the last batch.
-	unconfirmedPairWeight = 0.05
-	// lateLinkShare is the share of the links that may be lost for lack of a first proof.
-	lateLinkShare = 2 * leftoverShare
+	// absenceWeight discounts a pair that is left over after the instant and is no candidate.
+	// It loses no link, and each link that closes adds one until the last batch.
+	absenceWeight = 0.05
+	// maxLostShare bounds the leftover and the links without a first proof together.
+	maxLostShare = 0.0009
 	// peersPerSurvey is the number of peers whose links one core surveys at a time.
 	peersPerSurvey = 512
 )
@@ -77,7 +77,12 @@ func (w *linkWork) addWork(other *linkWork) {
 
 // canLeaveOver reports whether the phase may end with pairCount pairs unfinished.
 func (w *work) canLeaveOver(pairCount float64) bool {
-	return !w.isRequired && pairCount <= leftoverShare*float64(w.linkCount)
+	linkCount := float64(w.linkCount)
+	allowedCount := leftoverShare * linkCount
+	if remainingCount := maxLostShare*linkCount - float64(w.lateCount); remainingCount >= 0 {
+		allowedCount = min(allowedCount, max(remainingCount, allowedCount/4))
+	}
+	return !w.isRequired && pairCount <= allowedCount
 }
 
 // countUnfinished returns the number of pairs that need a probe.
@@ -85,9 +90,13 @@ func (w *work) countUnfinished() float64 {
 	return float64(w.undecidedPairCount) + float64(w.unfinishedCount)
 }
 
-// countUnconfirmed returns the number of pairs that need only a horizon.
-func (w *work) countUnconfirmed() float64 {
-	return unconfirmedPairWeight*float64(w.unconfirmedPairCount) + float64(w.unconfirmedCount)
+// weighUnpublishable returns the weighted number of pairs that need a probe or a horizon.
+func (w *work) weighUnpublishable(isSmallNetwork bool) float64 {
+	undecidedWeight := absenceWeight
+	if isSmallNetwork {
+		undecidedWeight = 1
+	}
+	return float64(w.unfinishedCount+w.unconfirmedCount) + undecidedWeight*float64(w.undecidedPairCount) + absenceWeight*float64(w.unconfirmedPairCount)
 }
 
 // pendingLinks holds, under its lower end, each history that is not known to be finished.
