@@ -72,7 +72,7 @@ func (s *State) isRefutationConfirmed(failed *failedRun) bool {
 
 // isClosure reports whether the first run of a pair was that of a link, and not of a relay.
 func (s *State) isClosure(first *failedRun) bool {
-	return s.isRefutationConfirmed(first) && !first.isReopened && (first.refutedBy.testsOpenProofs || first.hasExclusivePass())
+	return s.isRefutationConfirmed(first) && !first.isReopened && first.hasExclusivePass()
 }
 
 // isIntermittentWithExclusivePass reports whether the pair has changed between passing and

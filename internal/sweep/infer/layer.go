@@ -18,8 +18,6 @@ type batch struct {
 	firstLayerNumber int
 	// members is nil for an open batch.
 	members *measurement.Membership
-	// testsOpenProofs is true if the batch follows the instant, and no hidden relay was suspected before it.
-	testsOpenProofs bool
 }
 
 func (b *batch) isExclusive() bool { return b.members != nil }

@@ -95,7 +95,6 @@ func (s *State) addBatch(result *measurement.Result) *batch {
 	applied := &batch{
 		id: record.ID, number: len(s.batches), firstLayerNumber: len(s.layers),
 		releasedAt: record.ReleasedAt, checkedAt: record.CheckedAt, members: record.Members,
-		testsOpenProofs: s.HasInstant() && !s.isRelayDetected && !s.isRelaySuspected,
 	}
 	if applied.isExclusive() {
 		s.members = record.Members
