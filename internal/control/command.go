@@ -119,6 +119,8 @@ type Check struct {
 	// PeerCount and HorizonBatches are those of the batch.
 	PeerCount      int
 	HorizonBatches []measurement.BatchID
+	// Spread is the time over which the prober distributes its queries.
+	Spread time.Duration
 }
 
 // split returns commands that have the effect of c, each with one element of its lists.

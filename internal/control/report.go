@@ -13,6 +13,9 @@ import (
 // ProtocolVersion is the version of the messages in this package.
 const ProtocolVersion = 3
 
+// RoundTripUnit is the resolution of Heartbeat.SlowPeers.
+const RoundTripUnit = 80 * time.Millisecond
+
 // namePattern keeps names usable in observation IDs, URLs and file names.
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
@@ -62,6 +65,11 @@ type Heartbeat struct {
 	// Usable, if it changed, is the set of peers whose connection answers queries.
 	Usable  *bitset.BitSet `cbor:",omitempty"`
 	Updates []*Update      `cbor:",omitempty"`
+	// SlowPeers is sent with Usable. It holds the least round trip, in units of RoundTripUnit,
+	// of the connections for which that is at least 1.
+	SlowPeers map[measurement.PeerIndex]uint8 `cbor:",omitempty"`
+	// MaxLeg is the most that the prober subtracts from an echo's time.
+	MaxLeg time.Duration
 	// DialErrors, if it changed, counts the unconnected peers by their last error.
 	DialErrors *map[string]int `cbor:",omitempty"`
 	Anomalies  *Anomalies      `cbor:",omitempty"`
@@ -95,7 +103,8 @@ const (
 	UpdateFailed
 )
 
-// Update reports events of one kind in one batch, or 0, between FirstAt and At.
+// Update reports events of one kind in one batch, or 0, between FirstAt and At. The times of
+// UpdateReleased and UpdateHit exclude most of the way from the peer to the prober.
 type Update struct {
 	_     struct{} `cbor:",toarray"`
 	Kind  UpdateKind

@@ -87,6 +87,8 @@ type Plan struct {
 	// Origins are the peers at which the release is injected. The executor skips
 	// an origin that it cannot use, and adds peers that gossip does not reach.
 	Origins []PeerIndex
+	// IsQuiet makes the batch run alone, with a slow check, so that its times are the least noisy.
+	IsQuiet bool `cbor:",omitempty"`
 	// Receipts is nil unless the batch has a receipt test.
 	Receipts *ReceiptPlan `cbor:",omitempty"`
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"gossipmap/gossip"
+	"gossipmap/internal/control"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/timing"
 )
@@ -80,6 +81,8 @@ func (c *peerConnection) disconnect() {
 
 func (p *Prober) maintainPeers(now time.Duration) {
 	p.nextMaintenanceAt, p.usable, p.dialErrors = now+timing.MaintenanceInterval, bitset.New(0), map[string]int{}
+	p.maxLeg = 0
+	clear(p.slowPeers)
 	dialCount := 0
 	for _, peer := range p.peers {
 		if peer.runTimers(now) && dialCount < maxDialsPerMaintenance {
@@ -90,6 +93,9 @@ func (p *Prober) maintainPeers(now time.Duration) {
 		}
 		if peer.isUsable() {
 			p.usable.Set(uint(peer.index))
+			if p.maxLeg = max(p.maxLeg, peer.stream.getLeg()); peer.stream.minRoundTrip >= control.RoundTripUnit {
+				p.slowPeers[peer.index] = uint8(min(peer.stream.minRoundTrip, maxRoundTrip) / control.RoundTripUnit)
+			}
 		} else if peer.dialError != "" {
 			p.dialErrors[peer.dialError]++
 		}

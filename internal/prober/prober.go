@@ -72,8 +72,9 @@ type Prober struct {
 	peers        []*peerConnection
 	peersByIndex map[measurement.PeerIndex]*peerConnection
 	// usable holds the peers that were usable at the last maintenance. It is immutable.
-	usable            *bitset.BitSet
-	nextMaintenanceAt time.Duration
+	usable                    *bitset.BitSet
+	slowPeers                 map[measurement.PeerIndex]uint8
+	maxLeg, nextMaintenanceAt time.Duration
 	// streamCount numbers the connections of this incarnation.
 	streamCount uint32
 	batches     []*batchRecorder
@@ -97,7 +98,7 @@ type Prober struct {
 func New(config Config) *Prober {
 	config.Hello.NeedsAllRanks = config.Indexer != nil
 	return &Prober{
-		Config: config, peersByIndex: map[measurement.PeerIndex]*peerConnection{},
+		Config: config, peersByIndex: map[measurement.PeerIndex]*peerConnection{}, slowPeers: map[measurement.PeerIndex]uint8{},
 		usedGrants: map[control.GrantID]time.Duration{}, windows: map[measurement.PeerIndex]*creditWindow{},
 	}
 }

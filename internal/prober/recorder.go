@@ -118,7 +118,7 @@ func (b *batchRecorder) recordEcho(stream *Stream, message *gossip.Message, rece
 		if trace.hitLayers |= 1 << layerIndex; received.IsUpperBound {
 			trace.inexactHitLayers |= 1 << layerIndex
 		}
-		update := updates.addEvent(control.UpdateHit, b.id, 0, received.At)
+		update := updates.addEvent(control.UpdateHit, b.id, 0, received.At-stream.getLeg())
 		update.Hits = append(update.Hits, control.Hit{
 			Probe: measurement.Probe{Source: owner, Sink: peer}, Layer: uint8(layerIndex), WasStalled: stream.wasStalled(received.At),
 		})
@@ -128,7 +128,7 @@ func (b *batchRecorder) recordEcho(stream *Stream, message *gossip.Message, rece
 	}
 	if trace.EchoAt == 0 {
 		trace.EchoAt, trace.isEchoInexact = offset, received.IsUpperBound
-		updates.addEvent(control.UpdateReleased, b.id, 0, received.At, peer)
+		updates.addEvent(control.UpdateReleased, b.id, 0, received.At-stream.getLeg(), peer)
 	}
 }
 

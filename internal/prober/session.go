@@ -21,6 +21,7 @@ type session struct {
 	commandSentAt, commandReceivedAt time.Duration
 	heartbeatAt                      time.Duration
 	reportedUsable                   *bitset.BitSet
+	reportedSlowPeers                map[measurement.PeerIndex]uint8
 	reportedDialErrors               map[string]int
 }
 
@@ -97,9 +98,11 @@ func (p *Prober) sendHeartbeat(now time.Duration) {
 	heartbeat := &control.Heartbeat{
 		Time: now, CommandSentAt: s.commandSentAt, CommandReceivedAt: s.commandReceivedAt,
 		ClockOrigin: p.scope.ClockOrigin, WallOrigins: p.Runtime.ReadWallOrigins(),
-		Lag: p.Statistics.Lag, Sweep: p.scope.Sweep, Updates: p.updates.takeUnsent(),
+		Lag: p.Statistics.Lag, MaxLeg: p.maxLeg, Sweep: p.scope.Sweep, Updates: p.updates.takeUnsent(),
 	}
-	if !p.usable.Equal(s.reportedUsable) {
+	if !p.usable.Equal(s.reportedUsable) || !maps.Equal(p.slowPeers, s.reportedSlowPeers) {
+		s.reportedSlowPeers = maps.Clone(p.slowPeers)
+		heartbeat.SlowPeers = s.reportedSlowPeers
 		heartbeat.Usable, s.reportedUsable = p.usable, p.usable
 	}
 	if !maps.Equal(p.dialErrors, s.reportedDialErrors) {

@@ -14,6 +14,9 @@ import (
 // stallTime is the age of an unanswered query at which its connection counts as stalled.
 const stallTime = 1500 * time.Millisecond
 
+// maxRoundTrip bounds the round trips that count as a delay of the path.
+const maxRoundTrip = time.Second
+
 // Timestamp is a protocol.Timestamp on the prober's clock.
 type Timestamp struct {
 	At           time.Duration
@@ -53,6 +56,8 @@ type Stream struct {
 	waitTime time.Duration
 	// backlogUntil covers the frames that arrive behind the answer to a stalled query.
 	backlogUntil time.Duration
+	// minRoundTrip starts as the duration of the dial.
+	minRoundTrip time.Duration
 }
 
 func (s *Stream) isCurrent() bool { return s.peer.stream == s }
@@ -62,6 +67,10 @@ func (s *Stream) canQuery(now time.Duration) bool {
 	s.answerTimes = slices.DeleteFunc(s.answerTimes, func(at time.Duration) bool { return now-at > gossip.FloodWindow })
 	return len(s.pending)+len(s.answerTimes) < gossip.QueryFrameLimit-1
 }
+
+// getLeg estimates the time from the peer to the prober. It is low enough for most asymmetric
+// paths, and the leader's clock test finds the others.
+func (s *Stream) getLeg() time.Duration { return min(s.minRoundTrip, maxRoundTrip) * 2 / 5 }
 
 func (s *Stream) wasStalled(at time.Duration) bool {
 	return at < s.backlogUntil || len(s.pending) > 0 && at-s.pending[0].sentAt > stallTime
@@ -85,6 +94,7 @@ func (s *Stream) HandleDial(connection protocol.Connection, err error) {
 		s.HandleClose(err)
 	case s.isCurrent():
 		s.connection, s.peer.hasConnected, s.peer.dialError = connection, true, ""
+		s.minRoundTrip = s.peer.prober.Runtime.ReadClock() - s.lastSentAt
 	default:
 		_ = connection.Close()
 	}
@@ -135,6 +145,7 @@ func (s *Stream) HandleAnswer(requestID uint32, held []bool, received Timestamp)
 	}
 	s.pending, s.answerTimes = slices.Delete(s.pending, index, index+1), append(s.answerTimes, received.At)
 	s.waitTime, s.peer.redialInterval = 0, 0
+	s.minRoundTrip = min(s.minRoundTrip, received.At-answered.sentAt)
 	answered.handleAnswer(s, held, received.At-answered.sentAt, received)
 }
 

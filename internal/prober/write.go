@@ -110,7 +110,7 @@ func (w *write) reportFailure() {
 	w.prober.updates.addEvent(control.UpdateFailed, w.grant.Batch, w.grant.ID, w.prober.Runtime.ReadClock(), w.Peer)
 }
 
-func (w *write) handleAnswer(_ *Stream, held []bool, roundTrip time.Duration, received Timestamp) {
+func (w *write) handleAnswer(stream *Stream, held []bool, roundTrip time.Duration, received Timestamp) {
 	if w.frame.freeAt = received.At + timing.CreditReturn; len(w.unsent) > 0 {
 		w.sendOrQueue()
 		return
@@ -128,7 +128,7 @@ func (w *write) handleAnswer(_ *Stream, held []bool, roundTrip time.Duration, re
 		updates.addEvent(control.UpdateStaged, w.batch.id, 0, received.At, w.Peer)
 	}
 	if held[0] {
-		updates.addEvent(control.UpdateReleased, w.batch.id, 0, received.At, w.Peer)
+		updates.addEvent(control.UpdateReleased, w.batch.id, 0, received.At-stream.getLeg(), w.Peer)
 	} else if stored := packBits(held[1:]) & uint64(w.Layers); stored != 0 && stored != uint64(w.Layers) {
 		w.prober.anomalies.IncompleteWriteCount++
 	}

@@ -13,6 +13,9 @@ import (
 	"gossipmap/internal/measurement"
 )
 
+// unobservedWeight makes a member that can void the proofs of others worse than a missing one.
+const unobservedWeight = 16
+
 // Record is the saved part of a channel.
 type Record struct {
 	NextSlot measurement.Slot
@@ -48,7 +51,7 @@ func (c *Channel) countMismatches(reachable *bitset.BitSet) int {
 	if c.Members == nil {
 		return 0
 	}
-	return int(c.Members.UnionCardinality(reachable) - c.ListUsable().IntersectionCardinality(reachable))
+	return int(reachable.DifferenceCardinality(c.ListUsable()) + unobservedWeight*c.Members.DifferenceCardinality(reachable))
 }
 
 // BuildMembership returns the members in the form that a batch records.

@@ -24,6 +24,8 @@ const (
 	rotationInterval = 30 * time.Second
 	// maxSequenceCount keeps the pool and two removed channels within gossip.MaxHeldMessages.
 	maxSequenceCount = gossip.MaxHeldMessages / (maxChannelCount + 2)
+	// silentResultCount exceeds the batches whose echoes a reconnection can lose.
+	silentResultCount = 4
 	// saveInterval is the part of the wait for expiry that a leader change can lose.
 	saveInterval = 500 * time.Millisecond
 	// minUnknownWait is the least estimate of that wait while the expiry is not measured.
@@ -49,8 +51,10 @@ type Pool struct {
 	// channels is ordered by age.
 	channels []*Channel
 	// silent holds the peers that did not echo the latest open batch.
-	silent  bitset.BitSet
-	renewal *renewal
+	silent bitset.BitSet
+	// echolessCounts holds, by peer, the results in which it held a batch and has never echoed, or -1.
+	echolessCounts []int8
+	renewal        *renewal
 	// renewalEnds holds, by peer, a time after which no renewal has arrived, if that is after startedAt.
 	renewalEnds                   []time.Time
 	startedAt, renewedAt, savedAt time.Time
@@ -156,6 +160,14 @@ func (p *Pool) RecordResult(id uint64, result *measurement.Result, now time.Time
 			}
 		}
 	}
+	p.echolessCounts = append(p.echolessCounts, make([]int8, max(0, result.Batch.PeerCount-len(p.echolessCounts)))...)
+	for peer, count := range p.echolessCounts {
+		if echoed.Test(uint(peer)) {
+			p.echolessCounts[peer] = -1
+		} else if echoless.Test(uint(peer)) && count >= 0 && result.Batch.Members == nil {
+			p.echolessCounts[peer] = min(count+1, silentResultCount)
+		}
+	}
 	if echoless.InPlaceDifference(&echoed); result.Batch.Members == nil {
 		p.silent = echoless
 	} else if c := p.findChannel(id); c != nil {
@@ -163,6 +175,11 @@ func (p *Pool) RecordResult(id uint64, result *measurement.Result, now time.Time
 			p.RemoveChannel(id, now)
 		}
 	}
+}
+
+// IsSilent reports whether peer has never relayed, although it has held several open batches.
+func (p *Pool) IsSilent(peer measurement.PeerIndex) bool {
+	return int(peer) < len(p.echolessCounts) && p.echolessCounts[peer] == silentResultCount
 }
 
 func (p *Pool) findChannel(id uint64) *Channel {

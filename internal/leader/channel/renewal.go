@@ -18,9 +18,9 @@ import (
 const (
 	// renewalSequenceCount leaves room for two batches among a channel's staged messages. Further
 	// renewals replace earlier ones, with a rank that is higher by more than any bump.
-	renewalSequenceCount      = gossip.MaxStagedPerChannel - 2*pacing.MaxLayerCount
-	renewalRankShift = 4
-	maxRenewalCount = 4 * renewalSequenceCount
+	renewalSequenceCount = gossip.MaxStagedPerChannel - 2*pacing.MaxLayerCount
+	renewalRankShift     = 4
+	maxRenewalCount      = 4 * renewalSequenceCount
 	firstRenewalSequence = 2 * maxSequenceCount
 	// firstRenewalInterval applies until a shorter expiry would have shown.
 	firstRenewalInterval = 10 * time.Second
@@ -83,9 +83,9 @@ func (p *Pool) startRenewal(interval time.Duration, now time.Time) {
 			p.RemoveChannel(c.NextSlot.Channel, now)
 		} else if !c.HasBatches || now.Sub(c.refreshedAt) > interval/2 {
 			r.messages[index] = []gossip.Message{{
-Channel: c.NextSlot.Channel, Sequence: firstRenewalSequence + c.RenewalCount%renewalSequenceCount,
-Rank: measurement.BlockerRank << (c.RenewalCount / renewalSequenceCount * renewalRankShift),
-}}
+				Channel: c.NextSlot.Channel, Sequence: firstRenewalSequence + c.RenewalCount%renewalSequenceCount,
+				Rank: measurement.BlockerRank << (c.RenewalCount / renewalSequenceCount * renewalRankShift),
+			}}
 			c.RenewalCount++
 		}
 		for member := range c.Members.EachSet() {
@@ -115,7 +115,7 @@ func (p *Pool) renewPeer(group *grant.Group, peer measurement.PeerIndex, now tim
 		return false
 	}
 	// A write takes only the credits that staging and a release leave over.
-	mask, allowance := r.masks[peer], max(1, p.Issuer.GetCapacity(peer)-1)
+	mask, allowance := r.masks[peer], max(1, p.Issuer.GetCapacity(peer)-p.Placement.CountWitnessCredits(peer))
 	for len(r.getPayload(mask).Messages) > max(1, allowance/4) {
 		mask &= mask - 1
 	}

@@ -76,6 +76,7 @@ type batch struct {
 	echoDelays []time.Duration
 	// spreadEndAt is the last echo when the release had first spread, and zero before.
 	firstEchoAt, spreadEndAt time.Time
+	isSilent                 func(measurement.PeerIndex) bool
 	// earlyHits holds those that the planner has not got.
 	earlyHits    []measurement.Probe
 	observations []*measurement.Observation
@@ -190,6 +191,10 @@ func (b *batch) recordEchoes(prober *fleet.Prober, update fleet.Update, now time
 // The earlier of the two probers' reports counts, because each is an upper bound.
 func (b *batch) recordRelease(peer measurement.PeerIndex, at time.Time) bool {
 	isNew, delay := !b.peers[peer].isReleased, at.Sub(b.release.StartAt)
+	if b.isSilent(peer) {
+		b.peers[peer].isReleased = true
+		return isNew
+	}
 	if isNew {
 		b.peers[peer].isReleased, b.release.LastEchoAt = true, clock.GetLater(b.release.LastEchoAt, at)
 	}

@@ -22,7 +22,7 @@ func (c checker) startChecks(now time.Time) {
 	if c.sweep.Settings.Receipts {
 		hitTime = c.sweep.Settings.MaxLinkDelay
 	}
-	overdue := now.Sub(b.spreadEndAt) - hitTime - c.fleet.MaxRoundTrip/2 - timing.HeartbeatInterval
+	overdue := now.Sub(b.spreadEndAt) - hitTime - c.fleet.GetEchoUncertainty() - timing.HeartbeatInterval
 	if overdue > timing.MaxCheckDelay || overdue >= 0 && !c.isNearWave(now) {
 		c.startCheck(b, now)
 	}
@@ -44,7 +44,7 @@ func (c checker) startCheck(b *batch, now time.Time) {
 		if earlier.Batch.ID <= c.record.LastHorizonBatch || earlier.state == batchFinished {
 			continue
 		}
-		if earlier == b || earlier.spreadEndAt.IsZero() || now.Sub(earlier.spreadEndAt) < c.sweep.Settings.AbsenceHorizon+c.fleet.MaxRoundTrip/2 {
+		if earlier == b || earlier.spreadEndAt.IsZero() || now.Sub(earlier.spreadEndAt) < c.sweep.Settings.AbsenceHorizon+c.fleet.GetEchoUncertainty() {
 			break
 		}
 		b.Batch.HorizonBatches = append(b.Batch.HorizonBatches, earlier.Batch.ID)

@@ -1,9 +1,12 @@
 package execute
 
 import (
+	"time"
+
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/fleet"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/timing"
 )
 
 // synchronizeProbers queues what a new session lacks, and the ranks of the peers that have moved.
@@ -61,9 +64,13 @@ func (b *batch) sendWatch(prober *fleet.Prober, peers []measurement.PeerIndex) {
 
 func (b *batch) sendCheck(prober *fleet.Prober) {
 	if check, found := b.Checks[prober.Name]; found && check.Incarnation == prober.Incarnation && b.state == batchChecking {
+		var spread time.Duration
+		if b.Batch.IsQuiet {
+			spread = timing.QuietCheckTime
+		}
 		command := prober.GetCommand()
 		command.Checks = append(command.Checks, control.Check{
-			Batch: b.Batch.ID, Cutoff: check.Cutoff, PeerCount: b.Batch.PeerCount, HorizonBatches: b.Batch.HorizonBatches,
+			Batch: b.Batch.ID, Cutoff: check.Cutoff, PeerCount: b.Batch.PeerCount, HorizonBatches: b.Batch.HorizonBatches, Spread: spread,
 		})
 	}
 }

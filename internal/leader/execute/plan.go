@@ -120,7 +120,7 @@ func (e *Executor) needsChannel(now time.Time) bool {
 
 func (e *Executor) chooseShape(request *PlanRequest, queue []*batch, startAt time.Time) bool {
 	peerCount, capacity := len(request.bumps), e.issuer.GetCommonCapacity(e.placement)
-	demand := pacing.Demand{Backlog: e.guard.CountBacklog(peerCount, startAt), MaxLayerCount: max(min(1, capacity), capacity-1)}
+	demand := pacing.Demand{Backlog: e.guard.CountBacklog(peerCount, startAt), MaxLayerCount: max(min(1, capacity), min(3, capacity-1), capacity-2)}
 	for _, b := range queue {
 		demand.Backlog.AddLoad(&b.expectedLoad)
 	}

@@ -37,7 +37,7 @@ func (r *releaser) getClockMargin() time.Duration {
 	if r.hasClockTestPassed && r.clockTestEpoch == r.fleet.PathEpoch {
 		return 0
 	}
-	return r.fleet.MaxRoundTrip
+	return r.fleet.MaxRoundTrip/2 + r.fleet.GetEchoUncertainty()
 }
 
 // getReleaseLead returns the time in which a grant is saved and reaches every prober.
@@ -104,6 +104,7 @@ func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time
 
 func (p *pipeline) startSpreading(b *batch, release *budget.Release, now time.Time) {
 	b.enterState(batchSpreading, now)
+	b.isSilent = p.pool.IsSilent
 	b.release, b.progressAt, b.waiting, b.echoDelays = release, now, nil, make([]time.Duration, len(b.peers))
 	for peer := range measurement.PeerIndex(len(b.peers)) {
 		if b.peers[peer].isQueried = false; b.peers[peer].isStaged {
@@ -121,7 +122,8 @@ func (r *releaser) chooseOrigins(b *batch) []measurement.PeerIndex {
 	return slices.DeleteFunc(slices.Clone(b.waiting), func(peer measurement.PeerIndex) bool { return !r.origins.Contains(&b.Batch, peer) })
 }
 
-// injectRelease prefers the witness. The peer echoes nothing to the prober that has sent it
+// injectRelease prefers the witness, unless its connection is slow.
+// The peer echoes nothing to the prober that has sent it
 // everything, and the owner's credits are taken by the next staging.
 func (r *releaser) injectRelease(b *batch, group *grant.Group, peer measurement.PeerIndex) bool {
 	if b.isSeed() && !r.calibrator.IsIdentified(peer) { // its credits can be those of another entry
@@ -130,7 +132,7 @@ func (r *releaser) injectRelease(b *batch, group *grant.Group, peer measurement.
 	}
 	senders := r.placement.ListSenders(peer)
 	write := control.Write{Peer: peer, Release: true, Allowance: 1}
-	isGranted := len(senders) > 1 && b.grantWrite(group, senders[1:], write)
+	isGranted := r.placement.CountWitnessCredits(peer) > 0 && b.grantWrite(group, senders[1:], write)
 	if write.Allowance = r.guard.Limit; !isGranted && !b.grantWrite(group, senders, write) {
 		return false
 	}
@@ -150,12 +152,14 @@ func (r *releaser) recordHits(b *batch, prober *fleet.Prober, update fleet.Updat
 		if b.peers[sink].hit |= 1 << hit.Layer; b.peers[sink].hit.Count() <= int(b.release.Replacements[sink]) {
 			b.release.Hits = append(b.release.Hits, budget.Hit{Peer: sink, At: at})
 		}
-		if isTimely = isTimely || !hit.WasStalled; b.state < batchSaving {
+		if isTimely = isTimely || !hit.WasStalled && b.peers[sink].isReleased && b.peers[hit.Probe.Source].isReleased; b.state < batchSaving {
 			b.earlyHits = append(b.earlyHits, hit.Probe)
 		}
 	}
-	if isTimely && b.state > batchSpreading && prober.OutageEndAt.Before(b.release.StartAt) &&
-		r.record.Tail.RecordHit(b.Batch.ID, at.Sub(b.spreadEndAt), now) {
+	lateness := at.Sub(b.release.LastEchoAt)
+	if isTimely && lateness < r.sweep.Settings.AbsenceHorizon*3/2 && b.state > batchSpreading && prober.OutageEndAt.Before(b.release.StartAt) &&
+		r.record.Tail.RecordHit(b.Batch.ID, lateness, now) {
 		r.changes[state.SweepKey] = &r.record
+		r.logger.Debug("late hit", "batch", b.Batch.ID, "lateness", lateness)
 	}
 }

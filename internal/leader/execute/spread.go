@@ -27,7 +27,7 @@ func (r *releaser) completeReleases(now time.Time) {
 }
 
 // completeRelease makes every staged peer that is available confirm the release, and reports
-// whether all have. That includes peers that become available later: until they confirm it,
+// whether all that relay have. That includes peers that become available later: until they confirm it,
 // a stalled injection could make them relay two batches at once.
 func (r *releaser) completeRelease(b *batch, now time.Time) bool {
 	b.waiting = slices.DeleteFunc(b.waiting, func(peer measurement.PeerIndex) bool { return b.peers[peer].isReleased })
@@ -39,18 +39,19 @@ func (r *releaser) completeRelease(b *batch, now time.Time) bool {
 	if r.sweep.Settings.Receipts {
 		minAge = timing.ReceiptSpreadTime
 	}
+	isComplete := !slices.ContainsFunc(b.waiting, func(peer measurement.PeerIndex) bool { return r.placement.IsAvailable(peer) && !r.pool.IsSilent(peer) })
 	if age < minAge || age < timing.MaxSpreadTime && !asksFirst && now.Sub(b.progressAt) < timing.StragglerTimeout {
-		return false
+		return isComplete
 	}
 	group, canInject := r.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now), r.guard.CanExtendRelease(b.release, now)
 	for _, peer := range b.waiting {
 		if asksFirst && !b.peers[peer].isQueried {
 			b.grantWrite(group, r.placement.ListSenders(peer), control.Write{Peer: peer})
-		} else if canInject && r.injectRelease(b, group, peer) && b.spreadEndAt.IsZero() && len(b.waiting) <= max(len(b.peers)/8, r.placement.GetToleratedCount()) {
+		} else if canInject && r.injectRelease(b, group, peer) && (b.spreadEndAt.IsZero() || r.pool.IsSilent(peer)) && len(b.waiting) <= max(len(b.peers)/8, r.placement.GetToleratedCount()) {
 			r.origins.AddPermanent(peer) // it is silent, isolated or behind slow links
 		}
 	}
-	return false
+	return isComplete
 }
 
 // endSpreading runs once, when the release has first spread.
@@ -88,6 +89,6 @@ func (r *releaser) provideChannel(b *batch, now time.Time) {
 		return
 	}
 	nextSlot := measurement.Slot{Channel: b.Slot.Channel, ReleaseSequence: 1 + uint32(len(b.Batch.Layers))}
-	r.pool.AddChannel(nextSlot, b.stagingStartAt, clock.GetLater(b.release.LastEchoAt.Add(r.fleet.MaxRoundTrip/2), b.lastWriteEndAt), now)
+	r.pool.AddChannel(nextSlot, b.stagingStartAt, clock.GetLater(b.release.LastEchoAt.Add(r.fleet.GetEchoUncertainty()), b.lastWriteEndAt), now)
 	b.providesChannel = false
 }

@@ -22,6 +22,11 @@ func (s stager) stageNextBatch(now time.Time) *batch {
 	}
 	b := queue[0]
 	if b.state == batchQueued {
+		if slices.ContainsFunc(s.batches, func(other *batch) bool {
+			return other.state > batchStaging && other.state < batchSaving && (b.Batch.IsQuiet || other.Batch.IsQuiet)
+		}) {
+			return nil
+		}
 		s.startStaging(b, now)
 	}
 	if now.Sub(b.enteredAt) > min(timing.MaxStagedTime, s.rules.expiry.Shortest*2/3) {
@@ -85,7 +90,7 @@ func (s stager) stagePeers(b *batch, now time.Time) bool {
 		if s.placement.IsAvailable(peer) {
 			isStaged = isStaged && s.issuer.GetCapacity(peer) < awaitedCapacity
 			if progress.pending == nil || progress.pending.IsStalled {
-				s.stagePeer(b, near, far, peer)
+				s.stagePeer(b, near, far, peer, now)
 			}
 		}
 		return false
@@ -93,7 +98,7 @@ func (s stager) stagePeers(b *batch, now time.Time) bool {
 	return isStaged
 }
 
-func (s stager) stagePeer(b *batch, group, farGroup *grant.Group, peer measurement.PeerIndex) {
+func (s stager) stagePeer(b *batch, group, farGroup *grant.Group, peer measurement.PeerIndex, now time.Time) {
 	progress, senders := &b.peers[peer], s.placement.ListSenders(peer)
 	isFar := len(senders) > 0 && senders[0].Region != s.placement.Roster.Peers[peer].Region
 	if isFar {
@@ -105,8 +110,12 @@ func (s stager) stagePeer(b *batch, group, farGroup *grant.Group, peer measureme
 	}
 	// The witness needs a credit for the release, if the peer can spare one.
 	missing, capacity := b.getAllLayers()&^progress.delivered, s.issuer.GetCapacity(peer)
-	if count := min(missing.Count(), capacity); count > 0 {
-		write := control.Write{Peer: peer, Layers: b.selectLayers(peer, missing, count), Allowance: max(count, capacity-1)}
+	count := min(missing.Count(), capacity)
+	if progress.openWriteCount > 0 && len(senders) > 0 { // the stalled write keeps more credits until its lease ends
+		count = min(count, s.issuer.Ledger.GetAllowance(peer, senders[0].Incarnation, now))
+	}
+	if count > 0 {
+		write := control.Write{Peer: peer, Layers: b.selectLayers(peer, missing, count), Allowance: max(count, capacity-s.placement.CountWitnessCredits(peer))}
 		if isFar && capacity < s.guard.Limit { // two round trips and a wait for credits can outlast the lease
 			write.FrameSize = count
 		}

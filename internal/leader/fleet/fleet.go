@@ -30,8 +30,8 @@ type Fleet struct {
 	Drained map[string]bool
 	// PathEpoch changes when a clock estimate or the assignment of many peers does.
 	PathEpoch int
-	// MaxRoundTrip is the longest one to a responsive prober.
-	MaxRoundTrip time.Duration
+	// MaxRoundTrip is the longest one to a responsive prober, and MaxLeg the highest control.Heartbeat.MaxLeg of those.
+	MaxRoundTrip, MaxLeg time.Duration
 	// Anomalies are for the executor to take.
 	Anomalies []control.Anomalies
 }
@@ -49,6 +49,9 @@ func (f *Fleet) AddProber(hello control.Hello) *Prober {
 	}
 	return f.byName[hello.Name]
 }
+
+// GetEchoUncertainty bounds the time from the estimate of an echo to its true time.
+func (f *Fleet) GetEchoUncertainty() time.Duration { return f.MaxRoundTrip/2 + f.MaxLeg }
 
 // FindProber returns nil unless the given incarnation is the latest of the named prober.
 func (f *Fleet) FindProber(name string, incarnation uint64) *Prober {
@@ -205,12 +208,12 @@ func (f *Fleet) updateHealth(now time.Time) {
 	}
 	slices.Sort(lags)
 	slices.Sort(silences)
-	f.MaxRoundTrip = 0
+	f.MaxRoundTrip, f.MaxLeg = 0, 0
 	medianLag, medianSilence := lags[(len(lags)-1)/2], silences[(len(silences)-1)/2]
 	for _, p := range f.Probers {
 		p.timeoutExtension = min(timing.MaxTimeoutExtension, overloadFactor*(2*medianLag+max(0, medianSilence-timing.SuspectTimeout)))
 		if p.updateSpeed(medianLag, now); p.speed == 1 && p.IsHeardWithin(timing.TakeoverTimeout, now) {
-			f.MaxRoundTrip = max(f.MaxRoundTrip, p.roundTrip)
+			f.MaxRoundTrip, f.MaxLeg = max(f.MaxRoundTrip, p.roundTrip), max(f.MaxLeg, p.Heartbeat.MaxLeg)
 		}
 	}
 }

@@ -119,6 +119,15 @@ func (p *Placement) ListSenders(peer measurement.PeerIndex) []*Prober {
 	return senders
 }
 
+// CountWitnessCredits returns 1 if the second sender of peer is fast enough to inject its
+// releases, which takes a credit, and otherwise 0.
+func (p *Placement) CountWitnessCredits(peer measurement.PeerIndex) int {
+	if senders := p.ListSenders(peer); len(senders) > 1 && senders[1].SlowPeers[peer] <= max(1, senders[0].SlowPeers[peer]) {
+		return 1
+	}
+	return 0
+}
+
 // Update applies the probers' health and connections, and queues the shards that change.
 func (p *Placement) Update(now time.Time) {
 	p.fleet.updateHealth(now)
@@ -206,7 +215,14 @@ func (p *Placement) applyConnections(prober *Prober, now time.Time) {
 	if preference != prober.preference {
 		changed.InPlaceUnion(usable)
 	}
-	prober.appliedUsable, prober.preference = usable, preference
+	for _, slowPeers := range []map[measurement.PeerIndex]uint8{prober.SlowPeers, prober.appliedSlowPeers} {
+		for peer := range slowPeers {
+			if usable.Test(uint(peer)) && prober.SlowPeers[peer] != prober.appliedSlowPeers[peer] {
+				changed.Set(uint(peer))
+			}
+		}
+	}
+	prober.appliedUsable, prober.appliedSlowPeers, prober.preference = usable, prober.SlowPeers, preference
 	for index := range changed.EachSet() {
 		if int(index) >= len(p.senders) {
 			break
@@ -235,7 +251,7 @@ func (p *Placement) updateAvailability(peer measurement.PeerIndex, connectDeadli
 }
 
 // sortSenders puts the owner before the witness, and that before a prober from which the
-// peer is moving, unless their health differs.
+// peer is moving, unless their health or their round trips differ.
 func (p *Placement) sortSenders(peer measurement.PeerIndex) {
 	getSlot := func(prober *Prober) int {
 		for slot, index := range p.placements[peer] {
@@ -246,6 +262,6 @@ func (p *Placement) sortSenders(peer measurement.PeerIndex) {
 		return len(p.placements[peer])
 	}
 	slices.SortStableFunc(p.senders[peer], func(a, b *Prober) int {
-		return cmp.Or(cmp.Compare(b.preference, a.preference), getSlot(a)-getSlot(b))
+		return cmp.Or(cmp.Compare(b.preference, a.preference), cmp.Compare(a.SlowPeers[peer], b.SlowPeers[peer]), getSlot(a)-getSlot(b))
 	})
 }

@@ -37,6 +37,8 @@ type Prober struct {
 	// Updates and AddedPeers, the new peers of the shard, are for the executor to take.
 	Updates    []Update
 	AddedPeers []measurement.PeerIndex
+	// SlowPeers is the latest control.Heartbeat.SlowPeers.
+	SlowPeers map[measurement.PeerIndex]uint8
 	// OutageEndAt is when the prober was last heard after a silence.
 	OutageEndAt time.Time
 
@@ -56,6 +58,7 @@ type Prober struct {
 	// appliedUsable and preference are what the placement has last seen of the prober.
 	usable, appliedUsable *bitset.BitSet
 	preference            float64
+	appliedSlowPeers      map[measurement.PeerIndex]uint8
 	shard                 *bitset.BitSet
 	ownedCount            int
 	dialErrors            map[string]int
@@ -77,7 +80,7 @@ func (p *Prober) handleHeartbeat(heartbeat *control.Heartbeat, commandSentAt, re
 		p.clockOrigin, p.sampledAt, p.roundTrip = receivedAt.Add(-roundTrip/2-heartbeat.Time), receivedAt, roundTrip
 	}
 	if heartbeat.Usable != nil {
-		p.usable = heartbeat.Usable
+		p.usable, p.SlowPeers = heartbeat.Usable, heartbeat.SlowPeers
 	}
 	if heartbeat.DialErrors != nil {
 		p.dialErrors = *heartbeat.DialErrors

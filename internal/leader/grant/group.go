@@ -79,7 +79,7 @@ func (g *Group) newGrant(sender *fleet.Prober) *Grant {
 	grant := &Grant{
 		Record: Record{
 			Grant: control.Grant{Batch: g.batch, Deadline: sender.Heartbeat.Time + sender.GetLease()},
-			Sweep: g.issuer.Sweep, Prober: sender.Name, Incarnation: sender.Incarnation,
+			Sweep: g.issuer.Sweep, Prober: sender.Name, Incarnation: sender.Incarnation, RemainingLease: sender.GetLease(),
 		},
 		leaseEnd: g.now.Add(sender.GetLease()), open: map[measurement.PeerIndex]*openWrite{}, handler: g.handler,
 	}

@@ -52,6 +52,8 @@ type Record struct {
 	Incarnation uint64
 	// MessageCounts is parallel to Writes.
 	MessageCounts []uint8
+	// RemainingLease bounds the time from the save to the end of the lease. It can be negative.
+	RemainingLease time.Duration
 }
 
 // Grant is a control.Grant whose writes have not all ended.
@@ -98,7 +100,7 @@ type Issuer struct {
 
 // Restore adds the grant of an earlier leader.
 func (i *Issuer) Restore(record Record, handler Handler, now time.Time) *Grant {
-	g := &Grant{Record: record, leaseEnd: now.Add(timing.Lease + timing.MaxTimeoutExtension), open: map[measurement.PeerIndex]*openWrite{}, handler: handler}
+	g := &Grant{Record: record, leaseEnd: now.Add(record.RemainingLease), open: map[measurement.PeerIndex]*openWrite{}, handler: handler}
 	for index, write := range g.Writes {
 		g.open[write.Peer] = g.newOpenWrite(write, int(g.MessageCounts[index]), index)
 		i.Ledger.Restore(write.Peer, &g.open[write.Peer].Reservation, now)
@@ -161,9 +163,24 @@ func (i *Issuer) Update(now time.Time) {
 		}
 		if len(g.open) == 0 && g.hasMessages() {
 			i.Changes[state.MakeKey(state.GrantPrefix, g.ID)] = nil
+		} else if g.IsStalled && g.hasMessages() && g.RemainingLease-g.leaseEnd.Sub(now) > timing.Lease {
+			i.saveOpenWrites(g, now)
 		}
 		return len(g.open) == 0
 	})
+}
+
+// saveOpenWrites keeps a successor from reserving all credits of an old grant anew.
+func (i *Issuer) saveOpenWrites(g *Grant, now time.Time) {
+	g.RemainingLease = g.leaseEnd.Sub(now)
+	record := g.Record
+	record.Writes, record.MessageCounts = nil, nil
+	for index, write := range g.Writes {
+		if g.open[write.Peer] != nil {
+			record.Writes, record.MessageCounts = append(record.Writes, write), append(record.MessageCounts, g.MessageCounts[index])
+		}
+	}
+	i.Changes[state.MakeKey(state.GrantPrefix, g.ID)] = record
 }
 
 func (g *Grant) hasMessages() bool { return slices.Max(g.MessageCounts) > 0 }
@@ -173,7 +190,8 @@ func (i *Issuer) GetCapacity(peer measurement.PeerIndex) int {
 	return i.Ledger.Limit - i.stalledCredits[peer]
 }
 
-// GetCommonCapacity returns the capacity that all but a tolerated number of the available peers have.
+// GetCommonCapacity returns the least capacity of the available peers. It leaves out a tolerated
+// number of those with less than a third of their credits.
 func (i *Issuer) GetCommonCapacity(placement *fleet.Placement) int {
 	var capacities []int
 	for peer := range i.stalledCredits {
@@ -181,10 +199,10 @@ func (i *Issuer) GetCommonCapacity(placement *fleet.Placement) int {
 			capacities = append(capacities, i.GetCapacity(peer))
 		}
 	}
-	if slices.Sort(capacities); len(capacities) > placement.GetToleratedCount() {
-		return capacities[placement.GetToleratedCount()]
-	}
-	return i.Ledger.Limit
+	capacities = append(capacities, i.Ledger.Limit)
+	slices.Sort(capacities)
+	usefulIndex, _ := slices.BinarySearch(capacities, (i.Ledger.Limit+2)/3)
+	return capacities[min(usefulIndex, placement.GetToleratedCount())]
 }
 
 // IsSettled reports whether every open write is stalled.
