@@ -48,6 +48,26 @@ whole sweep needs more memory.
 | `dense` | 20 s | 9 | 62 s | 1.9 GB |
 | 100,000 peers, 866,000 links | 15 s | 6 | 109 s | 5.5 GB |
 
+## Dense networks
+
+A dense network of 20,000 peers with hubs took over 30 minutes. The profile showed cache misses, at 300 to 400 ns each in a
+virtual machine. Each row adds to the one above, with the same mapper: the first 25 simulated seconds of `hubs` with 8,000 peers and
+320,000 links, in three alternating rounds. The machine had a load average of 10 to 80, so only the total is clear of the noise.
+
+| Change | User CPU, s | System CPU, s |
+|---|---|---|
+| None | 17.1, 19.5, 13.0 | 1.1, 1.2, 0.9 |
+| Inline flood windows, contiguous channels, no closure for a frame, digests that predict the release | 14.8, 16.8, 12.2 | 1.1, 1.5, 1.3 |
+| Prefetching, and chunks in the event queue | 17.8, 13.8, 12.0 | 1.0, 0.9, 0.9 |
+| Huge pages for the heap | 12.9, 10.7, 10.5 | 2.7, 2.5, 2.3 |
+
+At 20,000 peers and 800,000 links, side by side on an 8-core machine, f3e1da1 ran 338 batches in 520 s and the new code 310 in
+440 s, with 1.6 million and 0.2 million pairs left undecided. Neither run was completed. The gain for each batch is small because
+the simulator had meanwhile begun to run the real prober core and calibration.
+
+Pools and links were then 110 of 648 CPU-seconds, and 29% of the main goroutine. The wrong guess was that they dominated. Dividing peers
+among threads could save at most that share, and was not built. The rest is the event queue, the probers, the leader and the planner.
+
 ## Extrapolation
 
 `--time-limit` extends the line of decided pairs. That suits a baseline with a constant rate. The default planner first finds
