@@ -9,6 +9,7 @@ import (
 	"math/big"
 	"net/url"
 	"slices"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -39,9 +40,10 @@ type Config struct {
 
 // Wallet implements protocol.Preparer.
 type Wallet struct {
-	config    Config
-	keyring   *chain.Keyring
-	addresses []common.Address
+	config     Config
+	keyring    *chain.Keyring
+	addresses  []common.Address
+	sweepCount atomic.Uint64
 }
 
 // New returns the wallet of the accounts that derive from secret. It opens no connection.
@@ -80,6 +82,7 @@ func (w *Wallet) PrepareSweep(ctx context.Context) (protocol.Preparation, error)
 	if len(parameters.Accounts) == 0 {
 		return protocol.Preparation{}, fmt.Errorf("none of the %d accounts has %s wei and no pending transaction", len(w.addresses), requiredBalance)
 	}
+	w.sweepCount.Add(1)
 	encoded, err := parameters.Encode()
 	return protocol.Preparation{
 		Parameters: encoded, ChannelLimit: len(parameters.Accounts), KeyCost: chain.GasPerKey, CostLimit: w.config.MaxGas, CostUnit: "gas",

@@ -3,6 +3,7 @@ package wallet
 import (
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -67,6 +68,7 @@ func TestBatchIsMinedOnlyAfterItsSweep(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, f.node.Pool.Add(types.Transactions{transaction}, true)[0])
 		}
+		require.NoError(t, f.wallet.settleAccounts(t.Context(), uint64(sweepIndex), map[uint32]bool{}), "for the previous sweep")
 		gasBefore := f.node.SumGas(f.wallet.addresses)
 		for range blockCount {
 			require.NoError(t, f.node.ProduceBlock(t.Context()))
@@ -75,11 +77,27 @@ func TestBatchIsMinedOnlyAfterItsSweep(t *testing.T) {
 		_, err = f.wallet.PrepareSweep(t.Context())
 		require.ErrorContains(t, err, "none of the 300 accounts")
 
-		require.NoError(t, f.wallet.FinishSweep(t.Context()))
+		require.NoError(t, f.wallet.settleAccounts(t.Context(), uint64(sweepIndex+1), map[uint32]bool{}))
 		require.NoError(t, f.node.Pool.Sync())
 		require.NoError(t, f.node.ProduceBlock(t.Context()))
 		require.Equal(t, keyCount*preparation.KeyCost, f.node.SumGas(f.wallet.addresses)-gasBefore)
 	}
+}
+
+func TestLateReleaseIsSettled(t *testing.T) {
+	f := newFixture(t, 1)
+	f.fundAccount(t, 1, params.Ether/2)
+	preparation, err := f.wallet.PrepareSweep(t.Context())
+	require.NoError(t, err)
+	signer, err := (&chain.Chain{Genesis: f.faucet.Genesis, Keyring: f.wallet.keyring}).NewSigner(preparation.Parameters)
+	require.NoError(t, err)
+	release, err := signer.SignMessage(gossip.Message{Channel: 1})
+	require.NoError(t, err)
+	time.AfterFunc(maxSpreadTime/3, func() { f.node.Pool.Add(types.Transactions{release}, true) })
+
+	require.NoError(t, f.wallet.FinishSweep(t.Context()))
+	require.NoError(t, f.node.ProduceBlock(t.Context()))
+	require.Equal(t, chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
 }
 
 func TestProberWithAnotherSecretRejectsParameters(t *testing.T) {
