@@ -36,7 +36,7 @@ func (s *floodSearch) computeArrivals(source int32, kind delayKind) {
 		if len(*bucket) == 0 {
 			continue
 		}
-		for index := 0; index < len(*bucket); index++ { // the bucket can grow
+		for index := 0; index < len(*bucket); index++ { //nolint:intrange // the bucket can grow
 			queuedCount += s.expandPeer((*bucket)[index], kind) - 1
 		}
 		*bucket, s.bucketEnds = (*bucket)[:0], append(s.bucketEnds, len(s.order))
