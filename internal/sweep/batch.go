@@ -49,7 +49,7 @@ func (e *Engine) PlanBatch(constraints measurement.Constraints) (measurement.Pla
 		// queries of horizons. In an open batch it also provides a channel that can become exclusive.
 		layers = make([]measurement.Layer, 1)
 	}
-	planned := measurement.Plan{Layers: layers, Origins: e.chooseOrigins(slices.Collect(usable.All()))}
+	planned := measurement.Plan{Layers: layers, IsQuiet: e.phase == phaseRemeasure, Origins: e.chooseOrigins(slices.Collect(usable.All()))}
 	if len(receiptPairs) > 0 {
 		planned = e.receipts.ExtendPlan(planned, receiptPairs, slices.Collect(usable.All()), e.random)
 	}

@@ -1,10 +1,13 @@
 package plan
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/parallel"
 )
 
 // adaptivePlanner is the default planner. It builds each layer greedily from the
@@ -31,9 +34,7 @@ func (a *adaptivePlanner) PlanLayers(request *Request) []measurement.Layer {
 	a.backlog.loadPairs(b, likelyHit)
 	prices := newDemand(b, a.backlog.countPairs())
 	layers := b.fillLayers(func() measurement.Layer {
-		order := newOrdering(b, &a.backlog, prices)
-		order.chooseSinks()
-		layer := order.buildLayer()
+		layer := planLayer(b, &a.backlog, prices)
 		a.backlog.dropIdleSources(&layer)
 		a.backlog.removeLayer(&layer, likelyHit)
 		return layer
@@ -44,6 +45,32 @@ func (a *adaptivePlanner) PlanLayers(request *Request) []measurement.Layer {
 		a.sinkShare += float64(len(layer.Sinks)) / float64(len(layers)*b.usable.Count())
 	}
 	return layers
+}
+
+// planLayer returns the next layer, and removes the requests that it serves from prices.
+func planLayer(b *batch, pending *backlog, prices *demand) measurement.Layer {
+	var participants []peerIndex
+	cost := 1 + b.peerCount
+	for peer := range b.usable.All() {
+		if pending.rows[peer].pairCount > 0 || prices.ends[peer].load > 0 {
+			participants, cost = append(participants, peer), cost+len(b.getNeighbors(peer))+sampleWordLimit
+		}
+	}
+	best := newOrdering(b, pending, prices, participants)
+	best.chooseSinks(b.random, tieBreakShare)
+	// Among hubs, a few sinks close all peers. Such a layer's value varies much between orderings.
+	if sinkCount := len(best.layer.Sinks); sinkCount > 0 && 2*sinkCount < best.sinkQuota {
+		orders, seed := make([]*ordering, min(int(maxOrderingCount), int(orderingBudget)/cost)), b.random.Uint64()
+		parallel.ProcessIndexes(len(orders), func(index int) {
+			orders[index] = newOrdering(b, pending, prices, participants)
+			orders[index].chooseSinks(rand.New(rand.NewPCG(seed, uint64(index))), orderingNoiseShare)
+		})
+		best = slices.MaxFunc(append(orders, best), func(a, b *ordering) int { return cmp.Compare(a.value, b.value) })
+	}
+	for _, target := range best.layer.Targets {
+		prices.removeRequest(target)
+	}
+	return best.buildLayer()
 }
 
 // predictSinkShare estimates the share of the peers that a layer can use as sinks.

@@ -3,9 +3,9 @@ package plan
 import (
 	"container/heap"
 	"math"
+	"math/rand/v2"
 	"slices"
 
-	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/pairs"
 )
 
@@ -24,6 +24,8 @@ type ordering struct {
 	ranked []peerIndex
 	// candidates lists the peers that may still gain something as a sink.
 	candidates []peerIndex
+	// value is the sum of the gains of the sinks so far.
+	value float32
 	// roleCost is the cost of a sink role in this round.
 	roleCost float32
 	// pairCounts holds each ranked peer's backlog pairs with open peers, and
@@ -32,14 +34,14 @@ type ordering struct {
 	pairCounts, sourcePairCounts []float32
 	// weights holds what the layer loses when a peer closes.
 	weights []float32
-	// tieBreaks holds a random factor near 1 for each peer.
+	// tieBreaks holds a random factor for each peer.
 	tieBreaks []float32
 	queue     sinkQueue
 	// discoverySinks holds the sinks so far that serve no proof request.
 	discoverySinks pairs.Set
 }
 
-func newOrdering(b *batch, pending *backlog, prices *demand) *ordering {
+func newOrdering(b *batch, pending *backlog, prices *demand, participants []peerIndex) *ordering {
 	o := &ordering{
 		backlog:          pending,
 		demand:           prices,
@@ -50,20 +52,18 @@ func newOrdering(b *batch, pending *backlog, prices *demand) *ordering {
 		weights:          make([]float32, b.peerCount),
 		tieBreaks:        make([]float32, b.peerCount),
 		discoverySinks:   pairs.NewSet(b.peerCount),
-		queue:            make(sinkQueue, b.peerCount),
+		queue:            make(sinkQueue, len(participants)),
 	}
-	for peer := range b.usable.All() {
-		if pending.rows[peer].pairCount > 0 || prices.ends[peer].load > 0 {
-			o.ranked = append(o.ranked, peer)
-			o.tieBreaks[peer] = 1 + float32(tieBreakShare)*b.random.Float32()
-		}
-	}
-	o.draft, o.candidates = newDraft(b, o.ranked), slices.Clone(o.ranked)
+	o.draft, o.ranked, o.candidates = newDraft(b, participants), slices.Clone(participants), slices.Clone(participants)
 	return o
 }
 
-// chooseSinks adds sinks until the layer is full or no sink gains anything.
-func (o *ordering) chooseSinks() {
+// chooseSinks adds sinks until the layer is full or no sink gains anything. Each peer's
+// score gets a random factor between 1 and 1 + noiseShare.
+func (o *ordering) chooseSinks(random *rand.Rand, noiseShare float64) {
+	for _, peer := range o.ranked {
+		o.tieBreaks[peer] = 1 + float32(noiseShare)*random.Float32()
+	}
 	for !o.isFull() {
 		openWeight := o.updateWeights()
 		if o.rankSinks(openWeight); len(o.queue) == 0 {
@@ -212,8 +212,8 @@ func (o *ordering) trySink(entry scoredSink) (closedWeight float32) {
 		o.discoverySinks.Add(sink)
 	default:
 		o.addTarget(sink, &served)
-		o.demand.removeRequest(measurement.Probe{Source: served.source, Sink: sink})
 	}
+	o.value += current.score / o.tieBreaks[sink] * (o.roleCost + current.closedWeight)
 	return current.closedWeight
 }
 

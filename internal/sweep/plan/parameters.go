@@ -22,6 +22,12 @@ const (
 	sinkRolePrice = 0.7
 	// tieBreakShare is the relative size of the random term in a sink's score.
 	tieBreakShare = 0.02
+	// A small layer gets up to maxOrderingCount further orderings, which together start
+	// with at most orderingBudget peers, words and links. They have orderingNoiseShare in
+	// place of tieBreakShare.
+	maxOrderingCount   = 16.0
+	orderingBudget     = 500000.0
+	orderingNoiseShare = 0.5
 	// hubSaturation scales the chance that a hub, as a sink, is hit and decides nothing.
 	hubSaturation = 0.4
 	// proofPrice is the value of a layer full of proofs relative to a discovery layer.
