@@ -65,7 +65,7 @@ func planLayer(b *batch, pending *backlog, prices *demand) measurement.Layer {
 			orders[index] = newOrdering(b, pending, prices, participants)
 			orders[index].chooseSinks(rand.New(rand.NewPCG(seed, uint64(index))), orderingNoiseShare)
 		})
-		best = slices.MaxFunc(append(orders, best), func(a, b *ordering) int { return cmp.Compare(a.value, b.value) })
+		best = slices.MaxFunc(append([]*ordering{best}, orders...), func(a, b *ordering) int { return cmp.Compare(a.value, b.value) })
 	}
 	for _, target := range best.layer.Targets {
 		prices.removeRequest(target)
