@@ -73,9 +73,10 @@ type entry struct {
 // census counts the available entries in one step.
 type census struct {
 	availableCount, identifiedCount, untestedCount, missingIdentityCount, sentinelCount, awaitedExpiryCount int
-	// These two include unavailable entries.
-	openFloodFrameAt time.Time
-	longestHeldAge   time.Duration
+	// The fields below include unavailable entries. An unprotected peer is tested, and cannot get its claim.
+	hasUnprotectedPeer bool
+	openFloodFrameAt   time.Time
+	longestHeldAge     time.Duration
 }
 
 // Calibrator runs the tests of one sweep on one leader. It is not safe for concurrent use.
@@ -172,12 +173,22 @@ func (c *Calibrator) stepEntry(e *entry) {
 		case stageFlood:
 			c.stepFlood(e)
 		case stageBump:
-			c.rewriteIdentity(e)
-			c.stepBump(e)
+			if !c.hasUnattributedMessages() {
+				c.rewriteIdentity(e)
+				c.stepBump(e)
+			} else if e.identity.stored != c.state.Generation {
+				c.current.missingIdentityCount++
+			}
 		default:
 			c.rewriteIdentity(e)
 			c.stepExpiry(e)
 		}
+	} else if e.stage == stageTested && c.config.Roster.Listed[e.Peer] && e.identity.stored != c.state.Generation {
+		c.current.hasUnprotectedPeer = true
+	}
+	if e.stage == stageIdentity && c.state.Epoch > 1 && c.host.CountUsedCredits(e.Peer) > 1 {
+		// An earlier leader's write has stalled, and another entry may claim its peer.
+		c.identity.occupiedUntil = max(c.identity.occupiedUntil, c.now+2*exchangeSpacing)
 	}
 	if e.stage < stageBump {
 		c.current.openFloodFrameAt = clock.GetLater(c.current.openFloodFrameAt, e.openFloodFrameAt)

@@ -23,6 +23,7 @@ type eventBuffer struct {
 	peers  []measurement.PeerCalibration
 	// waitTime is the time since the latest result.
 	waitTime time.Duration
+	readyAt  time.Duration
 }
 
 func (c *Calibrator) reportEntry(e *entry) {
@@ -36,16 +37,24 @@ func (c *Calibrator) takeEvent() *measurement.Calibration {
 		ShortestExpiry: c.expiry.shortest, LongestExpiry: c.expiry.longest,
 	}
 	isUrgent := event.Budget != latest.Budget || event.Ready != latest.Ready ||
-		event.ShortestExpiry != latest.ShortestExpiry || event.LongestExpiry != latest.LongestExpiry
+		(event.ShortestExpiry-latest.ShortestExpiry).Abs() > 2*sentinelPollInterval || event.LongestExpiry != latest.LongestExpiry
 	if !isUrgent && event.At.Sub(latest.At) < eventInterval {
 		return nil
 	}
-	if event.Jitter = c.jitter.updateEstimate(latest.Jitter); !isUrgent && event.Jitter == latest.Jitter && len(c.events.peers) == 0 {
+	if event.Jitter = c.jitter.updateEstimate(latest.Jitter); !isUrgent && event.Jitter == latest.Jitter &&
+		event.ShortestExpiry == latest.ShortestExpiry && len(c.events.peers) == 0 {
 		return nil
 	}
-	c.events.latest = event
+	c.setLatestEvent(event)
 	event.Peers, c.events.peers = c.events.peers, nil
 	return &event
+}
+
+func (c *Calibrator) setLatestEvent(event measurement.Calibration) {
+	if !c.events.latest.Ready {
+		c.events.readyAt = event.At.Sub(c.config.Sweep.StartedAt)
+	}
+	c.events.latest = event
 }
 
 func (c *Calibrator) checkReadiness() bool {
@@ -88,5 +97,6 @@ func (c *Calibrator) restoreEvent(event measurement.Calibration) {
 		}
 	}
 	event.Peers = nil
-	c.events.latest, c.expiry.shortest, c.expiry.longest = event, event.ShortestExpiry, event.LongestExpiry
+	c.setLatestEvent(event)
+	c.expiry.shortest, c.expiry.longest = event.ShortestExpiry, event.LongestExpiry
 }

@@ -24,7 +24,8 @@ const (
 	// shortestQuorum is the number of sentinels that must show an expiry for it to be the
 	// shortest. A single peer can lose its messages by restarting.
 	shortestQuorum = 2
-	// cohortDuration is how much later than the first a test may start and still be awaited.
+	// cohortDuration is how long after the first batch a test may start and still be awaited.
+	// Peers of a rare class are often the last to be tested.
 	cohortDuration = 5 * time.Second
 	// maxQueryDelay is the lateness of a query at which repeating the test costs less than the loose bound.
 	maxQueryDelay = 40 * time.Second
@@ -80,9 +81,12 @@ func (c *Calibrator) stepExpiry(e *entry) {
 	case !c.config.Sweep.Settings.ExclusiveChannels || e.Rules.ChannelExpiry != 0:
 		return
 	case e.IdleSince == 0:
+		if c.now < c.events.readyAt+cohortDuration {
+			c.current.awaitedExpiryCount++
+		}
 		c.restartExpiryTest(e)
 		return
-	case own.storedAt < t.cohortStart+cohortDuration || own.heldAge >= min(t.surveyAge, cmp.Or(t.upperBound, maxExpiry)):
+	case own.storedAt < max(t.cohortStart, c.events.readyAt)+cohortDuration || own.heldAge >= min(t.surveyAge, cmp.Or(t.upperBound, maxExpiry)):
 		c.current.awaitedExpiryCount++
 	}
 	if !own.isSentinel && own.heldAge >= t.surveyAge {
@@ -172,7 +176,7 @@ func (c *Calibrator) updateExpiry() {
 	case c.previous.longestHeldAge > maxExpiry:
 		c.refuseSweep(RefusalExpiry, "peers do not expire channels: %d still hold one that has been idle for %s. %s",
 			c.previous.awaitedExpiryCount, maxExpiry, WaiverAdvice)
-	case c.previous.awaitedExpiryCount > 0 || 4*t.resultCount <= 3*min(t.startedCount, c.previous.availableCount):
+	case !c.events.latest.Ready, c.previous.awaitedExpiryCount > 0, 4*t.resultCount <= 3*min(t.startedCount, c.previous.availableCount):
 	case c.host.IsConnecting() && 10*t.resultCount < 8*t.startedCount, c.previous.availableCount == 0:
 	case t.upperBound < minExpiry:
 		c.refuseSweep(RefusalExpiry, "peers expire a channel within %s, and a sweep needs at least %s", t.upperBound.Round(time.Second), minExpiry)

@@ -57,12 +57,11 @@ func (c *Calibrator) stepFlood(e *entry) {
 	case !c.canSend(e):
 	case e.identity.claimed != c.state.Generation:
 		e.stage = stageIdentity
-	case c.identity.openClaimCount > 0, c.now < c.identity.occupiedUntil:
 	case !e.openFloodFrameAt.IsZero():
 		c.recoverFloodFrame(e)
 	case c.GetBudget() < c.config.MinBudget:
 		c.refuseSweep(RefusalFloodLimit, "a peer accepted only %d messages in one second, and a sweep needs %d", c.GetBudget(), c.config.MinBudget)
-	case !c.host.HasSentBeacon(), c.getTime().Before(c.state.CooldownUntil):
+	case c.hasUnattributedMessages(), !c.host.HasSentBeacon(), c.getTime().Before(c.state.CooldownUntil):
 	case c.flood.resultCount < slowStartCount/2 && c.flood.openCount >= slowStartCount:
 	case c.host.CountUsedCredits(e.Peer) == 0:
 		c.sendFloodFrame(e)

@@ -65,6 +65,11 @@ func (c *Calibrator) isGenerationValid() bool {
 	return c.identity.buckets != nil && c.now-c.identity.startedAt < 3*min(c.expiry.shortest, max(minExpiry, c.state.SurvivedAge))/4
 }
 
+// hasUnattributedMessages reports whether an untested peer can get messages that its credits do not show.
+func (c *Calibrator) hasUnattributedMessages() bool {
+	return c.identity.openClaimCount > 0 || c.now < c.identity.occupiedUntil
+}
+
 func (c *Calibrator) startGeneration() {
 	c.state.Generation++
 	c.identity.startedAt, c.identity.buckets = c.now, make([]gossip.Message, bucketCount)
@@ -87,7 +92,7 @@ func (c *Calibrator) stepIdentity(e *entry) {
 	case len(e.identity.candidates) > 0:
 		c.queryCandidates(e)
 	case c.state.FloodSentAt.IsZero() || e.identity.unclaimedIn == context:
-		if e.identity.rejected != c.state.Generation {
+		if rejected := e.identity.rejected; rejected == 0 || rejected != c.state.Generation && !c.previous.hasUnprotectedPeer {
 			c.sendClaim(e)
 		}
 	case c.flood.openCount == 0 && c.previous.missingIdentityCount == 0 && !c.host.IsConnecting():
