@@ -42,7 +42,7 @@ func (e *Engine) hasFirstProofs() bool {
 	}
 	// A joiner voids recent open proofs, for good if it cannot be mapped.
 	hasJoiners := e.state.GetPeerCount() > e.corePeerCount && !e.NeedsExclusiveBatches()
-	if hasJoiners || e.state.IsChurnRare() {
+	if hasJoiners || e.work.isSmallNetwork {
 		return e.work.canLeaveOver(e.work.countUnfinished())
 	}
 	meanDensity := float64(e.work.linkCount) / float64(max(1, countPairs(e.state.SelectPeers(e.state.IsMeasurable).Count())))

@@ -88,7 +88,7 @@ func (e *Engine) chooseNextPhase() phase {
 		return phasePublish
 	case e.phase == phaseStars && e.areRechecksDeferred():
 		return phaseStars
-	case e.phase < phaseRemeasure && !e.work.canLeaveOver(e.work.weighUnpublishable(e.state.IsChurnRare())):
+	case e.phase < phaseRemeasure && !e.work.canLeaveOver(e.work.weighUnpublishable()):
 		return phaseSecondProofs
 	case e.continueRemeasurement():
 		return phaseRemeasure

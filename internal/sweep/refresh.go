@@ -70,7 +70,12 @@ func (e *Engine) continueRefresh() bool {
 	if wait <= passTime+refreshLeadTime && (!r.isFinal || isOutdated) {
 		r.repetition, r.isFinal = repetition{slices.Collect(e.state.Histories()), now}, true
 	}
-	return wait > instantLeadTime || r.isRequired && now.Sub(r.startedAt) < passTime+refreshLeadTime
+	// If the batches in flight at the instant are exclusive, they hold the earliest second proofs.
+	duration := passTime + refreshLeadTime
+	if e.record.Settings.ExclusiveChannels && e.state.GetExclusiveBatchCount() == 0 {
+		duration *= 2
+	}
+	return wait > instantLeadTime || r.isRequired && now.Sub(r.startedAt) < duration
 }
 
 // getChannelWait returns the time until second proofs can be planned.

@@ -21,13 +21,13 @@ const (
 	// run beside the rechecks and during the horizon.
 	strictLoadLimit = 60.0
 	// recheckStartShare is the share of the stars that may be missing when rechecks start.
-	recheckStartShare = 0.1
+	recheckStartShare = 0.05
 	// lateLoadFactor scales the load limit from then on, because a late star delays the horizon.
 	lateLoadFactor = 2.0
 	// These are values of plan.Proof.Weight. Strict proofs can run during the horizon of the
 	// rechecks, so the stars and the rechecks go first.
-	starProofWeight   = 2.0
-	strictProofWeight = 0.2
+	starProofWeight   = 3.0
+	strictProofWeight = 0.3
 )
 
 // starPolicy decides which second proofs are stars. The zero value allows none.

@@ -21,7 +21,7 @@ const (
 	usualProofAge = 10 * time.Second
 	// firstProofWeight is the plan.Proof.Weight of a first proof. Many of those candidates are
 	// wrong, and hinder discovery until they are refuted.
-	firstProofWeight = 3.0
+	firstProofWeight = 8.0
 )
 
 // linkSurvey collects the work that single links need. It only reads the engine, so

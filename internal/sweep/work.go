@@ -1,6 +1,7 @@
 package sweep
 
 import (
+	"math"
 	"slices"
 
 	"gossipmap/internal/measurement"
@@ -41,6 +42,7 @@ type work struct {
 	// unconfirmedPairCount bounds the absences that await their horizon.
 	unconfirmedPairCount int64
 	linkCount            int
+	isSmallNetwork       bool
 }
 
 // linkWork is the part of a work that concerns candidate links.
@@ -82,6 +84,9 @@ func (w *work) canLeaveOver(pairCount float64) bool {
 	if remainingCount := maxLostShare*linkCount - float64(w.lateCount); remainingCount >= 0 {
 		allowedCount = min(allowedCount, max(remainingCount, allowedCount/4))
 	}
+	if w.isSmallNetwork { // one link can be 1% of a class of links
+		allowedCount = min(allowedCount, math.Nextafter(1, 0))
+	}
 	return !w.isRequired && pairCount <= allowedCount
 }
 
@@ -91,9 +96,9 @@ func (w *work) countUnfinished() float64 {
 }
 
 // weighUnpublishable returns the weighted number of pairs that need a probe or a horizon.
-func (w *work) weighUnpublishable(isSmallNetwork bool) float64 {
+func (w *work) weighUnpublishable() float64 {
 	undecidedWeight := absenceWeight
-	if isSmallNetwork {
+	if w.isSmallNetwork {
 		undecidedWeight = 1
 	}
 	return float64(w.unfinishedCount+w.unconfirmedCount) + undecidedWeight*float64(w.undecidedPairCount) + absenceWeight*float64(w.unconfirmedPairCount)
@@ -143,6 +148,11 @@ func (e *Engine) surveyWork(isNewObjective bool) *work {
 			e.pending[peer] = part.surveyLinks(e.pending[peer])
 		}
 	})
+	requestCount := 0
+	for index := range parts {
+		requestCount += len(parts[index].requests)
+	}
+	survey.requests = make([]request, 0, requestCount)
 	for index := range parts {
 		survey.addWork(&parts[index].linkWork)
 	}
@@ -160,6 +170,7 @@ func (e *Engine) surveyWork(isNewObjective bool) *work {
 		linkWork:             survey.linkWork,
 		undecidedPairCount:   table.CountUndecidedPairs(survey.awaited.GetComplement(state.GetPeerCount())),
 		unconfirmedPairCount: state.CountUnconfirmedPairs(),
+		isSmallNetwork:       state.IsChurnRare(),
 		linkCount:            table.GetCandidateCount(),
 	}
 }

@@ -29,7 +29,7 @@ const (
 	orderingBudget     = 500000.0
 	orderingNoiseShare = 0.5
 	// hubSaturation scales the chance that a hub, as a sink, is hit and decides nothing.
-	hubSaturation = 0.4
+	hubSaturation = 0.3
 	// proofPrice is the value of a layer full of proofs relative to a discovery layer.
 	proofPrice = 1.0
 	// reversedProofShare scales the value of a proof against its preferred direction.
