@@ -86,6 +86,9 @@ func (e *Engine) allowStars(proofs []plan.Proof) (starCount int) {
 		} else {
 			proofs[index].Weight = float32(strictProofWeight)
 		}
+		if e.refresh.isRequired { // the risk of reopened links sets the order
+			proofs[index].Weight = proof.Weight
+		}
 	}
 	return starCount
 }
