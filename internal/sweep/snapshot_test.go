@@ -145,3 +145,18 @@ func TestRedialedLinksAreEstimatedAndRefused(t *testing.T) {
 	require.Error(t, err)
 	assert.Regexp(t, "closed and reopened around the instant|passed only some probes", err.Error())
 }
+
+func TestPairsThatPassAgainInExclusiveBatchesMakeRelaysCount(t *testing.T) {
+	t.Parallel()
+	network, record := newNetworkWithRelays(100, 500, 4, 1), sweeptest.NewCalibratedRecord()
+	for index := 3; index < 100; index += 5 {
+		network.Links[index].Closed = sweeptest.Interval{Start: 15 * time.Second, End: 66 * time.Second}
+	}
+	record.Settings.MaxFalseLinks = 1000
+	run, err := sweeptest.NewRun(network, record, nil, 1)
+	require.NoError(t, err)
+	result := finishRun(t, run)
+
+	assert.Greater(t, result.Coverage.ExpectedFalseLinks, 5*result.Coverage.EstimatedHiddenRelays)
+	assert.Contains(t, strings.Join(result.Quality.Reasons, "\n"), "passed again in exclusive batches")
+}

@@ -100,3 +100,12 @@ func TestRetractionRestoresSlowLinkWithoutDetectingRelay(t *testing.T) {
 	assert.False(t, f.GetHistory(0, 1).IsReopened())
 	assert.False(t, f.IsRelayDetected())
 }
+
+func TestRetractionVoidsFirstProof(t *testing.T) {
+	f := newHorizonFixture(t, 3)
+	f.showAbsent(1, 2)
+	f.runLayer(peers{0}, peers{1, 2}, holders{1: 0, 2: 0})
+	require.Equal(t, infer.ProvedOnce, f.getStatus(0, 1))
+	f.passHorizon(1)
+	assert.Equal(t, infer.Unproved, f.getStatus(0, 1))
+}

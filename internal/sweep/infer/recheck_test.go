@@ -65,3 +65,12 @@ func TestRecheckIsRequestedUntilItsHorizonConfirmsIt(t *testing.T) {
 	require.True(t, found)
 	assert.Equal(t, snapshot.ProofRecheckedStar, f.BuildEvidence(citations[1]).Kind)
 }
+
+func TestUnrequestedRecheckIsRetractedToo(t *testing.T) {
+	f := newHorizonFixture(t, 3)
+	f.runSecondStar()
+	f.showAbsent(2, 1)
+	require.Equal(t, infer.ProvedTwice, f.getStatus(0, 1))
+	f.passHorizon(f.lastBatch)
+	assert.Equal(t, infer.ProvedOnce, f.getStatus(0, 1))
+}
