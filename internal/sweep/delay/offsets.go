@@ -29,8 +29,9 @@ type offsetModel struct {
 	registry *registry
 	splines  []clockSpline
 	// parameters holds the knots of all clocks, then the leg of each connection.
-	parameters []float64
-	knotCount  int
+	parameters  []float64
+	knotCount   int
+	meanLegBias float64
 }
 
 // clockSpline locates the evenly spaced knots of one clock in offsetModel.parameters.
@@ -64,7 +65,8 @@ func newOffsetModel(source *registry) *offsetModel {
 	}
 	model.knotCount = len(model.parameters)
 	for _, entry := range source.connections {
-		model.parameters = append(model.parameters, entry.minRoundTrip/2)
+		model.parameters = append(model.parameters, entry.getPriorLeg())
+		model.meanLegBias += entry.getLegBias() / float64(len(source.connections))
 	}
 	return model
 }
@@ -112,9 +114,9 @@ func (m *offsetModel) addPriors(block *equationBlock, jitter float64) {
 		}
 	}
 	for index, entry := range m.registry.connections {
-		leg, deviation := entry.minRoundTrip/2, float64(unknownOffsetDeviation)
+		leg, deviation := entry.getPriorLeg(), float64(unknownOffsetDeviation)
 		if entry.roundTripCount > 0 {
-			deviation = math.Hypot(legAsymmetryDeviation*leg, jitter/math.Sqrt(float64(entry.roundTripCount)))
+			deviation = math.Hypot(legAsymmetryDeviation*leg, max(jitter/math.Sqrt(float64(entry.roundTripCount)), m.meanLegBias+entry.getLegBias()/2))
 		}
 		addPrior(leg, deviation, term{int32(m.knotCount + index), 1})
 	}

@@ -20,6 +20,8 @@ const (
 	minDeviationPerJitter, minImprovement = 1.65, 0.95
 	// The rounds end at the first that improves by less than minImprovement, or after maxQueueRoundCount.
 	maxQueueRoundCount = 12
+	// legScaleWeight, in square ms, is the weight of the prior that a scale is 1. A peer adds about 100.
+	legScaleWeight = 1000
 	// constantWaitWeight is the weight of the prior that a constant wait is 0 ± 30 ms.
 	constantWaitWeight = 1e-3
 )
@@ -32,7 +34,9 @@ const (
 type queueFit struct {
 	*offsetFit
 	// clocks orders the arrivals at different probers.
-	clocks     *offsetModel
+	clocks *offsetModel
+	// legScales holds, by clock, the factor for the differences of fitted legs.
+	legScales  []float64
 	peerQueues []int32
 	queueCount int
 }
@@ -96,6 +100,7 @@ func (f *offsetFit) estimateRelativeDeviation() float64 {
 
 // refineWaits runs one round.
 func (q queueFit) refineWaits() error {
+	q.legScales = q.fitLegScales()
 	q.waits = make([][][2]float32, len(q.batches))
 	parallel.ProcessIndexes(len(q.batches), func(batch int) { q.measureBatch(int32(batch)) })
 	q.alignSamples()
@@ -109,6 +114,35 @@ func (q queueFit) refineWaits() error {
 	floats.Add(q.clocks.parameters, q.model.parameters)
 	floats.Scale(0.5, q.clocks.parameters)
 	return nil
+}
+
+// fitLegScales regresses the differences of prior legs on those of fitted legs. Fitted legs are
+// more precise, but have the scale of the due times. Round trips have the true scale.
+func (q queueFit) fitLegScales() []float64 {
+	registry := q.model.registry
+	products, squares := slices.Repeat([]float64{legScaleWeight}, len(registry.clocks)), slices.Repeat([]float64{legScaleWeight}, len(registry.clocks))
+	for _, connections := range registry.peerConnections {
+		for index := range len(connections) - 1 {
+			pair := connections[index : index+2]
+			first, second := &registry.connections[pair[0]], &registry.connections[pair[1]]
+			if min(first.roundTripCount, second.roundTripCount) < minBiasRoundTripCount {
+				continue
+			}
+			firstLeg, secondLeg := q.model.getLeg(pair[0]), q.model.getLeg(pair[1])
+			difference, asymmetry := secondLeg-firstLeg, legAsymmetryDeviation*math.Hypot(firstLeg, secondLeg)
+			for _, connection := range pair {
+				products[registry.connectionClocks[connection]] += difference * (second.getPriorLeg() - first.getPriorLeg())
+				squares[registry.connectionClocks[connection]] += difference*difference - asymmetry*asymmetry
+			}
+		}
+	}
+	return floats.DivTo(products, products, squares)
+}
+
+// getIntervalLength returns how much later reading 1 of an echo is due than reading 0.
+func (q queueFit) getIntervalLength(readings echo) float64 {
+	first, second, clocks := readings[0].getConnection(), readings[1].getConnection(), q.model.registry.connectionClocks
+	return (q.model.getLeg(second) - q.model.getLeg(first)) * (q.legScales[clocks[first]] + q.legScales[clocks[second]]) / 2
 }
 
 // measureBatch sets the waits of batch, up to a constant for each queue.
@@ -156,9 +190,8 @@ func (q queueFit) measureQueue(batch int32, echoIndexes []int32) {
 		line.times[rank], ranks[entry.position][entry.reading] = entry.at, int32(rank)
 	}
 	for position, index := range echoIndexes {
-		// The fitted legs would not determine the scale of the due times, because they depend on it.
-		if difference, isKnown := q.model.registry.compareRoundTrips(echoes[index]); isKnown {
-			line.addInterval(ranks[position][0], ranks[position][1], difference/2)
+		if readings := echoes[index]; readings[1].isExact() {
+			line.addInterval(ranks[position][0], ranks[position][1], q.getIntervalLength(readings))
 		}
 	}
 	line.recoverDueTimes()

@@ -8,6 +8,9 @@ import (
 	"gossipmap/internal/measurement"
 )
 
+// minBiasRoundTripCount keeps a single pause from counting as the usual lag of a connection.
+const minBiasRoundTripCount = 5
+
 // registry assigns indexes to clocks and connections in order of first use.
 type registry struct {
 	// clusterOrigin is the first Observation.EpochTime.
@@ -39,9 +42,11 @@ type clock struct {
 
 // connection is one TCP connection from a prober to a peer.
 type connection struct {
-	number                      uint32
-	roundTripCount              int
-	minRoundTrip, lastRoundTrip float64
+	number         uint32
+	roundTripCount int
+	lastRoundTrip  float64
+	// minRoundTrip and secondRoundTrip are the two smallest.
+	minRoundTrip, secondRoundTrip float64
 }
 
 // registerEpoch returns the index of the observation's clock and its epoch on that clock.
@@ -92,16 +97,23 @@ func (r *registry) findLatestConnection(clockIndex int32, peer measurement.PeerI
 // addRoundTrip returns the absolute difference from the previous round trip, if there is one.
 func (c *connection) addRoundTrip(roundTrip float64) (change float64, ok bool) {
 	change, ok = math.Abs(roundTrip-c.lastRoundTrip), c.roundTripCount > 0
-	if !ok || roundTrip < c.minRoundTrip {
-		c.minRoundTrip = roundTrip
+	if !ok {
+		c.minRoundTrip, c.secondRoundTrip = math.Inf(1), math.Inf(1)
 	}
+	c.minRoundTrip, c.secondRoundTrip = min(c.minRoundTrip, roundTrip), min(c.secondRoundTrip, max(c.minRoundTrip, roundTrip))
 	c.lastRoundTrip = roundTrip
 	c.roundTripCount++
 	return change, ok
 }
 
-// compareRoundTrips returns the smallest round trip of reading 1 minus that of reading 0, if both are exact.
-func (r *registry) compareRoundTrips(readings echo) (difference float64, isKnown bool) {
-	first, second := &r.connections[readings[0].getConnection()], &r.connections[readings[1].getConnection()]
-	return second.minRoundTrip - first.minRoundTrip, readings[1].isExact() && first.roundTripCount > 0 && second.roundTripCount > 0
+// getLegBias estimates the lag in half of the smallest round trip. If lag has a constant
+// density near 0, the smallest value is as far from 0 as from the second smallest.
+func (c *connection) getLegBias() float64 {
+	if c.roundTripCount < minBiasRoundTripCount {
+		return 0
+	}
+	return min(c.secondRoundTrip-c.minRoundTrip, c.minRoundTrip) / 2
 }
+
+// getPriorLeg returns the leg according to the round trips.
+func (c *connection) getPriorLeg() float64 { return c.minRoundTrip/2 - c.getLegBias() }
