@@ -15,11 +15,15 @@ const offsetMarginPerDeviation = 2.9
 
 const (
 	// deviationPerLagMargin converts the margin of two samples to the deviation of one.
-	deviationPerLagMargin = 0.55
+	deviationPerLagMargin = 0.5
 	// jitterErrorPerLagMargin raises the upper bound, by at most the jitter. Lag inflates
 	// the measured jitter, and subtracting that jitter then makes estimates too low.
 	jitterErrorPerLagMargin = 0.4
 )
+
+// scaleMarginPerLegBias is the relative margin for each ms of lag in the legs, which give
+// the scale of all times from which queue waits were subtracted.
+const scaleMarginPerLegBias = 0.04
 
 // widthPerPositiveThreshold makes the threshold of mapToPositive about one standard deviation.
 const widthPerPositiveThreshold = 5
@@ -56,14 +60,17 @@ func (c boundsCalculator) combineSamples(link *linkSamples, samples []*sample) s
 	values, minLevel := make([]noisyValue, 0, 8), math.Inf(1)
 	for _, timing := range samples {
 		level := c.noise.computeLevel(link, timing)
-		// Lag has a heavier tail than jitter, so sizeFactor applies to it a second time.
-		lagDeviation := deviationPerLagMargin * c.sizeFactor * c.noise.computeLagMargin(level)
+		// Lag has a heavier tail than jitter, so sizeFactor applies to it twice more.
+		lagDeviation := deviationPerLagMargin * c.sizeFactor * c.sizeFactor * c.noise.computeLagMargin(level)
 		deviation := math.Sqrt(c.jitter*c.jitter*timing.getJitterVariance() + lagDeviation*lagDeviation)
 		values, minLevel = append(values, noisyValue{timing.transit - c.jitter, deviation}), min(minLevel, level)
 	}
 	lower, mean, upper := summarizePosterior(values, c.jitter)
 	estimate := mapToPositive(mean, (upper-lower)/widthPerPositiveThreshold)
 	offsetMargin, backlog := offsetMarginPerDeviation*c.computeOffsetDeviation(samples), c.backlog*minLevel
+	if c.waits != nil {
+		offsetMargin = math.Hypot(offsetMargin, scaleMarginPerLegBias*c.model.meanLegBias*estimate)
+	}
 	// In a small map, the residuals can understate the lag by chance.
 	jitterError := min(jitterErrorPerLagMargin*c.noise.computeLagMargin(minLevel)+(c.sizeFactor-1)*c.jitter, c.jitter)
 	lowerMargin := c.sizeFactor * math.Hypot(estimate-lower, offsetMargin)

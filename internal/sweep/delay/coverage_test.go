@@ -38,7 +38,7 @@ func TestJitterIsUnbiasedWithFewConnections(t *testing.T) {
 	model := newSparseModel()
 	meanJitter := 0.0
 	for seed := range uint64(seedCount) {
-		meanJitter += generateSweep(model, seed).buildEstimator().estimateJitter() / seedCount
+		meanJitter += estimateJitter(generateSweep(model, seed).buildEstimator().roundTripChanges) / seedCount
 	}
 	assert.InEpsilon(t, model.jitter, meanJitter, 0.05)
 }

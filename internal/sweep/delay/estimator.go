@@ -71,7 +71,7 @@ func (e *Estimator) AddResult(result *measurement.Result) {
 	}
 	builder.appendHits()
 	if changes := builder.roundTripChanges; len(changes) > 0 {
-		e.roundTripChanges = append(e.roundTripChanges, changeSummary{computeQuantile(changes, 0.5), len(changes)})
+		e.roundTripChanges = append(e.roundTripChanges, summarizeChanges(changes))
 	}
 	e.batchIndexes[result.Batch.ID] = int32(len(e.batches))
 	e.batches = append(e.batches, builder.batch)

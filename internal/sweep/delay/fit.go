@@ -44,7 +44,7 @@ func (e *Estimator) fitOffsets(links []linkSamples) (*offsetFit, error) {
 	model := newOffsetModel(&e.registry)
 	fit := &offsetFit{
 		links: links, batches: e.batches, model: model, relay: getRelayModel(e.settings.RelayModel),
-		jitter: max(e.estimateJitter(), minJitter), system: newLinearSystem(len(model.parameters), model.knotCount, len(links)),
+		jitter: max(estimateJitter(e.roundTripChanges), minJitter), system: newLinearSystem(len(model.parameters), model.knotCount, len(links)),
 	}
 	fit.batchSamples = groupSamplesByBatch(links, len(e.batches))
 	fit.alignSamples()

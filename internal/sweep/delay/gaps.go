@@ -38,18 +38,20 @@ func (f *offsetFit) iterateGaps(peer int32) iter.Seq[echoGap] {
 
 // sampleEchoGaps returns, for enough peers to compute a quantile, the absolute residuals and
 // their absolute changes from one batch to the next.
-func (f *offsetFit) sampleEchoGaps() (residuals, changes []float64) {
+func (f *offsetFit) sampleEchoGaps() (residuals []float64, changesByClock [][]float64) {
+	changesByClock = make([][]float64, len(f.model.registry.clocks))
 	peerCount := len(f.model.registry.peerConnections)
 	for peer := 0; peer < peerCount; peer += 1 + 2*(peerCount/1000) {
 		var previous echoGap
 		for gap := range f.iterateGaps(int32(peer)) {
 			if residuals = append(residuals, math.Abs(gap.residual)); gap.getConnections() == previous.getConnections() {
-				changes = append(changes, math.Abs(gap.residual-previous.residual))
+				clock := f.model.registry.connectionClocks[gap.readings[0].getConnection()]
+				changesByClock[clock] = append(changesByClock[clock], math.Abs(gap.residual-previous.residual))
 			}
 			previous = gap
 		}
 	}
-	return residuals, changes
+	return residuals, changesByClock
 }
 
 // gapSum accumulates the gaps with the same connections and period.

@@ -5,40 +5,49 @@ import "math"
 const (
 	// medianChangePerJitter is the median of |a + b - c - d| for four exponential variables of mean 1.
 	medianChangePerJitter = 1.146
-	// quietBatchFraction is the quantile of the batches' medians that is assumed to have no lag.
-	quietBatchFraction = 0.1
-	// quietBatchBias, divided by the square root of a batch's change count, is the amount by
+	// quietGroupFraction is the quantile of the groups' medians that is assumed to have no lag.
+	quietGroupFraction = 0.1
+	// quietGroupBias, divided by the square root of a group's change count, is the amount by
 	// which sampling error lowers the logarithm of that quantile: 1.28 standard errors.
-	quietBatchBias = 1.8
-	// minGapChangeCount changes give the jitter with a standard error of 2%.
-	minGapChangeCount = 4000
+	quietGroupBias = 1.8
+	// minGapGroupCount groups of minGapChangeCount changes give the jitter with a standard error of 4%.
+	minGapGroupCount, minGapChangeCount = 4, 300
 )
 
-// changeSummary describes, for one batch, the absolute differences between each
-// connection's round trip and its previous one.
+// changeSummary describes a group of absolute differences between consecutive round trips
+// of a connection, or between consecutive echo gaps of a peer.
 type changeSummary struct {
 	median float64
 	count  int
 }
 
-// estimateJitter returns the mean delay that jitter adds to one frame. It uses
-// the batches with the least noise, because the scheduling lag of a prober
-// lengthens round trips but not the transit of a link. With few connections the lowest
-// medians are low by chance, so it corrects them, at most up to the median batch.
-func (e *Estimator) estimateJitter() float64 {
-	medians, corrected := make([]float64, len(e.roundTripChanges)), make([]float64, len(e.roundTripChanges))
-	for index, changes := range e.roundTripChanges {
+func summarizeChanges(changes []float64) changeSummary {
+	return changeSummary{computeQuantile(changes, 0.5), len(changes)}
+}
+
+// estimateJitter returns the mean delay that jitter adds to one frame. It uses the groups with
+// the least noise, because lag lengthens round trips but not the transit of a link. In small
+// groups the lowest medians are low by chance, so it corrects them, at most up to the median group.
+func estimateJitter(groups []changeSummary) float64 {
+	medians, corrected := make([]float64, len(groups)), make([]float64, len(groups))
+	for index, changes := range groups {
 		medians[index] = changes.median
-		corrected[index] = changes.median * math.Exp(quietBatchBias/math.Sqrt(float64(changes.count)))
+		corrected[index] = changes.median * math.Exp(quietGroupBias/math.Sqrt(float64(changes.count)))
 	}
-	return min(computeQuantile(corrected, quietBatchFraction), computeQuantile(medians, 0.5)) / medianChangePerJitter
+	return min(computeQuantile(corrected, quietGroupFraction), computeQuantile(medians, 0.5)) / medianChangePerJitter
 }
 
 // limitJitter lowers the jitter to what the changes of the echo gaps show, if they are enough.
 // Their noise is that of round trips, without a lag that is common to both readings.
-func (f *offsetFit) limitJitter(gapChanges []float64) {
-	if len(gapChanges) >= minGapChangeCount {
-		f.jitter = max(min(f.jitter, computeQuantile(gapChanges, 0.5)/medianChangePerJitter), minJitter)
+func (f *offsetFit) limitJitter(changesByClock [][]float64) {
+	var groups []changeSummary
+	for _, changes := range changesByClock {
+		if len(changes) >= minGapChangeCount {
+			groups = append(groups, summarizeChanges(changes))
+		}
+	}
+	if len(groups) >= minGapGroupCount {
+		f.jitter = max(min(f.jitter, estimateJitter(groups)), minJitter)
 	}
 }
 
