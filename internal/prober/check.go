@@ -27,28 +27,38 @@ func (p *Prober) applyCheck(check control.Check) {
 		return
 	}
 	batch.state, batch.check, batch.checkedAt = recorderChecking, check, p.Runtime.ReadClock()
-	var earlier []*batchRecorder
 	for _, id := range check.HorizonBatches {
 		if found := p.findBatch(id); found != nil {
-			earlier, batch.horizons = append(earlier, found), append(batch.horizons, measurement.HorizonRecord{Batch: id})
+			batch.horizonBatches = append(batch.horizonBatches, found)
+			batch.horizons = append(batch.horizons, measurement.HorizonRecord{Batch: id})
 		}
 	}
 	// Later queries wait behind earlier ones, so each connection gets an early position in some check.
 	start := int(check.Batch%checkRotationCount) * len(p.peers) / checkRotationCount
-	for _, peer := range slices.Concat(p.peers[start:], p.peers[:start]) {
-		if peer.isUsable() && batch.hasPeer(peer.index) && peer.stream.canQuery(batch.checkedAt) {
-			p.sendCheck(batch, earlier, peer)
-		}
-	}
+	batch.checkPeers = slices.Concat(p.peers[start:], p.peers[:start])
+	p.advanceCheck(batch, batch.checkedAt)
 	if batch.receipts != nil {
 		p.queryReceipts(batch)
 	}
 }
 
-func (p *Prober) sendCheck(batch *batchRecorder, earlier []*batchRecorder, peer *peerConnection) {
+// advanceCheck sends the queries of batch that are due.
+func (p *Prober) advanceCheck(batch *batchRecorder, now time.Duration) {
+	dueCount := len(batch.checkPeers)
+	if elapsed := now - batch.checkedAt; elapsed < batch.check.Spread {
+		dueCount = int(time.Duration(dueCount) * elapsed / batch.check.Spread)
+	}
+	for ; batch.checkedCount < dueCount; batch.checkedCount++ {
+		if peer := batch.checkPeers[batch.checkedCount]; peer.isUsable() && batch.hasPeer(peer.index) && peer.stream.canQuery(now) {
+			p.sendCheck(batch, peer)
+		}
+	}
+}
+
+func (p *Prober) sendCheck(batch *batchRecorder, peer *peerConnection) {
 	query := &checkQuery{batch: batch}
 	p.queryBuffer = batch.appendVersions(p.queryBuffer[:0], peer.index)
-	for recordIndex, other := range earlier {
+	for recordIndex, other := range batch.horizonBatches {
 		for layerIndex, rank := range other.ranks[peer.index] {
 			if rank < measurement.BlockerRank && len(p.queryBuffer) < gossip.MaxVersionsPerQuery {
 				p.queryBuffer = append(p.queryBuffer, other.NewRankedVersion(layerIndex, peer.index, rank))

@@ -112,7 +112,7 @@ func (p *Prober) HandleTick(lag time.Duration) {
 	}
 	p.advanceWrites(now)
 	for _, batch := range p.batches {
-		if batch.isComplete(now) {
+		if p.advanceCheck(batch, now); batch.isComplete(now) {
 			p.Runtime.SpoolObservation(batch.buildObservation(p.Hello, p.scope))
 		}
 	}

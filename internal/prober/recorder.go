@@ -32,9 +32,14 @@ type batchRecorder struct {
 
 	check     control.Check
 	checkedAt time.Duration
+	// checkPeers is in the order of the queries, of which checkedCount have been due.
+	checkPeers   []*peerConnection
+	checkedCount int
 	// unansweredCount is the number of the check's queries that await an answer.
 	unansweredCount int
-	horizons        []measurement.HorizonRecord
+	// horizonBatches is parallel to horizons.
+	horizonBatches []*batchRecorder
+	horizons       []measurement.HorizonRecord
 
 	receipts       *measurement.ReceiptPlan
 	receiptPeers   []measurement.PeerIndex
@@ -134,7 +139,8 @@ func (b *batchRecorder) recordEcho(stream *Stream, message *gossip.Message, rece
 
 // isComplete reports whether the observation is due.
 func (b *batchRecorder) isComplete(now time.Duration) bool {
-	return b.state == recorderChecking && (b.unansweredCount == 0 || now-b.checkedAt > timing.AnswerTimeout)
+	isAnswered := b.checkedCount == len(b.checkPeers) && b.unansweredCount == 0
+	return b.state == recorderChecking && (isAnswered || now-b.checkedAt > b.check.Spread+timing.AnswerTimeout)
 }
 
 // buildObservation returns what was recorded, and marks the batch as submitted.
