@@ -8,6 +8,9 @@ import (
 // minFalseLinksPerRelay is what a hidden relay with two links leaves if the defense is waived.
 const minFalseLinksPerRelay = 1.0
 
+// reopenedCountMargin makes the published estimate of reopened links err on the high side.
+const reopenedCountMargin = 1.5
+
 func (e *Engine) isDefenseWaived() bool {
 	return !e.record.Settings.ExclusiveChannels && !e.record.Settings.Receipts
 }
@@ -23,7 +26,7 @@ func (e *Engine) estimateRisk(proved *provedMap) (snapshot.Coverage, error) {
 	relayCount := e.state.EstimateRelayCount(e.state.SelectPeers(func(peer measurement.PeerIndex) bool {
 		return e.state.IsMeasurable(peer) && e.state.HasEchoed(peer)
 	}))
-	relayedCount, reopenedCount := e.receipts.EstimateFalseLinks(), proved.churn.estimateReopenedLinks(proved.links, e.state.GetInstant())
+	relayedCount, reopenedCount := e.receipts.EstimateFalseLinks(), reopenedCountMargin*proved.churn.estimateReopenedLinks(proved.links, e.state.GetInstant())
 	if e.isDefenseWaived() || e.isExclusionDoubtful(proved) {
 		// A relay that always copies one neighbor links it to each of the others.
 		relayedCount = relayCount * max(minFalseLinksPerRelay, e.getMeanDegree())
