@@ -23,6 +23,18 @@ after a star, and lets a refuted link's history be rebuilt. A sink that decided 
 |---|---|---|---|
 | Time | 4-6 ms | 4-6 ms | 0.31-0.35 s |
 
+## Cost at scale
+
+The events of one simulated sweep each, without horizons, replayed into an engine on a loaded 8-core machine:
+
+| Network | Apply, CPU s | Live heap at the peak, MiB | With the snapshot, MiB | `BuildSnapshot`, CPU s |
+|---|---|---|---|---|
+| `large` | 68 | 1,639 | 938 | 33 |
+| `dense` | 37 | 661 | 1,047 | 38 |
+
+On `large`, the pair table takes half of the time to apply and most of the peak. About 4 s of the snapshot collect proofs and
+measure churn, in parallel, and most of the rest estimates delays. Trials and their indexes take about 350 MB.
+
 ## What went wrong
 
 - The search for unaccounted carriers listed a peer's possible neighbors from the pair table, which already counts pending

@@ -130,3 +130,29 @@ The timing tests and the screen were removed in favor of [exclusive channels](ex
 Repetition alone left 0.06 to 0.18 false links for each relay at mean degree 8 (240 sweeps), against an estimate of 0.02 to 0.04.
 The estimate now counts 0.25 for each relay, in place of the density margin and the 0.00063. At degree 4 that was too low on one
 set of 100 seeds (64 false links against 35) and enough on another (38 against 42), because undetected relays count as 0.
+
+## Repetition was removed
+
+A network without expiry now needs a receipt test or an explicit waiver, so repetition served only an operator who waives the defense
+and also raises `max_false_links`. Its code is in `f3e1da1`. That operator's maps are worse without it: about 5 false links for each relay
+at mean degree 8, against 0.06 to 0.18. The estimate is now the mean degree for each relay. On 40 sweeps of `demo` each, it was 327 against
+230 false links with one relay, and 3,840 against 3,710 with 3% hidden.
+
+## Relays that keep channels
+
+A hidden peer that never expires a channel relays exclusive batches too. Sweeps of `demo` that published false links:
+
+| Such peers | Passive signs only, of 6 | With control probes, of 6 | The same on 40 new seeds |
+|---|---|---|---|
+| 1, the only hidden peer | 6 | 2 | 15 |
+| 3 of 60 hidden peers | 6 | 1 | 10 |
+| 18, all hidden peers | 3 | 0 | 0 |
+
+The others were refused. Passive signs are few, because a pair is hardly probed again once it has failed. Control probes test those
+pairs in eight exclusive batches. They lengthened sweeps with 15% hidden peers from a median of 91 to 96 s (5 seeds). A single return would
+be significant on most of these networks, but then one link that a peer redials would refuse a map.
+
+## A false detection at scale
+
+Three failed pairs at one peer counted as a relay. Among 100,000 peers, ordinary churn does that to some peer in a sweep of a few minutes,
+and a real sweep on several machines withdrew its instant at 97%. The rule now also compares the count with the measured closure rate.

@@ -33,7 +33,7 @@ the packing).
 
 What remains is a pair that closes and reopens around the instant: 1 false link in 4 sweeps of 400 peers and 8,000 links at
 ten times the usual churn. Comparing the two transit times would catch only part of these, because a remote witness shifts a
-transit by up to 30 ms. It was not built.
+transit by up to 30 ms. It was [built later](reopened-links.md), as were [rechecked stars](rechecked-stars.md).
 
 ## Ending a phase
 
