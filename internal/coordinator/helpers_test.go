@@ -35,17 +35,11 @@ func newConfig(t *testing.T) Config {
 	return config
 }
 
-// runInBackground calls run until the test ends, or until the returned function is called.
-func runInBackground(t *testing.T, run func(context.Context)) (stop func()) {
-	ctx, cancel := context.WithCancel(t.Context())
+// runInBackground calls run until the test ends.
+func runInBackground(t *testing.T, run func(context.Context)) {
 	var group sync.WaitGroup
-	group.Go(func() { run(ctx) })
-	stop = func() {
-		cancel()
-		group.Wait()
-	}
-	t.Cleanup(stop)
-	return stop
+	group.Go(func() { run(t.Context()) })
+	t.Cleanup(group.Wait)
 }
 
 type testCoordinator struct {
@@ -91,8 +85,8 @@ func newProberConfig(t *testing.T, name string, coordinators ...*testCoordinator
 	return config
 }
 
-func startProber(t *testing.T, config daemon.Config) (stop func()) {
+func startProber(t *testing.T, config daemon.Config) {
 	prober, err := daemon.New(config)
 	require.NoError(t, err)
-	return runInBackground(t, prober.Run)
+	runInBackground(t, prober.Run)
 }

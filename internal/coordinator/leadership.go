@@ -3,10 +3,12 @@ package coordinator
 import (
 	"context"
 	"math/rand/v2"
+	"runtime/debug"
 	"sync"
 	"time"
 
 	"gossipmap/internal/leader"
+	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/storage/replica"
 )
@@ -36,7 +38,7 @@ func (c *Coordinator) runLeadership(ctx context.Context, term *replica.Leadershi
 		ListWallTimes: func(now time.Time) []time.Time {
 			return []time.Time{c.processStart.Convert(now), clock.ConvertToWall(now)}
 		},
-		HandleEvent: c.metrics.countEvent, HandleOutcome: c.metrics.countOutcome,
+		HandleEvent: c.handleEvent, HandleOutcome: c.metrics.countOutcome,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: c.logger,
 	}
 	c.runInLoop(func(now time.Time) {
@@ -50,6 +52,19 @@ func (c *Coordinator) runLeadership(ctx context.Context, term *replica.Leadershi
 		c.closeIdleConnections()
 	})
 	return c.announceShortages(l, writer, term.Term)
+}
+
+// From largeRosterSize peers the pair table dominates the heap. It has no pointers, so
+// frequent collections are cheap.
+const (
+	largeRosterSize      = 30_000
+	largeRosterGCPercent = 35
+)
+
+func (c *Coordinator) handleEvent(event measurement.Event) {
+	if c.metrics.countEvent(event); event.Roster != nil && len(event.Roster.Joined) > largeRosterSize || event.Result != nil && event.Result.Batch.PeerCount > largeRosterSize {
+		debug.SetGCPercent(largeRosterGCPercent)
+	}
 }
 
 func (c *Coordinator) runJob(l *leadership, job *leader.Job) {
