@@ -25,6 +25,9 @@ const (
 // the scale of all times from which queue waits were subtracted.
 const scaleMarginPerLegBias = 0.04
 
+// minMargin, in ms, covers rounding on input without noise.
+const minMargin = 0.05
+
 // widthPerPositiveThreshold makes the threshold of mapToPositive about one standard deviation.
 const widthPerPositiveThreshold = 5
 
@@ -68,6 +71,8 @@ func (c boundsCalculator) combineSamples(link *linkSamples, samples []*sample) s
 	lower, mean, upper := summarizePosterior(values, c.jitter)
 	estimate := mapToPositive(mean, (upper-lower)/widthPerPositiveThreshold)
 	offsetMargin, backlog := offsetMarginPerDeviation*c.computeOffsetDeviation(samples), c.backlog*minLevel
+	// No equation determines the rate error that all clocks share.
+	offsetMargin = math.Hypot(offsetMargin, minMargin+clockRateDeviation*estimate)
 	if c.waits != nil {
 		offsetMargin = math.Hypot(offsetMargin, scaleMarginPerLegBias*c.model.meanLegBias*estimate)
 	}

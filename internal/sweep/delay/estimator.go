@@ -66,6 +66,7 @@ func (e *Estimator) AddResult(result *measurement.Result) {
 		releasedAt: result.Batch.ReleasedAt, unconfirmed: slices.Clone(result.Batch.Unconfirmed),
 		peerCount: int32(result.Batch.PeerCount), echoes: make([]echo, result.Batch.PeerCount),
 	}}
+	builder.reserveCapacity(result.Observations)
 	for _, observation := range result.Observations {
 		builder.addObservation(observation)
 	}

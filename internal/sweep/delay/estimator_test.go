@@ -36,6 +36,7 @@ func TestAccuracy(t *testing.T) {
 		{"one proof", func(m *sweepModel) { m.proofCount, m.regionCount = 1, 1 }, 2, 12},
 		{"five proofs", func(m *sweepModel) { m.proofCount = 5 }, 1.5, 6},
 		{"no noise", func(m *sweepModel) { m.jitter, m.hostLag, m.proberLag = 0, 0, 0 }, 0.05, 0.2},
+		{"no noise and three clocks", func(m *sweepModel) { m.jitter, m.hostLag, m.proberLag, m.regionCount, m.medianDelay = 0, 0, 0, 1, 500 }, 0.1, 0.3},
 		{"high jitter", func(m *sweepModel) { m.jitter = 10 }, 7, 30},
 		{"prober lag", func(m *sweepModel) { m.proberLag = 20 }, 25, 100},
 		{"paused probers", func(m *sweepModel) { m.pause = 2000 }, 2, 6},

@@ -159,11 +159,7 @@ func (f *offsetFit) estimateLinkDeviation() float64 {
 
 func (f *offsetFit) addLinkEquations(block *equationBlock, deviation float64) {
 	start, end := block.selectRange(len(f.links))
-	pairCount := 0
-	for _, link := range f.links[start:end] {
-		pairCount += max(0, len(link.samples)-1)
-	}
-	block.reserveEquations(pairCount, 4*offsetTermCount)
+	block.reserveEquations(countPairs(f.links[start:end]), 4*offsetTermCount)
 	var terms []term
 	for pair := range f.iteratePairs(f.links[start:end], 1) {
 		terms = f.appendSampleTerms(f.appendSampleTerms(terms[:0], pair.first, 1), pair.second, -1)

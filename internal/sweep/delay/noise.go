@@ -2,6 +2,7 @@ package delay
 
 import (
 	"math"
+	"slices"
 
 	"gossipmap/internal/platform/parallel"
 )
@@ -17,6 +18,8 @@ const (
 	// smallSampleCount is the number of sample pairs at which the margin is doubled,
 	// because a few residuals understate the tail of their distribution.
 	smallSampleCount = 20
+	// maxGroupSize residuals give the median of a peer or an observation within 20%.
+	maxGroupSize = 32
 )
 
 // noiseModel predicts the noise of each sample.
@@ -46,9 +49,10 @@ func newNoiseModel(fit *offsetFit, pairs []samplePair) *noiseModel {
 	groups := make([][]float64, firstPeerGroup+len(registry.peerConnections)+len(fit.batches)*len(registry.clocks))
 	for _, pair := range pairs {
 		first, second := model.listGroups(pair.link, pair.first), model.listGroups(pair.link, pair.second)
-		residual := math.Abs(pair.computeResidual())
 		for _, group := range [...]int{max(first[0], second[0]), first[1], first[2], first[3], first[4], second[3], second[4]} {
-			groups[group] = append(groups[group], residual)
+			if group < firstPeerGroup || len(groups[group]) < maxGroupSize {
+				groups[group] = append(slices.Grow(groups[group], max(0, maxGroupSize-len(groups[group]))), math.Abs(pair.computeResidual()))
+			}
 		}
 	}
 	selected := fit.selectPairs()

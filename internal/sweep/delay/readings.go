@@ -84,6 +84,14 @@ type hitReading struct {
 	reading
 }
 
+func (b *batchBuilder) reserveCapacity(observations []*measurement.Observation) {
+	recordCount, hitCount := 0, 0
+	for _, observation := range observations {
+		recordCount, hitCount = recordCount+len(observation.Peers), hitCount+len(observation.Hits)
+	}
+	b.roundTripChanges, b.hits = make([]float64, 0, recordCount), make([]hitReading, 0, hitCount)
+}
+
 // addObservation ignores peers that were not staged.
 func (b *batchBuilder) addObservation(observation *measurement.Observation) {
 	isListed := func(indexes []int32, index int) bool {

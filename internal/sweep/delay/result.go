@@ -87,7 +87,7 @@ func selectCalculator(fit *offsetFit, instant time.Time) (func(int) (snapshot.De
 			return calculator.computeDelay(fit.links[index]), StatusMeasured
 		}, nil
 	}
-	pairs := slices.Collect(fit.iteratePairs(fit.links, 1))
+	pairs := slices.AppendSeq(make([]samplePair, 0, countPairs(fit.links)), fit.iteratePairs(fit.links, 1))
 	noise := newNoiseModel(fit, pairs)
 	backlog, err := estimateBacklog(fit, pairs, noise)
 	calculator, statuses := boundsCalculator{fit, noise, backlog, computeSizeFactor(len(fit.links))}, classifyLinks(noise, instant)

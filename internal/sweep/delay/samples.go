@@ -98,6 +98,14 @@ func groupSamplesByBatch(links []linkSamples, batchCount int) [][]*sample {
 	return groups
 }
 
+// countPairs returns an upper bound of the number of samplePairs of links.
+func countPairs(links []linkSamples) (count int) {
+	for _, link := range links {
+		count += max(0, len(link.samples)-1)
+	}
+	return count
+}
+
 // samplePair is two direct samples of one link.
 type samplePair struct {
 	link          *linkSamples

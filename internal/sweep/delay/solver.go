@@ -42,6 +42,8 @@ type linearSystem struct {
 	diagonal                   []float64
 	// denseFactor is the Cholesky factor of the dense block.
 	denseFactor blas64.Triangular
+	// Each call of solveTargets reuses these.
+	targetSums, preconditionerSums blockSums
 }
 
 // newLinearSystem returns an empty system that is to have roughly equationCount equations.
@@ -50,7 +52,10 @@ func newLinearSystem(parameterCount, denseCount, equationCount int) *linearSyste
 	for index := range blocks {
 		blocks[index].index, blocks[index].blockCount = index, len(blocks)
 	}
-	return &linearSystem{parameterCount: parameterCount, denseCount: denseCount, blocks: blocks}
+	s := &linearSystem{parameterCount: parameterCount, denseCount: denseCount, blocks: blocks}
+	s.targetSums = s.newBlockSums(maxBlockCount, parameterCount)
+	s.preconditionerSums = s.newBlockSums(maxBlockCount/2, parameterCount+denseCount*denseCount)
+	return s
 }
 
 // replaceEquations empties the blocks, and calls fillBlock for each in parallel.
@@ -99,7 +104,7 @@ func (s *linearSystem) sumBlocks(sums blockSums, accumulate func(*equationBlock,
 
 func (s *linearSystem) buildPreconditioner() error {
 	size := s.denseCount
-	total := s.sumBlocks(s.newBlockSums(maxBlockCount, s.parameterCount+size*size), func(block *equationBlock, sums []float64) {
+	total := s.sumBlocks(s.preconditionerSums, func(block *equationBlock, sums []float64) {
 		diagonal, dense := sums[:s.parameterCount], sums[s.parameterCount:]
 		for row, terms := range block.iterateEquations {
 			for position, first := range terms {
@@ -128,7 +133,7 @@ func (s *linearSystem) solveTargets() ([]float64, error) {
 	if err := s.buildPreconditioner(); err != nil {
 		return nil, err
 	}
-	return s.solveFor(maxBlockCount, func(block *equationBlock, gradient []float64) {
+	return s.solveFor(s.targetSums, func(block *equationBlock, gradient []float64) {
 		for row, terms := range block.iterateEquations {
 			accumulateTerms(gradient, terms, float64(row.weight)*float64(row.target))
 		}
@@ -138,7 +143,7 @@ func (s *linearSystem) solveTargets() ([]float64, error) {
 // solveNoise follows solveTargets, and replaces each target by noise with the equation's
 // variance. The solution is a random draw from the error distribution of solveTargets.
 func (s *linearSystem) solveNoise(seed uint64) ([]float64, error) {
-	return s.solveFor(tasksPerDraw, func(block *equationBlock, gradient []float64) {
+	return s.solveFor(s.newBlockSums(tasksPerDraw, s.parameterCount), func(block *equationBlock, gradient []float64) {
 		random := rand.New(rand.NewPCG(seed, uint64(block.index)))
 		for row, terms := range block.iterateEquations {
 			accumulateTerms(gradient, terms, random.NormFloat64()*math.Sqrt(float64(row.weight)))
@@ -146,10 +151,9 @@ func (s *linearSystem) solveNoise(seed uint64) ([]float64, error) {
 	})
 }
 
-func (s *linearSystem) solveFor(maxTaskCount int, accumulateGradient func(*equationBlock, []float64)) ([]float64, error) {
+func (s *linearSystem) solveFor(sums blockSums, accumulateGradient func(*equationBlock, []float64)) ([]float64, error) {
 	newVector := func() []float64 { return make([]float64, s.parameterCount) }
 	solution, gradient, preconditioned, direction := newVector(), newVector(), newVector(), newVector()
-	sums := s.newBlockSums(maxTaskCount, s.parameterCount)
 	copy(gradient, s.sumBlocks(sums, accumulateGradient))
 	previousNorm, tolerance := math.Inf(1), solverTolerance*float64(s.parameterCount)
 	for iteration := 0; ; iteration++ {

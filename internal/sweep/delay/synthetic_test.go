@@ -26,8 +26,8 @@ const (
 type sweepModel struct {
 	peerCount, linkCount, regionCount, batchCount, proofCount int
 	// oppositeShare is the share of links whose proofs alternate in direction.
-	oppositeShare float64
-	jitter        float64
+	oppositeShare       float64
+	medianDelay, jitter float64
 	// hostLag and proberLag are median scheduling delays. A host's lag applies to both
 	// readings of an echo. Only laggingHostCount of the hosts lag.
 	hostLag, proberLag float64
@@ -45,7 +45,7 @@ type sweepModel struct {
 func newSweepModel() sweepModel {
 	return sweepModel{
 		peerCount: 1000, linkCount: 8000, regionCount: 4, batchCount: 120, proofCount: 2,
-		oppositeShare: 0.7, jitter: 2, hostLag: 0.2, proberLag: 0.1, laggingHostCount: hostCount,
+		oppositeShare: 0.7, medianDelay: 50, jitter: 2, hostLag: 0.2, proberLag: 0.1, laggingHostCount: hostCount,
 	}
 }
 
@@ -87,7 +87,7 @@ func generateSweep(model sweepModel, seed uint64) *syntheticSweep {
 				source, sink = sink, source
 			}
 		}
-		s.links, s.delays = append(s.links, transits), append(s.delays, s.drawLogNormal(50, 0.5))
+		s.links, s.delays = append(s.links, transits), append(s.delays, s.drawLogNormal(s.medianDelay, 0.5))
 	}
 	for batch, batchProofs := range proofs {
 		s.results = append(s.results, s.generateResult(batch, batchProofs))
