@@ -11,40 +11,45 @@ import (
 	"gossipmap/snapshot"
 )
 
-// waitForBasis waits until every finding in the element with the given ID states basis.
-func (p *page) waitForBasis(id, basis string) {
+// waitForBasis waits until every finding in the element with the given ID states every expected text.
+func (p *page) waitForBasis(id string, expected ...string) {
 	p.t.Helper()
 	waitForValue(p, `[...document.querySelectorAll("#`+id+` div.card")].map(card => card.textContent)`, func(collect *assert.CollectT, cards []string) {
 		assert.NotEmpty(collect, cards)
 		for _, text := range cards {
-			assert.Contains(collect, text, basis)
+			for _, part := range expected {
+				assert.Contains(collect, text, part)
+			}
 		}
 	})
 }
 
 func TestFindingsStateTheirUncertainty(t *testing.T) {
-	const basis = "simulated · degraded · 7 hidden peers estimated"
+	const labels, hiddenPeers = "simulated · degraded", "7 hidden peers estimated"
 	c := startCoordinator(t, newAnnotatedSnapshot())
 	p := openPage(t, c.URL+"/#robustness")
 	p.waitForText("snapshot-header", "simulated degraded testnet at 2027-01-15 08:02:00 UTC", "gossipmap v9.9", "degraded: delay bounds are wide")
-	p.waitForText("analysis", "90% 17.5 ms (14.0 – 22.8)", "Exact betweenness",
+	p.waitForText("analysis", "90% 17.5 ms (14.0 – 22.8)", "256 sampled sources", "Exact betweenness",
 		"1 bridge among measured peers", "hub leaf Evidence", "1 articulation point among measured peers", "Peer hub Snapshot 1")
-	p.waitForBasis("analysis", basis)
+	p.waitForBasis("analysis", labels, hiddenPeers)
 
 	p.clickControl("analysis", "SVG")
 	chart := p.readDownload("snapshot-1-removal-at-random.svg")
 	assert.Contains(t, chart, ">Snapshot 1 · 2027-01-15 08:02:00 UTC<")
-	assert.Contains(t, chart, ">"+basis+"<")
+	assert.Contains(t, chart, ">"+labels+"<")
+	assert.Contains(t, chart, ">"+hiddenPeers+"<")
 	assert.Equal(t, slices.Repeat([]string{"5 solid,1.3 dashed"}, 3), evaluateScript[[]string](p,
 		`[...document.querySelectorAll("#analysis svg:has(polyline)")].map(chart => [...chart.querySelectorAll("polyline")]
 			.map(curve => curve.getAttribute("stroke-width") + (curve.hasAttribute("stroke-dasharray") ? " dashed" : " solid")).join())`),
 		"curves in drawing order")
 	positions := evaluateScript[[3]float64](p, `[...document.querySelectorAll("svg[aria-label^=Degrees] circle")].map(point => point.cx.baseVal.value)`)
 	assert.InDelta(t, 1.585, (positions[2]-positions[0])/(positions[1]-positions[0]), 0.001, "log(3) / log(2) for the degrees 1, 2 and 3")
+	assert.Equal(t, 4, evaluateScript[int](p, `[...document.querySelectorAll("svg[aria-label^='Link delays'] title")]
+		.reduce((sum, title) => sum + Number(title.textContent.split(": ")[1]), 0)`), "links in the histogram")
 
 	c.cluster.Withdraw(1, "wrong directory")
 	p.waitForText("snapshot-notices", "Snapshot 1 was withdrawn", "wrong directory")
-	p.waitForBasis("analysis", "withdrawn · "+basis)
+	p.waitForBasis("analysis", "withdrawn · "+labels, hiddenPeers)
 
 	editResponse(c, "/v1/snapshots/1/analysis", func(report *analysis.Report) {
 		report.Map.Betweenness.Exact, report.Map.Betweenness.SourceCount = false, 256
@@ -59,14 +64,14 @@ func TestWhatIf(t *testing.T) {
 	p := openPage(t, startCoordinator(t, newAnnotatedSnapshot()).URL+"/#what-if")
 	p.waitForText("ranking", "europe 2 0 2")
 	p.selectOption("ranked-attribute", "provider")
-	p.waitForText("ranking", "acme 1 1 2", "Peers without this attribute: 3")
+	p.waitForText("ranking", "acme 1 1 2", "Peers without this attribute: 3", "64 sampled sources")
 	p.clickControl("ranking", "acme")
 	p.waitForText("removal", "Components 1 2", "90% 17.5 ms (14.0 – 22.8) 10.0 ms (8.0 – 13.0)", "1 peer disconnected among measured peers Peer leaf")
-	p.waitForBasis("what-if-view", "degraded · 7 hidden peers estimated")
+	p.waitForBasis("what-if-view", "degraded", "7 hidden peers estimated")
 
 	p.typeText("removed-peers", " left \r\r")
 	p.clickControl("what-if-form", "Simulate")
-	p.waitForText("removal", "Removal of 2 peers")
+	p.waitForText("removal", "Removal of 2 peers left, provider=acme", "256 sampled sources")
 	p.typeText("removed-peers", "missing")
 	p.clickControl("what-if-form", "Simulate")
 	p.waitForText("removal", "Could not load", `"missing"`)

@@ -55,6 +55,8 @@ func TestFullSizeGraph(t *testing.T) {
 	p.saveScreenshot("full-size-all-links", chromedp.CaptureScreenshot())
 	p.toggleAllLinks()
 
+	p.clickControl("inspector", "Show more (50 of 15,000")
+	assert.Equal(t, 200, evaluateScript[int](p, `document.querySelectorAll("#inspector tbody tr").length`))
 	assert.False(t, p.isSelectionAt(0))
 	p.typeText("search", id+"\r")
 	p.waitForText("zoom-level", "387%")

@@ -16,11 +16,12 @@ export function formatHiddenPeers(estimate) {
   return `${formatCount(Math.round(estimate), "hidden peer")} estimated`;
 }
 
-/** Returns two lines of text. */
+/** Returns three lines of text. */
 export function describeBasis(manifest) {
   return [
     `Snapshot ${manifest.number} · ${formatTime(manifest.window.instant)}`,
-    [...listLabels(manifest), formatHiddenPeers(manifest.coverage.estimated_hidden_relays)].join(" · "),
+    listLabels(manifest).join(" · "),
+    formatHiddenPeers(manifest.coverage.estimated_hidden_relays),
   ];
 }
 

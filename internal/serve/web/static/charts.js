@@ -7,8 +7,8 @@ import { formatNumber } from "./format.js";
 import { extent, scaleLinear, scaleLog, scaleUtc } from "./lib/libraries.min.js";
 
 const width = 420;
-const height = 310;
-const plot = { left: 62, right: width - 20, top: 12, bottom: height - 80 };
+const height = 326;
+const plot = { left: 62, right: width - 20, top: 12, bottom: height - 96 };
 const tickCount = 5;
 const textColor = "#5b677d";
 const markColor = "#2f6fde";

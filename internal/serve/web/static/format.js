@@ -1,4 +1,4 @@
-// Text forms of numbers and times.
+// Text forms of numbers and times. \u00a0 is a non-breaking space.
 
 /** Formats a missing value as a dash. */
 export function formatNumber(value, fractionDigits = 0) {
@@ -7,11 +7,11 @@ export function formatNumber(value, fractionDigits = 0) {
 }
 
 export function formatMilliseconds(value) {
-  return `${formatNumber(value, 1)} ms`;
+  return `${formatNumber(value, 1)}\u00a0ms`;
 }
 
 export function formatBounds(delay) {
-  return `${formatNumber(delay.lower, 1)} – ${formatNumber(delay.upper, 1)}`;
+  return `${formatNumber(delay.lower, 1)}\u00a0–\u00a0${formatNumber(delay.upper, 1)}`;
 }
 
 /** Formats an {estimate, lower, upper} in milliseconds. */

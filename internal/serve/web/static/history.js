@@ -26,7 +26,7 @@ export function renderSnapshots({ body, error }) {
   setContent("snapshots", error ? createLoadError("the list of snapshots", error) : createTable(body.snapshots.toReversed(), [
     createTextColumn("Snapshot", ({ number }) => createSnapshotLink(number)),
     createTextColumn("Instant", (manifest) => formatTime(manifest.window.instant)),
-    createTextColumn("Grade", (manifest) => createElement("div", createLabelBadges(manifest), manifest.withdrawal?.reason ?? "")),
+    createTextColumn("Grade", (manifest) => createElement("div.reason", createLabelBadges(manifest), manifest.withdrawal?.reason ?? "")),
     createNumberColumn("Peers", ({ mapped_peer_count, peer_count }) =>
       (mapped_peer_count ? formatNumber(mapped_peer_count) : `${formatNumber(peer_count)} listed`)),
     createCountColumn("Links", "link_count"),

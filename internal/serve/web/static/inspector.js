@@ -26,7 +26,7 @@ export function showInspector(manifest, topology, { peer, other, search = "", st
 
 function createPeerLabel({ topology, listParameters }, id) {
   const color = topology.colors[topology.peerIndexes.get(id)] ?? "lightgray";
-  return createElement("span", createSwatch(color), createRouteLink(id, "map", { ...listParameters, peer: id }));
+  return createElement("span.peer", createSwatch(color), createRouteLink(id, "map", { ...listParameters, peer: id }));
 }
 
 function formatDegree(status, degree) {

@@ -6,6 +6,8 @@ const retryDelayMs = 3000;
 const pollTimeoutMs = 15_000;
 /** A computation can wait 60 s for a free slot, and a long trend takes longer than that. */
 const loadTimeoutMs = 300_000;
+/** An invalid request, an unknown resource, and a request that is too long. */
+const finalStatusCodes = [400, 404, 431];
 
 function waitForDelay(delayMs) {
   return new Promise((resolve) => setTimeout(resolve, delayMs));
@@ -50,7 +52,7 @@ export class Panel {
 
   /**
    * Shows the elements that loadContent(signal) resolves to, unless inputs equal those of the previous call.
-   * Retries every failure but an invalid request and an unknown resource.
+   * Retries every failure but those with finalStatusCodes.
    */
   async load(inputs, loadContent) {
     const inputsJson = JSON.stringify(inputs);
@@ -63,7 +65,7 @@ export class Panel {
         if (!signal.aborted) setContent(this.#id, ...children);
         return;
       } catch (error) {
-        const isFinal = error.status === 400 || error.status === 404;
+        const isFinal = finalStatusCodes.includes(error.status);
         if (!signal.aborted) setContent(this.#id, createLoadError(this.#subject, error), isFinal ? "" : createNote("Retrying…"));
         if (isFinal) return;
       }

@@ -1,10 +1,14 @@
 // The scalar metrics that both an analysis and a trend report.
-import { formatInterval, formatNumber } from "./format.js";
+import { formatCount, formatInterval, formatNumber } from "./format.js";
 
 /** Returns the {estimate, lower, upper} of the mean time to reach percent, if finding has broadcast times. */
 export function getBroadcastTime(finding, percent = 90) {
   const entry = finding.broadcast?.find(({ reached_percent }) => reached_percent === percent);
   return entry && { estimate: entry.mean_ms, lower: entry.mean_lower_ms, upper: entry.mean_upper_ms };
+}
+
+export function describeSources(sourceCount) {
+  return `Broadcast times are means over up to ${formatCount(sourceCount, "sampled source")}; their intervals omit the sampling error.`;
 }
 
 function defineMetric(name, label, fractionDigits, getValue) {

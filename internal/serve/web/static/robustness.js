@@ -6,7 +6,7 @@ import { createNote } from "./dom.js";
 import { formatCount, formatInterval, formatNumber } from "./format.js";
 import { bin } from "./lib/libraries.min.js";
 import { Panel } from "./loading.js";
-import { getBroadcastTime, metrics } from "./metrics.js";
+import { describeSources, getBroadcastTime, metrics } from "./metrics.js";
 import { createPeerLink } from "./route.js";
 import { createCountColumn, createLinkTable, createNumberColumn, createPeerTable, createTable, createTextColumn } from "./table.js";
 import { getDefinition } from "./terms.js";
@@ -48,7 +48,7 @@ function createBroadcastCard(manifest, report) {
   return createFindingCard(manifest, "Broadcast time", createNote(getDefinition("broadcast")), createTable(report.map.broadcast, [
     createTextColumn("Reached", ({ reached_percent }) => `${reached_percent}%`),
     ...createComparisonColumns(report, ({ reached_percent }, graph) => formatInterval(getBroadcastTime(graph, reached_percent))),
-  ]));
+  ]), createNote(describeSources(report.options.source_count)));
 }
 
 function createCentralityCard(manifest, { map, random }) {

@@ -3,7 +3,8 @@ import { getElement } from "./dom.js";
 
 /** The number of links that a browser without a GPU draws in about one frame. */
 export const linksPerFrame = 3000;
-const colors = { labelBackground: "#0d1526d9", link: "#7f9bd4", incidentLink: "#b8c8e6", selected: "#ffffff" };
+/** Links are white, and style.css dims their canvas: at a low alpha, 8-bit rounding would shift any other hue. */
+const colors = { labelBackground: "#0d1526d9", link: "#ffffff", incidentLink: "#d5e1f7", selected: "#ffffff" };
 
 /**
  * Draws a scene of the form {topology, points, links, selection, scale, width, height}, where points holds
@@ -14,7 +15,7 @@ export function* drawScene(scene) {
   drawPeerLayer(resetCanvas("peer-layer", scene), scene);
   const context = resetCanvas("link-layer", scene);
   context.strokeStyle = colors.link;
-  context.globalAlpha = Math.min(0.7, Math.max(0.012, (400 * Math.sqrt(scene.scale)) / links.length));
+  context.globalAlpha = Math.min(1, Math.max(0.012, (500 * Math.sqrt(scene.scale)) / links.length));
   // A software rasterizer fills a line that is wider than one device pixel as a polygon, which is far slower.
   context.lineWidth = 1 / devicePixelRatio;
   const stepCount = Math.ceil(links.length / linksPerFrame);

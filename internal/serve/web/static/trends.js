@@ -7,7 +7,7 @@ import { createCard, createElement, createFigures, createNote, setOptions } from
 import { formatNumber, formatPercent, formatTime } from "./format.js";
 import { createNoEarlierSnapshotNote, selectEarlierSnapshot } from "./header.js";
 import { Panel } from "./loading.js";
-import { metrics } from "./metrics.js";
+import { describeSources, metrics } from "./metrics.js";
 import { createRouteLink, createSnapshotLink } from "./route.js";
 import { createCountColumn, createNumberColumn, createTable, createTextColumn } from "./table.js";
 import { getDefinition } from "./terms.js";
@@ -38,13 +38,14 @@ export function showTrends(selection) {
   });
 }
 
-/** Returns two lines of text, as describeBasis does for one snapshot. */
+/** Returns three lines of text, as describeBasis does for one snapshot. */
 function describeRange(points) {
   const [first, last] = [points[0], points.at(-1)];
   const maxHiddenCount = Math.max(...points.map((point) => point.estimated_hidden_relays));
   return [
     `Snapshots ${first.snapshot} to ${last.snapshot} · ${first.instant.slice(0, 10)} to ${last.instant.slice(0, 10)}`,
-    [...new Set(points.flatMap(listLabels)), `up to ${formatHiddenPeers(maxHiddenCount)}`].join(" · "),
+    [...new Set(points.flatMap(listLabels))].join(" · "),
+    `up to ${formatHiddenPeers(maxHiddenCount)}`,
   ];
 }
 
@@ -80,7 +81,7 @@ function createLifetimeCard({ points, churn_per_hour, mean_lifetime_hours, lifet
     createElement("p.basis", describeRange(points).join(" · ")));
 }
 
-function createPointCard({ points }, metric) {
+function createPointCard({ points, source_count }, metric) {
   return createCard("Snapshots", createTable(points.toReversed(), [
     createTextColumn("Snapshot", ({ snapshot }) => createSnapshotLink(snapshot)),
     createTextColumn("Instant", ({ instant }) => formatTime(instant)),
@@ -89,7 +90,7 @@ function createPointCard({ points }, metric) {
     createCountColumn("Peers", "peer_count"),
     createCountColumn("Links", "link_count"),
     createNumberColumn(metric.label, (point) => metric.formatValue(metric.readTrendPoint(point))),
-  ], { pageSize: 10 }));
+  ], { pageSize: 10 }), metric.name === "broadcast" ? createNote(describeSources(source_count)) : "");
 }
 
 function createStepCard({ steps }) {

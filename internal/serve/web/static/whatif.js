@@ -4,7 +4,7 @@ import { createFindingCard } from "./basis.js";
 import { createElement, createNote, setOptions } from "./dom.js";
 import { formatCount, formatInterval, formatNumber } from "./format.js";
 import { Panel } from "./loading.js";
-import { getBroadcastTime } from "./metrics.js";
+import { describeSources, getBroadcastTime } from "./metrics.js";
 import { createRouteLink } from "./route.js";
 import { createCountColumn, createNumberColumn, createPeerTable, createTable, createTextColumn } from "./table.js";
 import { loadTopology } from "./topology.js";
@@ -18,7 +18,7 @@ export function showWhatIf({ manifest, parameters: { peers = "", attributes = ""
   if (terms.length === 0) {
     removalPanel.show();
   } else {
-    removalPanel.load([manifest, terms], async (signal) => [createRemovalCards(manifest, await fetchFinding("what-if", terms, signal))]);
+    removalPanel.load([manifest, terms], async (signal) => [createRemovalCards(manifest, terms, await fetchFinding("what-if", terms, signal))]);
   }
   rankingPanel.load([manifest, by], async (signal) => {
     const topology = await loadTopology(manifest.number, signal);
@@ -32,7 +32,7 @@ function parseTerms(name, text) {
   return text.split("\n").map((line) => [name, line.trim()]).filter(([, value]) => value);
 }
 
-function createRemovalCards(manifest, { before, after, removed_peer_count, disconnected_peers }) {
+function createRemovalCards(manifest, terms, { before, after, source_count, removed_peer_count, disconnected_peers }) {
   const rows = [
     ["Components", ({ components }) => formatNumber(components.count)],
     ["Largest component", ({ components }) => formatNumber(components.largest_size)],
@@ -41,16 +41,16 @@ function createRemovalCards(manifest, { before, after, removed_peer_count, disco
       [`Broadcast to ${reached_percent}%`, (state) => formatInterval(getBroadcastTime(state, reached_percent))]),
   ];
   return createElement("div.columns",
-    createFindingCard(manifest, `Removal of ${formatCount(removed_peer_count, "peer")}`, createTable(rows, [
+    createFindingCard(manifest, `Removal of ${formatCount(removed_peer_count, "peer")}`, createNote(terms.map(([, value]) => value).join(", ")), createTable(rows, [
       createTextColumn("Metric", ([label]) => label),
       createNumberColumn("Before", ([, formatCell]) => formatCell(before)),
       createNumberColumn("After", ([, formatCell]) => formatCell(after)),
-    ]), createNote("A broadcast can become faster, because it has fewer peers to reach.")),
+    ]), createNote(`A broadcast can become faster, because it has fewer peers to reach. ${describeSources(source_count)}`)),
     createFindingCard(manifest, `${formatCount(disconnected_peers.length, "peer")} disconnected among measured peers`,
       createPeerTable(manifest.number, disconnected_peers)));
 }
 
-function createRankingCard(manifest, { attribute, before, values, unlabelled_peer_count }) {
+function createRankingCard(manifest, { attribute, before, values, source_count, unlabelled_peer_count }) {
   const createRemovalLink = ({ value }) => Object.assign(
     createRouteLink(value, "what-if", { snapshot: manifest.number, by: attribute, attributes: `${attribute}=${value}` }), { onclick: () => scrollTo(0, 0) });
   return createFindingCard(manifest, `Removal of each ${attribute}`,
@@ -62,5 +62,6 @@ function createRankingCard(manifest, { attribute, before, values, unlabelled_pee
       createCountColumn("Disconnected", "disconnected_peer_count"),
       createCountColumn("Largest component", "largest_size"),
       createNumberColumn("Broadcast to 90%", (damage) => formatInterval(getBroadcastTime(damage))),
-    ], { pageSize: 10 }));
+    ], { pageSize: 10 }),
+    createNote(describeSources(source_count)));
 }
