@@ -16,7 +16,7 @@ export function* drawScene(scene) {
   const context = resetCanvas("link-layer", scene);
   context.strokeStyle = colors.link;
   context.globalAlpha = Math.min(1, Math.max(0.012, (500 * Math.sqrt(scene.scale)) / links.length));
-  // A software rasterizer fills a line that is wider than one device pixel as a polygon, which is far slower.
+  // Without a GPU, a line wider than one device pixel takes several times as long.
   context.lineWidth = 1 / devicePixelRatio;
   const stepCount = Math.ceil(links.length / linksPerFrame);
   for (let step = 0; step < stepCount; step++) {
@@ -27,8 +27,7 @@ export function* drawScene(scene) {
 
 function resetCanvas(id, { width, height }) {
   const canvas = Object.assign(getElement(id), { width: width * devicePixelRatio, height: height * devicePixelRatio });
-  // willReadFrequently selects the software rasterizer. An emulated GPU is far slower than it.
-  const context = canvas.getContext("2d", { willReadFrequently: true });
+  const context = canvas.getContext("2d");
   context.scale(devicePixelRatio, devicePixelRatio);
   return context;
 }
