@@ -29,7 +29,7 @@ func TestFindingsStateTheirUncertainty(t *testing.T) {
 	c := startCoordinator(t, newAnnotatedSnapshot())
 	p := openPage(t, c.URL+"/#robustness")
 	p.waitForText("snapshot-header", "simulated degraded testnet at 2027-01-15 08:02:00 UTC", "gossipmap v9.9", "degraded: delay bounds are wide")
-	p.waitForText("analysis", "90% 17.5 ms (14.0 – 22.8)", "256 sampled sources", "Exact betweenness",
+	p.waitForText("analysis", "90% 17.5 ms (14.0 to 22.8)", "256 sampled sources", "Exact betweenness",
 		"1 bridge among measured peers", "hub leaf Evidence", "1 articulation point among measured peers", "Peer hub Snapshot 1")
 	p.waitForBasis("analysis", labels, hiddenPeers)
 
@@ -66,7 +66,7 @@ func TestWhatIf(t *testing.T) {
 	p.selectOption("ranked-attribute", "provider")
 	p.waitForText("ranking", "acme 1 1 2", "Peers without this attribute: 3", "64 sampled sources")
 	p.clickControl("ranking", "acme")
-	p.waitForText("removal", "Components 1 2", "90% 17.5 ms (14.0 – 22.8) 10.0 ms (8.0 – 13.0)", "1 peer disconnected among measured peers Peer leaf")
+	p.waitForText("removal", "Components 1 2", "90% 17.5 ms (14.0 to 22.8) 10.0 ms (8.0 to 13.0)", "1 peer disconnected among measured peers Peer leaf")
 	p.waitForBasis("what-if-view", "degraded", "7 hidden peers estimated")
 
 	p.typeText("removed-peers", " left \r\r")
@@ -89,7 +89,7 @@ func TestComparisonAndTrends(t *testing.T) {
 	p.waitForText("comparison", "There is no snapshot before snapshot 1")
 
 	p.setFragment("#trends")
-	p.waitForText("trend", "Snapshots 1 to 4", "up to 7 hidden peers", "17.5 ms (14.0 – 22.8)", "1 → 2 2 1 1 0 0 0 1 6.76%", "6.0 h 1 1 50.0%")
+	p.waitForText("trend", "Snapshots 1 to 4", "up to 7 hidden peers", "17.5 ms (14.0 to 22.8)", "1 → 2 2 1 1 0 0 0 1 6.76%", "6.0 h 1 1 50.0%")
 	p.selectOption("trend-metric", "bridge_count")
 	p.waitForText("trend", "Bridges among measured peers")
 	assert.Equal(t, []string{"Snapshot 1: 1", "Snapshot 2: 3", "Snapshot 3: 0", "Snapshot 4: 1"},

@@ -26,7 +26,7 @@ func TestInspectorDescribesPeersAndPairs(t *testing.T) {
 	p.waitForText("inspector", "hub measured", "Aliases duplicate", "at least 9 messages", "10% higher", "at most 30.0 s", "provider acme")
 	p.clickControl("inspector", "Evidence")
 	evidence := published.Links[0].Evidence
-	p.waitForText("inspector", "8.0 – 13.0", "strict The marker reached no other peer", string(evidence[0].ObservationID), string(evidence[1].ObservationID))
+	p.waitForText("inspector", "8.0 to 13.0", "strict The marker reached no other peer", string(evidence[0].ObservationID), string(evidence[1].ObservationID))
 
 	for _, pair := range []struct{ peer, other, expected string }{
 		{"leaf", "left", "undecided The sweep proved neither"},

@@ -11,7 +11,7 @@ export function formatMilliseconds(value) {
 }
 
 export function formatBounds(delay) {
-  return `${formatNumber(delay.lower, 1)}\u00a0–\u00a0${formatNumber(delay.upper, 1)}`;
+  return `${formatNumber(delay.lower, 1)}\u00a0to\u00a0${formatNumber(delay.upper, 1)}`;
 }
 
 /** Formats an {estimate, lower, upper} in milliseconds. */
