@@ -55,6 +55,8 @@ type Engine struct {
 	corePeerCount int
 	// hasProbed is true after the first result with a layer. Calibration precedes that.
 	hasProbed bool
+	// firstExclusiveAt is the release time of the first exclusive result, or zero.
+	firstExclusiveAt time.Time
 	// budget is that of the latest calibration that states one, or of the settings.
 	budget int
 	// exclusiveIn is the latest Constraints.ExclusiveIn.
@@ -144,6 +146,9 @@ func (e *Engine) Apply(event measurement.Event) {
 		e.inFlight = slices.DeleteFunc(e.inFlight, func(planned plannedBatch) bool { return planned.id <= event.Result.Batch.ID })
 		e.receipts.AddResult(event.Result)
 		e.hasProbed = e.hasProbed || len(event.Result.Batch.Layers) > 0
+		if event.Result.Batch.Members != nil && e.firstExclusiveAt.IsZero() {
+			e.firstExclusiveAt = event.Result.Batch.ReleasedAt
+		}
 		e.stars.recordResult(event.Result.Batch)
 	}
 }

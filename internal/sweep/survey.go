@@ -30,6 +30,7 @@ type linkSurvey struct {
 	*Engine
 	linkWork
 	awaited, missing, usable pairs.Set
+	carriers                 []measurement.PeerIndex
 	proofs                   []infer.Proof
 }
 
@@ -100,7 +101,11 @@ func (s *linkSurvey) surveyFirstProof(link *infer.History, status infer.ProofSta
 	}
 	s.countUnfinished(probe)
 	if status = s.predictStatus(link); status < requiredStatus {
-		s.requests = append(s.requests, request{Proof: plan.Proof{Probe: probe, Weight: float32(firstProofWeight)}, probeCount: 1, needsExclusiveBatch: status != infer.Unproved})
+		proof := plan.Proof{Probe: probe, Weight: float32(firstProofWeight)}
+		if s.isProbeFutile(link) {
+			proof.Weight = float32(futileProofWeight)
+		}
+		s.requests = append(s.requests, request{Proof: proof, probeCount: 1, needsExclusiveBatch: status != infer.Unproved})
 	} else if s.isAwaited(probe) {
 		s.expectedCount++
 	}

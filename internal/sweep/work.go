@@ -135,10 +135,11 @@ func (p *pendingLinks) addChanged(state *infer.State, isAll bool) {
 func (e *Engine) surveyWork(isNewObjective bool) *work {
 	state, table := &e.state, e.state.GetTable()
 	survey := linkSurvey{
-		Engine:  e,
-		missing: state.SelectPeers(func(peer measurement.PeerIndex) bool { return state.GetCondition(peer) == infer.Missing }),
-		awaited: state.SelectPeers(func(peer measurement.PeerIndex) bool { return int(peer) < e.corePeerCount && state.IsMeasurable(peer) }),
-		usable:  e.selectUsableMembers(),
+		Engine:   e,
+		missing:  state.SelectPeers(func(peer measurement.PeerIndex) bool { return state.GetCondition(peer) == infer.Missing }),
+		awaited:  state.SelectPeers(func(peer measurement.PeerIndex) bool { return int(peer) < e.corePeerCount && state.IsMeasurable(peer) }),
+		carriers: e.listCarriers(),
+		usable:   e.selectUsableMembers(),
 	}
 	e.pending.addChanged(state, isNewObjective || e.record.Settings.Receipts) // receipts change no history
 	parts := slices.Repeat([]linkSurvey{survey}, (len(e.pending)+peersPerSurvey-1)/peersPerSurvey)
