@@ -59,3 +59,4 @@ undecided for that reason. Three guards that were added or changed later survive
 | A link whose delay changed is withheld | `TestSlowClosedAndChangedLinksAreUndecided` |
 | Too many expected false links refuse the map | `TestHiddenRelaysThatKeepChannelsAreMostlyRefused` |
 | A retracted recheck ends the status of its link | `TestUnrequestedRecheckIsRetractedToo` |
+| An unaccounted peer's new link proves no absent pair | `TestNewLinkOfUnaccountedPeerProvesNoAbsentPair` |

@@ -21,6 +21,10 @@ Wrong guess: a proof was first called pending if any possible carrier had an und
 departed peer, forever. Small sweeps then waited for the 90 s stall timeout and lost up to 5% of their links. Now only an
 undecided pair of two usable peers keeps a proof pending.
 
+Wrong guess: a stale absence was taken to be harmless, because a peer is unaccounted for only briefly. A delisted member stays so for both
+proofs. In `crawled-directory`, seed 97002, one gained a link after that pair's absence, and its two neighbors were published as linked: 1 false
+link in 16 maps, and `verify` passed. That pair had been shown absent itself, so such pairs now have no proof beside an unaccounted peer.
+
 ## A star cannot be the second proof
 
 The starting design allows the star on either side of the instant. A seeded test published a false link: 1-53 had a strict

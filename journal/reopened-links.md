@@ -33,5 +33,6 @@ change below twice that threshold is withheld only if over 0.002 reopened links 
 | The same, with classes of degrees | 5.3 against 11, and 7.7 against 17 on 40 small-world maps. |
 | The same, on the links as first seen, times 2 | Kept: 47.7 against 40, 18.6 against 17 and 25.4 against 26 on the maps above. With hubs, 653 against 602. |
 
-The published figure is 1.5 times the last row. `triangles` has an estimate of about 0.01 to 0.02, so under the default limit of 0.05 it is
-published, and about one map in a hundred can still have a false link. Seed 88106 had one at the third state above.
+The published figure is 1.5 times the last row. It was 30.7 against 20 false links on 280 further maps, of 360 that were started before the run
+was stopped. `triangles` published all of 64 maps under defaults, with no false link and estimates of at most 0.019, 0.008 on average. So up to
+one map in a hundred can still have one, as seed 88106 did at the third state above.

@@ -60,6 +60,21 @@ func (s *State) hasCarrierPath(tested *trial, rule absenceRule) bool {
 	return false
 }
 
+// hasAdjacentCarrier reports whether an unaccounted peer can be adjacent to the source or a
+// holder. One new link of that peer then explains the pass of an absent pair as well as
+// a new link of the pair itself does.
+func (s *State) hasAdjacentCarrier(tested *trial) bool {
+	hasCarrier := func(peer measurement.PeerIndex) bool {
+		for carrier := range s.listPossibleNeighbors(peer, tested.layer.unaccounted, absenceRule{}) {
+			if !s.wasAbsent(peer, carrier, tested.layer.batch) {
+				return true
+			}
+		}
+		return false
+	}
+	return tested.layer.unaccountedCount > 0 && (hasCarrier(tested.marker.source) || slices.ContainsFunc(tested.marker.holders, hasCarrier))
+}
+
 // listPossibleNeighbors iterates over members of within, among them all that are not absent with peer by rule.
 func (s *State) listPossibleNeighbors(peer measurement.PeerIndex, within pairs.Set, rule absenceRule) iter.Seq[measurement.PeerIndex] {
 	return func(yield func(measurement.PeerIndex) bool) {

@@ -113,7 +113,7 @@ func (s *State) AppendProofs(proofs []Proof, history *History) []Proof {
 // as absent. The result predicts proofs for planning and is not evidence.
 func (s *State) AppendExpectedProofs(proofs []Proof, history *History, usable pairs.Set) []Proof {
 	for index := range history.current.trials {
-		if tested := &history.current.trials[index]; s.isProof(tested, usable) {
+		if tested := &history.current.trials[index]; s.isProof(tested, usable) && (!history.IsReopened() || !s.hasAdjacentCarrier(tested)) {
 			proofs = append(proofs, Proof{Probe: measurement.Probe{Source: history.A + history.B - tested.sink, Sink: tested.sink}, trial: tested})
 		}
 	}

@@ -104,6 +104,18 @@ func TestUnaccountedPeerBetweenTwoHoldersVoidsStar(t *testing.T) {
 	assert.Equal(t, infer.ProvedOnce, f.getStatus(0, 1))
 }
 
+func TestNewLinkOfUnaccountedPeerProvesNoAbsentPair(t *testing.T) {
+	for _, neighbor := range (peers{0, 1}) {
+		f := newFixture(t, 3)
+		f.passProbe(neighbor, 2)
+		f.showAbsent(1-neighbor, neighbor, 2)
+		f.passProbe(0, 1, dropAnswers(2))
+		assert.Equal(t, infer.Unproved, f.getStatus(0, 1))
+		f.passProbe(0, 1)
+		assert.Equal(t, infer.ProvedOnce, f.getStatus(0, 1))
+	}
+}
+
 func TestUnstagedHolderVoidsStar(t *testing.T) {
 	f := newFixture(t, 3)
 	f.showAbsent(1, 2)
