@@ -9,7 +9,7 @@ import (
 // pair of connections are averaged. Two or more reveal clock drift.
 const echoPeriodCount = 2
 
-// echoGap is the disagreement between two exact readings of a peer's relay of the release.
+// echoGap is the disagreement between two exact readings of one echo.
 type echoGap struct {
 	batch    int32
 	readings echo
@@ -21,15 +21,16 @@ func (g echoGap) getConnections() [2]int32 {
 	return [2]int32{g.readings[0].getConnection(), g.readings[1].getConnection()}
 }
 
-// iterateGaps yields the gaps of peer in release order.
+// iterateGaps yields at most one gap of peer for each batch, in release order.
 func (f *offsetFit) iterateGaps(peer int32) iter.Seq[echoGap] {
 	return func(yield func(echoGap) bool) {
 		for index, batch := range f.batches {
-			if peer >= batch.peerCount || !batch.echoes[peer][1].isExact() {
+			echoIndex, isFound := batch.findPairedEcho(peer)
+			if !isFound {
 				continue
 			}
-			residual := f.computeRelayTime(int32(index), peer, 1) - f.computeRelayTime(int32(index), peer, 0)
-			if !yield(echoGap{int32(index), batch.echoes[peer], residual}) {
+			residual := f.computeRelayTime(int32(index), echoIndex, 1) - f.computeRelayTime(int32(index), echoIndex, 0)
+			if !yield(echoGap{int32(index), batch.echoes[echoIndex], residual}) {
 				return
 			}
 		}

@@ -70,6 +70,21 @@ func (b *batchReadings) getPeer(echoIndex int32) int32 {
 	return int32(b.hitKeys[echoIndex-b.peerCount] >> 36)
 }
 
+// findPairedEcho returns an echo of peer with two exact readings. An origin echoes the
+// release to only one prober, so a hit takes the place of that echo.
+func (b *batchReadings) findPairedEcho(peer int32) (echoIndex int32, isFound bool) {
+	if peer < b.peerCount && b.echoes[peer][1].isExact() {
+		return peer, true
+	}
+	hitIndex, _ := slices.BinarySearch(b.hitKeys, newHitKey(measurement.PeerIndex(peer), 0, 0))
+	for echoIndex = b.peerCount + int32(hitIndex); int(echoIndex) < len(b.echoes) && b.getPeer(echoIndex) == peer; echoIndex++ {
+		if b.echoes[echoIndex][1].isExact() {
+			return echoIndex, true
+		}
+	}
+	return 0, false
+}
+
 // batchBuilder converts the observations of one batch.
 type batchBuilder struct {
 	registry *registry

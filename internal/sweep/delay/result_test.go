@@ -83,3 +83,16 @@ func TestSolverReportsFailures(t *testing.T) {
 	_, err = system.solveTargets()
 	require.ErrorIs(t, err, errNoConvergence)
 }
+
+// A peer does not echo the release to the prober that injected it.
+func TestAPeerThatIsAlwaysAnOriginHasUnbiasedLinks(t *testing.T) {
+	model := newSweepModel()
+	model.jitter, model.hostLag, model.proberLag, model.proofCount = 0, 0, 0, 4
+	sweep := generateSweep(model, 1)
+	for _, result := range sweep.results {
+		for index := range result.Observations[0].Peers {
+			result.Observations[0].Peers[index].EchoAt = 0
+		}
+	}
+	assert.GreaterOrEqual(t, sweep.measureAccuracy(sweep.estimateDelays(t)).coverage, 0.95)
+}
