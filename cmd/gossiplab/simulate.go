@@ -148,16 +148,8 @@ func (f *simulateFlags) runSeeds(command *cobra.Command, config *scenario.Scenar
 func (f *simulateFlags) runSeed(ctx context.Context, config *scenario.Scenario,
 	printBatch func(*measurement.Result, *simulator.Sweep),
 ) (*simulator.Result, []string, error) {
-	logs, sweepIndex := make([]eventLog, config.Mapper.Sweeps), -1
-	var current *simulator.Sweep
 	options := f.options
 	options.HandleEvent = func(event measurement.Event, sweep *simulator.Sweep) {
-		if sweep != current {
-			current, sweepIndex = sweep, sweepIndex+1
-		}
-		if f.verifyMaps {
-			logs[sweepIndex] = append(logs[sweepIndex], event)
-		}
 		if f.printProgress && event.Result != nil {
 			printBatch(event.Result, sweep)
 		}
@@ -170,11 +162,11 @@ func (f *simulateFlags) runSeed(ctx context.Context, config *scenario.Scenario,
 	if len(broken) == 0 {
 		broken = score.ListOperatorBudgetViolations(result.Network, cluster.Launch{CoordinatorFlags: options.MapperFlags}.ParseBudget())
 	}
-	for index, sweep := range result.Sweeps {
+	for _, sweep := range result.Sweeps {
 		if !f.verifyMaps || sweep.Snapshot == nil {
 			continue
 		}
-		if err := verify.CheckSnapshot(sweep.Snapshot, logs[index].yieldEvents); err != nil {
+		if err := verify.CheckSnapshot(sweep.Snapshot, eventLog(sweep.Events).yieldEvents); err != nil {
 			broken = append(broken, fmt.Sprintf("verify snapshot %d: %v", sweep.SnapshotNumber, err))
 		}
 	}

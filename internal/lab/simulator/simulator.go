@@ -76,6 +76,7 @@ type Sweep struct {
 	LayerCount          int                  `json:"layer_count"`
 	PeakProbesInFlight  int                  `json:"peak_probes_in_flight"`
 	Progress            measurement.Progress `json:"progress"`
+	Events              []measurement.Event  `json:"-"`
 	// Snapshot and Score are nil unless the sweep was published.
 	Snapshot *snapshot.Snapshot `json:"-"`
 	Score    *score.Report      `json:"score,omitempty"`

@@ -46,6 +46,9 @@ func (s *simulation) runSweep(ctx context.Context) (*Sweep, error) {
 			s.cluster.GetLeader().CancelSweep(id, s.network.GetWallTime(), func(bool) {})
 		}
 	}
+	for event := range s.cluster.Store.ReadEvents(ctx, id) {
+		state.Events = append(state.Events, event)
+	}
 	switch state.applyRecord(record, record.EndedAt); record.Outcome {
 	case measurement.OutcomePublished:
 		state.Snapshot, err = s.cluster.Store.LoadSnapshot(ctx, record.Snapshot)

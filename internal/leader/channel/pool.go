@@ -151,8 +151,14 @@ func (p *Pool) RecordLapses(id uint64, lapsed *bitset.BitSet, now time.Time) {
 // RecordResult notes the peers that held a batch of the channel and did not relay it.
 func (p *Pool) RecordResult(id uint64, result *measurement.Result, now time.Time) {
 	var echoless, echoed bitset.BitSet
+	// listenerCounts holds, by peer, the probers that have heard other peers relay the batch.
+	listenerCounts := make([]uint8, result.Batch.PeerCount)
 	for _, observation := range result.Observations {
+		isListener := slices.ContainsFunc(observation.Peers, func(record measurement.PeerRecord) bool { return record.EchoAt != 0 })
 		for _, record := range observation.Peers {
+if isListener {
+listenerCounts[record.Peer]++
+}
 			if record.EchoAt != 0 {
 				echoed.Set(uint(record.Peer))
 			} else if record.Held != 0 {
@@ -161,10 +167,11 @@ func (p *Pool) RecordResult(id uint64, result *measurement.Result, now time.Time
 		}
 	}
 	p.echolessCounts = append(p.echolessCounts, make([]int8, max(0, result.Batch.PeerCount-len(p.echolessCounts)))...)
+	isInformative := result.Batch.Members == nil && echoless.DifferenceCardinality(&echoed) < echoed.Count()
 	for peer, count := range p.echolessCounts {
 		if echoed.Test(uint(peer)) {
 			p.echolessCounts[peer] = -1
-		} else if echoless.Test(uint(peer)) && count >= 0 && result.Batch.Members == nil {
+		} else if echoless.Test(uint(peer)) && count >= 0 && listenerCounts[peer] > 1 && isInformative {
 			p.echolessCounts[peer] = min(count+1, silentResultCount)
 		}
 	}
