@@ -66,6 +66,7 @@ func (e *Engine) updateWork() {
 	e.work = e.surveyWork(isNewObjective)
 	e.trend.recordWork(e.work, e.state.GetBatchCount())
 	e.stall.addSample(e.sampleWork())
+	e.work.isBlocked = e.countBatchesWithoutProgress() >= blockedBatchCount || e.phase == phaseRefresh
 }
 
 // chooseNextPhase is the transition function. A new objective restarts it.

@@ -15,6 +15,8 @@ const (
 	refreshLeadTime = 3500 * time.Millisecond
 	// maxReopenedLinkCount is the expected number of false links above which a refresh is required.
 	maxReopenedLinkCount = 0.005
+	// With hubs a refresh costs more, because its order also slows the stars.
+	maxReopenedLinkCountWithHubs = 0.015
 	// Churn samples start at churnSampleStart undecided pairs for each link. A batch has at
 	// most maxChurnSampleCount, with the plan.Proof.Weight churnSampleWeight.
 	churnSampleStart    = 4
@@ -60,7 +62,11 @@ func (e *Engine) continueRefresh() bool {
 	r, now, wait := &e.refresh, e.state.GetTime(), e.getChannelWait()
 	passTime := time.Duration(e.getMeanDegree() * float64(refreshTimePerDegree))
 	if r.startedAt.IsZero() {
-		r.startedAt, r.isRequired = now, e.forecastReopenedLinks(passTime) > min(maxReopenedLinkCount, e.record.Settings.MaxFalseLinks/2)
+		limit := maxReopenedLinkCount
+		if e.hasHubs() {
+			limit = maxReopenedLinkCountWithHubs
+		}
+		r.startedAt, r.isRequired = now, e.forecastReopenedLinks(passTime) > min(limit, e.record.Settings.MaxFalseLinks/2)
 		if wait > 2*passTime+refreshLeadTime {
 			r.links = slices.DeleteFunc(slices.Collect(e.state.Histories()), e.hasPreciseDelay)
 		}
@@ -129,7 +135,7 @@ func weighAge(age time.Duration) float32 {
 // listChurnSamples returns requests for a few random links of low degree, once discovery
 // leaves sink roles free. A sweep sees links close only by probing them again.
 func (e *Engine) listChurnSamples() (samples []request) {
-	if e.state.IsRelayDetected() || e.work.undecidedPairCount > churnSampleStart*int64(e.work.linkCount) {
+	if e.work.undecidedPairCount > churnSampleStart*int64(e.work.linkCount) {
 		return nil
 	}
 	table, maxDegree := e.state.GetTable(), int(2*e.getMeanDegree())
@@ -140,7 +146,7 @@ func (e *Engine) listChurnSamples() (samples []request) {
 		}
 		link := e.state.GetHistory(peer, neighbors[e.random.IntN(len(neighbors))])
 		if link != nil && link.A == peer && link.IsOpen() && len(table.GetNeighbors(link.B)) <= maxDegree && e.state.GetTime().Sub(link.GetLatestTrialTime()) > usualProofAge {
-			sample := request{Proof: newReversedProof(link, false), probeCount: 1}
+			sample := request{Proof: newReversedProof(link, false), probeCount: 1, needsExclusiveBatch: e.state.IsRelayDetected()}
 			sample.Weight = churnSampleWeight
 			samples = append(samples, sample)
 		}

@@ -10,6 +10,8 @@ const (
 	// remaining work. The timeout exceeds the one after which a missing peer is unreachable.
 	stallTimeout    = 90 * time.Second
 	stallBatchCount = 20
+	// blockedBatchCount batches without progress double the work that a phase may leave over.
+	blockedBatchCount = 2
 	// minimumWindow is the time over which that minimum is taken. Work that is done and
 	// retracted again and again is then no progress, but work that was added once is.
 	minimumWindow = 60 * time.Second

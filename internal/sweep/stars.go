@@ -42,15 +42,19 @@ type starPolicy struct {
 }
 
 func (e *Engine) newStarPolicy() starPolicy {
+	if !e.hasInstant() || e.record.Settings.StrictProofs || e.record.Settings.Receipts || !e.hasHubs() {
+		return starPolicy{}
+	}
+	return starPolicy{loadLimit: int(max(strictLoadLimit, layersPerDegree*e.getMeanDegree()/2)), lastReleasedAt: e.state.GetTime()}
+}
+
+// hasHubs reports whether some peer has so many links that stars pay.
+func (e *Engine) hasHubs() bool {
 	table, maxDegree := e.state.GetTable(), 0
 	for peer := range measurement.PeerIndex(table.GetPeerCount()) {
 		maxDegree = max(maxDegree, len(table.GetNeighbors(peer)))
 	}
-	layerCount := layersPerDegree * e.getMeanDegree()
-	if !e.hasInstant() || e.record.Settings.StrictProofs || e.record.Settings.Receipts || float64(maxDegree) <= layerCount+starOverheadLayerCount {
-		return starPolicy{}
-	}
-	return starPolicy{loadLimit: int(max(strictLoadLimit, layerCount/2)), lastReleasedAt: e.state.GetTime()}
+	return float64(maxDegree) > layersPerDegree*e.getMeanDegree()+starOverheadLayerCount
 }
 
 // getMeanDegree returns the mean number of candidate links of the measurable peers.

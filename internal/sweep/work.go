@@ -43,6 +43,9 @@ type work struct {
 	unconfirmedPairCount int64
 	linkCount            int
 	isSmallNetwork       bool
+	// isBlocked is true after several batches without progress, as when a vanished peer voids proofs.
+	// It stays true during the refresh that follows.
+	isBlocked bool
 }
 
 // linkWork is the part of a work that concerns candidate links.
@@ -81,6 +84,9 @@ func (w *linkWork) addWork(other *linkWork) {
 func (w *work) canLeaveOver(pairCount float64) bool {
 	linkCount := float64(w.linkCount)
 	allowedCount := leftoverShare * linkCount
+	if w.isBlocked {
+		allowedCount *= 2
+	}
 	if remainingCount := maxLostShare*linkCount - float64(w.lateCount); remainingCount >= 0 {
 		allowedCount = min(allowedCount, max(remainingCount, allowedCount/4))
 	}
