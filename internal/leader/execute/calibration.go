@@ -13,11 +13,14 @@ import (
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/sweep/calibrate"
-	"gossipmap/internal/timing"
 )
 
 // testChannelFlag keeps the numbers of batch channels consecutive. A protocol may need an account for each.
 const testChannelFlag = 1 << 31
+
+// beaconTime separates a seed from the flood test. A cluster that starts later then either
+// is heard before that test, or runs its own a flood window after it.
+const beaconTime = gossip.FloodWindow + 400*time.Millisecond
 
 // calibrationHost runs the exchanges of a Calibrator under grants. It implements calibrate.Host.
 type calibrationHost struct {
@@ -48,7 +51,7 @@ func (h *calibrationHost) stepCalibrator(now time.Time) {
 	h.now, h.tokens, h.payloads = now, tokens, map[*gossip.Message]*control.Payload{}
 	h.group = h.issuer.NewGroup(0, func(result grant.Result) { h.calibrator.HandleAnswer(h.buildAnswer(result, tokens[result.Peer], now)) }, now)
 	h.hasSentBeacon = !h.needsSeed() && !slices.ContainsFunc(h.batches, func(b *batch) bool {
-		return b.isSeed() && b.state != batchFinished && (b.release == nil || now.Sub(b.release.StartAt) < timing.MinSpreadTime)
+		return b.isSeed() && (b.state <= batchStaging || b.release != nil && now.Sub(b.release.StartAt) < beaconTime)
 	})
 	event, refusal := h.calibrator.Step(h.anchor.Convert(now))
 	if h.refusal = cmp.Or(h.refusal, refusal); event != nil {
