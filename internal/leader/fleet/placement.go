@@ -211,6 +211,11 @@ func (p *Placement) applyConnections(prober *Prober, now time.Time) {
 	if usable == prober.appliedUsable && preference == prober.preference {
 		return
 	}
+	for peer := range usable.Difference(prober.appliedUsable).Difference(prober.shard).EachSet() { // its dial ended after it had moved away
+		if int(peer) < len(p.senders) {
+			prober.AddedPeers = append(prober.AddedPeers, measurement.PeerIndex(peer))
+		}
+	}
 	changed := usable.SymmetricDifference(prober.appliedUsable)
 	if preference != prober.preference {
 		changed.InPlaceUnion(usable)
