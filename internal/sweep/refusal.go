@@ -24,8 +24,7 @@ func (e *Engine) checkAssumptions() error {
 		return measurement.NewRefusal(RefusalMalformedEvent, "the sweep has a malformed event: %v", e.eventError)
 	}
 	if err := e.state.CheckExclusion(); err != nil {
-		return measurement.NewRefusal(RefusalExclusion,
-			"%v; if peers do not expire channels, set exclusive_channels to false, which waives the defense against hidden relays", err)
+		return measurement.NewRefusal(RefusalExclusion, "%v", err)
 	}
 	if err := e.state.CheckClosures(); err != nil {
 		return measurement.NewRefusal(calibrate.RefusalCircuitBreaker, "%v, so the sweep may be harming the network", err)

@@ -84,7 +84,7 @@ func (s *State) isIntermittentWithExclusivePass(history *History) bool {
 			changeCount++
 		}
 		hasPass = hasPass || slices.ContainsFunc(passes.trials, func(pass trial) bool {
-			return pass.layer.batch.isExclusive() && pass.isSoleHolder && s.isProof(&pass, nil)
+			return pass.layer.batch.isExclusive() && pass.isSoleHolder && s.isProof(&pass, nil) && !s.hasAdjacentCarrier(&pass)
 		})
 	}
 	for index := range history.failedRuns {

@@ -168,7 +168,8 @@ func (s *State) updateConditions(record *measurement.Batch, responses []response
 		// An entry that is not calibrated yet can be an alias of a member.
 		isDistinct := !s.settings.Calibrated || s.peers[peer].calibration != nil
 		if response.hasEchoed && isDistinct && s.exclusionError == nil && !record.Members.Contains(peer) {
-			s.exclusionError = fmt.Errorf("peer %q relayed batch %d on a channel that should have expired there", s.roster.Peers[peer].ID, record.ID)
+			s.exclusionError = fmt.Errorf("peer %q relayed batch %d on a channel that should have expired there; "+
+				"if peers do not expire channels, set exclusive_channels to false, which waives the defense against hidden relays", s.roster.Peers[peer].ID, record.ID)
 		}
 		if response.hasEchoed || response.held != 0 {
 			s.recordAnswer(peer, record.ReleasedAt)
