@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -16,7 +17,15 @@ import (
 const defaultAccountCount = 700
 
 func newGenesisCommand() *cobra.Command {
-	command := &cobra.Command{Use: "genesis", Short: "Print a genesis that funds the probers' accounts", Args: cobra.NoArgs}
+	return newPrintCommand("genesis", "Print a genesis that funds the probers' accounts", printGenesis)
+}
+
+func newAccountsCommand() *cobra.Command {
+	return newPrintCommand("accounts", "Print the addresses of the probers' accounts, to fund them on a running chain", printAddresses)
+}
+
+func newPrintCommand(name, summary string, printOutput func(output io.Writer, secret []byte, accountCount int) error) *cobra.Command {
+	command := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs}
 	var accountCount int
 	addAccountsFlag(command, &accountCount)
 	readSecret := addRequiredSecretFlag(command)
@@ -25,38 +34,31 @@ func newGenesisCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		generated, err := chain.Generate(secret, accountCount)
-		if err != nil {
-			return err
-		}
-		return json.NewEncoder(command.OutOrStdout()).Encode(generated.Genesis)
+		return printOutput(command.OutOrStdout(), secret, accountCount)
 	}
 	return command
 }
 
-func newAccountsCommand() *cobra.Command {
-	command := &cobra.Command{Use: "accounts", Short: "Print the addresses of the probers' accounts, to fund them on a running chain", Args: cobra.NoArgs}
-	var accountCount int
-	addAccountsFlag(command, &accountCount)
-	readSecret := addRequiredSecretFlag(command)
-	command.RunE = func(*cobra.Command, []string) error {
-		secret, err := readSecret()
-		if err != nil {
-			return err
-		}
-		keyring, err := chain.NewKeyring(secret)
-		if err != nil {
-			return err
-		}
-		addresses, err := keyring.ListAddresses(accountCount)
-		for _, address := range addresses {
-			if _, err := fmt.Fprintln(command.OutOrStdout(), address); err != nil {
-				return err
-			}
-		}
+func printGenesis(output io.Writer, secret []byte, accountCount int) error {
+	generated, err := chain.Generate(secret, accountCount)
+	if err != nil {
 		return err
 	}
-	return command
+	return json.NewEncoder(output).Encode(generated.Genesis)
+}
+
+func printAddresses(output io.Writer, secret []byte, accountCount int) error {
+	keyring, err := chain.NewKeyring(secret)
+	if err != nil {
+		return err
+	}
+	addresses, err := keyring.ListAddresses(accountCount)
+	for _, address := range addresses {
+		if _, err := fmt.Fprintln(output, address); err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 func addAccountsFlag(command *cobra.Command, accountCount *int) {
