@@ -23,9 +23,8 @@ const (
 	// rotationInterval separates the channels that are added because peers came or went.
 	rotationInterval = 30 * time.Second
 	// maxSequenceCount keeps the pool and two removed channels within gossip.MaxHeldMessages.
-	maxSequenceCount = gossip.MaxHeldMessages / (maxChannelCount + 2)
-	// silentResultCount exceeds the batches whose echoes a reconnection can lose.
-	silentResultCount = 4
+	maxSequenceCount  = gossip.MaxHeldMessages / (maxChannelCount + 2)
+	silentResultCount = 3
 	// saveInterval is the part of the wait for expiry that a leader change can lose.
 	saveInterval = 500 * time.Millisecond
 	// minUnknownWait is the least estimate of that wait while the expiry is not measured.
@@ -70,7 +69,17 @@ func (p *Pool) Start(records []Record, savedBefore time.Time) {
 	}
 }
 
-func (p *Pool) listReachable() *bitset.BitSet { return p.Placement.Available.Intersection(p.Tested) }
+// ListRelaying returns the peers that should be members. A silent one would add nothing, and
+// void every proof once it left.
+func (p *Pool) ListRelaying() *bitset.BitSet {
+	relaying := p.Placement.Available.Intersection(p.Tested)
+	for peer, count := range p.echolessCounts {
+		if count == silentResultCount {
+			relaying.Clear(uint(peer))
+		}
+	}
+	return relaying
+}
 
 // NeedsChannel reports whether the pool should get the channel of another open batch,
 // besides pendingCount that it will get.
@@ -85,7 +94,8 @@ func (p *Pool) NeedsChannel(pendingCount int, now time.Time) bool {
 		return freshCount < minChannelCount
 	}
 	newest := p.channels[len(p.channels)-1]
-	return now.Sub(newest.idleSince) > max(rotationInterval, p.Expiry.Longest/2) && newest.countMismatches(p.listReachable()) > 0 &&
+	isFree := p.GetWait(p.channels[0], now) > minUnknownWait // every batch is open anyway
+	return (isFree || now.Sub(newest.idleSince) > max(rotationInterval, p.Expiry.Longest/2)) && newest.countMismatches(p.ListRelaying()) > 0 &&
 		(len(p.channels) < maxChannelCount || p.GetWait(p.channels[1], now) <= 0)
 }
 
@@ -113,7 +123,7 @@ func (p *Pool) GetWait(c *Channel, now time.Time) time.Duration {
 // ChooseChannel returns the channel that suits a batch in leadTime best. Without one, it
 // returns the shortest wait.
 func (p *Pool) ChooseChannel(leadTime time.Duration, now time.Time) (best *Channel, wait time.Duration) {
-	wait, reachable := cmp.Or(p.Expiry.Longest, gossip.ChannelExpiry), p.listReachable()
+	wait, reachable := cmp.Or(p.Expiry.Longest, gossip.ChannelExpiry), p.ListRelaying()
 	for _, c := range p.channels {
 		if wait = min(wait, max(0, p.GetWait(c, now)-leadTime)); p.GetWait(c, now) > leadTime {
 			continue
@@ -156,9 +166,9 @@ func (p *Pool) RecordResult(id uint64, result *measurement.Result, now time.Time
 	for _, observation := range result.Observations {
 		isListener := slices.ContainsFunc(observation.Peers, func(record measurement.PeerRecord) bool { return record.EchoAt != 0 })
 		for _, record := range observation.Peers {
-if isListener {
-listenerCounts[record.Peer]++
-}
+			if isListener {
+				listenerCounts[record.Peer]++
+			}
 			if record.EchoAt != 0 {
 				echoed.Set(uint(record.Peer))
 			} else if record.Held != 0 {

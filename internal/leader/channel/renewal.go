@@ -77,7 +77,7 @@ func (p *Pool) startRenewal(interval time.Duration, now time.Time) {
 	p.renewalEnds = append(p.renewalEnds, make([]time.Time, len(p.Placement.Roster.Peers)-len(p.renewalEnds))...)
 	for index, c := range r.channels {
 		if c.Members == nil {
-			c.Members = p.listReachable()
+			c.Members = p.ListRelaying()
 		}
 		if c.RenewalCount == maxRenewalCount {
 			p.RemoveChannel(c.NextSlot.Channel, now)
@@ -166,7 +166,7 @@ func (p *Pool) applyRenewalResult(r *renewal, result grant.Result) {
 func (p *Pool) removeLackingMembers(now time.Time) {
 	for index, c := range p.renewal.channels {
 		if lacking := &p.renewal.lacking[index]; lacking.Len() > 0 {
-			if c.Members, *lacking = c.Members.Difference(lacking), (bitset.BitSet{}); 2*c.Members.Count() < p.listReachable().Count() {
+			if c.Members, *lacking = c.Members.Difference(lacking), (bitset.BitSet{}); 2*c.Members.Count() < p.ListRelaying().Count() {
 				p.RemoveChannel(c.NextSlot.Channel, now)
 			}
 			p.saveChannels(now)

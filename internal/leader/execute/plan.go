@@ -106,7 +106,7 @@ func (e *Executor) chooseChannel(request *PlanRequest, needsExclusive bool, lead
 	if request.channel == nil {
 		return
 	}
-	unusable := e.placement.Available.Intersection(&e.rules.tested).Difference(request.channel.ListUsable())
+	unusable := e.pool.ListRelaying().Difference(request.channel.ListUsable())
 	if e.needsChannel(now) || !needsExclusive && int(unusable.Count()) > e.placement.GetToleratedCount() {
 		request.channel = nil
 	}
