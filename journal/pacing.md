@@ -71,3 +71,10 @@ Killing ten probers delayed the next release by 3.9 s without the last rule, and
 With a region's probers cut off, batches of capacity − 1 layers took 2.7 s, because renewals and releases competed for the last
 credit over a slow path. Batches of 3 layers take 1.2 s. Leaving the few peers with the least capacity out of the plans blocked the end of
 the phase for 12 s, so the batch now shrinks to fit them.
+
+## Vanished members
+
+On `hidden-relays` with 1,000 peers and 15% peer churn an hour (simulated, four seeds), a member that vanishes voids proofs until
+a channel without it is exclusive. Leaving silent peers out of the members, and adding a channel at once while all batches are open anyway, took the
+sweeps from 163-249 s to 149-232 s. The previous release, which took such a member for gone and could publish a false link through
+it, needed 119-122 s. Letting used channels rest too, and testing that in every step instead of at each renewal, gave 170-232 s and was dropped.
