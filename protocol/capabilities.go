@@ -11,6 +11,4 @@ type Capabilities struct {
 	// RelayModel and MaxLinkDelay, unless zero, replace the defaults of their flags.
 	RelayModel   string
 	MaxLinkDelay time.Duration
-	// RedialInterval is the time for which a peer may refuse a prober after a connection attempt.
-	RedialInterval time.Duration
 }
