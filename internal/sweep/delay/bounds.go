@@ -15,7 +15,7 @@ const offsetMarginPerDeviation = 2.9
 
 const (
 	// deviationPerLagMargin converts the margin of two samples to the deviation of one.
-	deviationPerLagMargin = 0.5
+	deviationPerLagMargin = 0.42
 	// jitterErrorPerLagMargin raises the upper bound, by at most the jitter. Lag inflates
 	// the measured jitter, and subtracting that jitter then makes estimates too low.
 	jitterErrorPerLagMargin = 0.4
@@ -29,7 +29,7 @@ const scaleMarginPerLegBias = 0.04
 const minMargin = 0.05
 
 // widthPerPositiveThreshold makes the threshold of mapToPositive about one standard deviation.
-const widthPerPositiveThreshold = 5
+const widthPerPositiveThreshold = 4
 
 // A growing queue can lengthen a transit without limit, but a draining queue can
 // shorten it at most to 0. journal/delay-bounds.md has the calibration.

@@ -15,7 +15,7 @@ const (
 	mapFailureProbability = 0.002
 	// growthPerLogProbability is the relative growth of the margins that divides the miss
 	// probability by e, for the mean of two samples with exponential jitter.
-	growthPerLogProbability = 0.2
+	growthPerLogProbability = 0.26
 )
 
 // computeSizeFactor returns the factor, at least 1, for the margins of a map with linkCount

@@ -20,7 +20,7 @@ const (
 	// A sample that is more than maxDeficitPerDeviation below 0 raises its own deviation.
 	maxDeficitPerDeviation = 2
 	// tailProbability is the posterior probability beyond each bound.
-	tailProbability = 0.01
+	tailProbability = 0.0125
 	// A densityTable covers densityTableReach deviations on each side, in densityTableResolution steps each.
 	densityTableReach, densityTableResolution = 16, 64
 	densityTableCount                         = 8

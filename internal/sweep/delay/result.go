@@ -13,6 +13,8 @@ const (
 	// A half-width is wide above maxHalfWidthPerJitter times the jitter, or times minAccuracy, in ms, if that is more.
 	maxHalfWidthPerJitter = 3
 	minAccuracy           = 2
+	// minTrueJitterShare allows for the lag in the measured jitter.
+	minTrueJitterShare = 0.9
 	// minGradedLinkCount exempts small maps, whose margins are wider without any lag.
 	minGradedLinkCount = 1000
 )
@@ -60,7 +62,7 @@ func (e *Estimator) EstimateLinks(links [][]Transit, instant time.Time) (*Result
 		return nil, fmt.Errorf("fit the backlog: %w", err)
 	}
 	result, halfWidths := &Result{Links: make([]Link, len(links))}, make([]float64, len(links))
-	limit := maxHalfWidthPerJitter * max(minAccuracy, fit.jitter)
+	limit := maxHalfWidthPerJitter * max(minAccuracy, minTrueJitterShare*fit.jitter)
 	parallel.ProcessRanges(len(links), linksPerTask, func(start, end int) {
 		for index := start; index < end; index++ {
 			if link := &result.Links[index]; len(fit.links[index].samples) > 0 {
