@@ -89,6 +89,16 @@ proofs' distances from it. On 400 small-world peers with all links replaced each
 We assumed that the wait for an exclusive channel would leave time for a refresh, but discovery fills that minute. Nor
 did the sweep see the churn, because it probed no link twice. Samples in free sink roles now measure it, and a refresh that the instant waits
 for gave 58 to 62 s². Keeping every batch of that refresh full, oldest links first, gave 50 s².
+False links fell from 63 in 120 maps to 20 in 240. Continuing the refresh into the first exclusive batches gave 18 in 240, which is within chance.
+
+## Peers that leave
+
+The model has no churn, and predicted about 235 s for `long-tail`. The simulator took 247 to 373 s on eight seeds, with a mean of 307 s.
+A member of the exclusive channel that leaves with undecided pairs voids most proofs until the channel changes, and the
+planner repeated those proofs for up to 100 s, ahead of discovery. Giving them the lowest priority brought the mean to 291 s.
+
+Two further losses showed in one run. Fifteen void links, where ten could be left over, held the instant for 40 s. And with a
+relay detected there were no churn samples, so the closure rate was estimated 15 times too high and caused a refresh.
 
 ## Lower bounds
 
