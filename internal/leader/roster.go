@@ -89,7 +89,7 @@ func (r *sweepRun) saveRosterChange(change measurement.RosterChange, now time.Ti
 		return
 	}
 	change.At, r.directory.isBusy = r.readClusterTime(now), true
-	r.saveEvent(measurement.Event{Roster: &change}, func(now time.Time) {
+	r.saveEvent(measurement.Event{Roster: &change}, func(time.Time) {
 		r.roster.Apply(change)
 		r.peerCount, r.directory.isBusy = r.roster.CountListed(), false
 		r.executor.ApplyRosterChange(change)

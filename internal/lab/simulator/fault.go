@@ -32,9 +32,10 @@ func (c *Cluster) ApplyFault(fault scenario.Fault) {
 			c.failProber(index, fault)
 		}
 	}
-	if fault.Target == scenario.TargetLeader {
+	switch fault.Target {
+	case scenario.TargetLeader:
 		c.failLeader(electionTime)
-	} else if fault.Target == scenario.TargetAllCoordinators || fault.Target == scenario.TargetEverything {
+	case scenario.TargetAllCoordinators, scenario.TargetEverything:
 		c.failLeader(fault.Duration + electionTime)
 	}
 }

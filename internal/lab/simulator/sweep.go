@@ -46,7 +46,10 @@ func (s *simulation) runSweep(ctx context.Context) (*Sweep, error) {
 			s.cluster.GetLeader().CancelSweep(id, s.network.GetWallTime(), func(bool) {})
 		}
 	}
-	for event := range s.cluster.Store.ReadEvents(ctx, id) {
+	for event, err := range s.cluster.Store.ReadEvents(ctx, id) {
+		if err != nil {
+			return nil, err
+		}
 		state.Events = append(state.Events, event)
 	}
 	switch state.applyRecord(record, record.EndedAt); record.Outcome {
