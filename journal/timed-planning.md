@@ -90,6 +90,10 @@ We assumed that the wait for an exclusive channel would leave time for a refresh
 did the sweep see the churn, because it probed no link twice. Samples in free sink roles now measure it, and a refresh that the instant waits
 for gave 58 to 62 s². Keeping every batch of that refresh full, oldest links first, gave 50 s².
 False links fell from 63 in 120 maps to 20 in 240. Continuing the refresh into the first exclusive batches gave 18 in 240, which is within chance.
+So did 240 new seeds, as 7 and 11 in their halves, with 26 expected.
+
+The refresh does not save every network. With 20,000 peers, 800,000 links and hubs, at the default churn, a sweep took 923 simulated
+seconds and was refused with 0.098 expected false links (one seed). Its second proofs alone take over four minutes.
 
 ## Peers that leave
 
@@ -99,6 +103,8 @@ planner repeated those proofs for up to 100 s, ahead of discovery. Giving them t
 
 Two further losses showed in one run. Fifteen void links, where ten could be left over, held the instant for 40 s. And with a
 relay detected there were no churn samples, so the closure rate was estimated 15 times too high and caused a refresh.
+With both fixed, the eight seeds took 243 to 346 s, with a mean of 285 s: still above the target of 225 s. The larger leftover
+has a price: the lowest recall of stable links was 99.915%.
 
 ## Lower bounds
 
