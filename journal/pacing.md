@@ -60,6 +60,8 @@ asymmetric paths, and the causal bound costs the whole round trip. Two observati
 - Reserving every batch for the whole assumed delay looked cheap. It left a 9 s gap after three batches, and k = 4 for 30 s more.
 - The highest lateness ever seen was the first tail. One stalled connection would have slowed the rest of the sweep, so a single batch's value now expires.
 - On `long-tail` the slowest of 9,600 connections set every period. Making late peers origins did not help, because their echoes were late, not their relays.
+- The clock test first passed or failed for a whole epoch. A new connection's only round trip is its dial, which overstates its leg, so a
+  few milliseconds failed the test and added 0.6 s to every period. The measured error is now the margin.
 - Dialing a slow connection again would draw a new delay in the emulator. That was not built: it would tune the mapper to the emulator.
 
 ## Failures

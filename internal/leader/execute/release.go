@@ -20,22 +20,35 @@ import (
 //
 // It schedules releases, and times echoes, by estimates of the probers' clocks. On asymmetric
 // paths those have constant errors, which matter only if they let a release reach some peer
-// before its start by the clock of that peer's prober. A clock test rules that out for the
-// current paths: it makes every peer an origin, and passes if no echo precedes the start.
+// before its start by the clock of that peer's prober. A clock test measures that for the
+// current paths, by making every peer an origin.
 type releaser struct {
 	*pipeline
 	origins     pacing.Origins
 	nextGuardAt time.Time
-	// clockTest is the latest test, which started in the fleet.Fleet.PathEpoch clockTestEpoch.
-	clockTest          *batch
-	clockTestEpoch     int
-	hasClockTestPassed bool
+	clockTest   clockTest
 }
 
-// getClockMargin bounds the error of a comparison between the clocks of two probers.
+// A clock test that has found more than toleratedClockError is repeated, at most
+// maxClockRetryCount times: the first round trips of a connection overstate its leg.
+const (
+	toleratedClockError = 10 * time.Millisecond
+	maxClockRetryCount  = 3
+)
+
+// clockTest is the latest test in a fleet.Fleet.PathEpoch.
+type clockTest struct {
+	batch             measurement.BatchID
+	epoch, retryCount int
+	isComplete        bool
+	// earliness is the most by which an echo has preceded the start of its release, from the test on.
+	earliness time.Duration
+}
+
+// getClockMargin bounds the error of a comparison between an echo and a later start.
 func (r *releaser) getClockMargin() time.Duration {
-	if r.hasClockTestPassed && r.clockTestEpoch == r.fleet.PathEpoch {
-		return 0
+	if r.clockTest.isComplete && r.clockTest.epoch == r.fleet.PathEpoch {
+		return r.clockTest.earliness
 	}
 	return r.fleet.MaxRoundTrip/2 + r.fleet.GetEchoUncertainty()
 }
@@ -115,8 +128,13 @@ func (p *pipeline) startSpreading(b *batch, release *budget.Release, now time.Ti
 }
 
 func (r *releaser) chooseOrigins(b *batch) []measurement.PeerIndex {
-	if r.clockTestEpoch != r.fleet.PathEpoch && !b.isSeed() {
-		r.clockTest, r.clockTestEpoch, r.hasClockTestPassed = b, r.fleet.PathEpoch, false
+	switch test := &r.clockTest; {
+	case b.isSeed():
+	case test.epoch != r.fleet.PathEpoch:
+		*test = clockTest{batch: b.Batch.ID, epoch: r.fleet.PathEpoch}
+		return b.waiting
+	case test.earliness > toleratedClockError && test.retryCount < maxClockRetryCount && b.Batch.ID > test.batch+2<<test.retryCount:
+		test.batch, test.retryCount = b.Batch.ID, test.retryCount+1
 		return b.waiting
 	}
 	return slices.DeleteFunc(slices.Clone(b.waiting), func(peer measurement.PeerIndex) bool { return !r.origins.Contains(&b.Batch, peer) })

@@ -62,8 +62,11 @@ func (r *releaser) endSpreading(b *batch, now time.Time) {
 		r.policy.RecordSpread(b.release)
 		r.origins.RecordEchoes(b.echoDelays, spreadTime)
 	}
-	if isCausal := !b.firstEchoAt.Before(b.release.StartAt); b == r.clockTest || !isCausal && !b.isRestored {
-		r.hasClockTestPassed = isCausal
+	if b.Batch.ID == r.clockTest.batch {
+		r.clockTest.isComplete, r.clockTest.earliness = true, 0
+	}
+	if !b.isRestored && !b.firstEchoAt.IsZero() {
+		r.clockTest.earliness = max(r.clockTest.earliness, b.release.StartAt.Sub(b.firstEchoAt))
 	}
 	r.logger.Info("release spread", "batch", b.Batch.ID, "layer_count", len(b.Batch.Layers), "start", r.anchor.Convert(b.release.StartAt).Sub(r.sweep.StartedAt),
 		"spread", spreadTime, "origin_count", len(b.Batch.Origins), "spacing", r.guard.Spacing, "hit_reserve", r.guard.HitReserve)

@@ -74,7 +74,7 @@ func New(config Config, now time.Time) (*Executor, error) {
 	p.pool = &channel.Pool{Issuer: p.issuer, Placement: p.placement, Tested: &p.rules.tested}
 	// Ended grants are not saved, and their credits are in use for one more window.
 	e := &Executor{
-		pipeline: p, stager: stager{p}, releaser: releaser{pipeline: p, clockTestEpoch: -1}, checker: checker{p},
+		pipeline: p, stager: stager{p}, releaser: releaser{pipeline: p, clockTest: clockTest{epoch: -1}}, checker: checker{p},
 		calibration: calibrationHost{pipeline: p}, backoff: calibrate.Backoff{Random: config.Random},
 		quietUntil: config.PredecessorStoppedAt.Add(timing.CreditReturn),
 	}
