@@ -1,5 +1,7 @@
 # Delay estimates and their bounds
 
+The later changes are in [delay-posterior.md](delay-posterior.md) and [queue-waits.md](queue-waits.md).
+
 ## Problem
 
 A link usually has two to four samples. Each contains the offsets of two connections, jitter, and
