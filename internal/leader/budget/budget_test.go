@@ -95,7 +95,7 @@ func TestReserveFollowsTheMeasuredTail(t *testing.T) {
 	var tail Tail
 	settings := &measurement.Settings{AbsenceHorizon: 10 * time.Second, MaxLinkDelay: 3 * time.Second}
 	getReserve := func(seconds float64) time.Duration {
-		reserve, _ := tail.GetReserve(settings, 100, getTime(seconds))
+		reserve, _ := tail.GetReserve(settings, 10, 100, getTime(seconds))
 		return reserve
 	}
 	require.Equal(t, settings.AbsenceHorizon, getReserve(0))

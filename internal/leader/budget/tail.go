@@ -14,6 +14,9 @@ const outlierLifetime = 45 * time.Second
 // sufficientRoleCount roles without a late hit show that hardly any peer has a slow link.
 const sufficientRoleCount = 1000
 
+// Up to tightBudget most windows are full, so a single unexpected hit would exceed the limit.
+const tightBudget = 5
+
 // Tail measures the lateness of hits: how long after the last echo of a release a marker can arrive.
 type Tail struct {
 	// Repeated is the highest lateness that two batches have shown, and Outlier the highest of OutlierBatch.
@@ -51,12 +54,12 @@ func (t *Tail) GetLateness(now time.Time) time.Duration {
 
 // GetReserve returns Guard.HitReserve and MeasuredReserve. A slow link shows only at a sink that no faster marker
 // hits, so the measurement replaces the operator's assumption after enough such roles.
-func (t *Tail) GetReserve(settings *measurement.Settings, peerCount int, now time.Time) (reserve, measured time.Duration) {
+func (t *Tail) GetReserve(settings *measurement.Settings, budget, peerCount int, now time.Time) (reserve, measured time.Duration) {
 	measured = min(max(timing.MinHitReserve, t.GetLateness(now)*3/2), 2*settings.AbsenceHorizon)
 	switch {
 	case t.AgedBatchCount == 0:
 		reserve = settings.AbsenceHorizon
-	case t.AgedRoleCount < min(peerCount, sufficientRoleCount):
+	case t.AgedRoleCount < min(peerCount, sufficientRoleCount), budget <= tightBudget:
 		reserve = settings.MaxLinkDelay
 	}
 	return max(reserve, measured), measured
