@@ -1,0 +1,2 @@
+// Package audittest holds regression tests for the defects of journal/audit-calibrated.md.
+package audittest
