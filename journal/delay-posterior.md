@@ -21,6 +21,8 @@ sensitive to the threshold: a value 25% lower gave -15%.
 
 - Relating a peer's two connections only by its echo of the release. A permanent origin echoes that to one prober, and all its
   links were up to 3.3 ms too short. Only runs without jitter showed it.
+- A fixed solver tolerance. Without jitter the solver stopped before it had moved both legs of a peer together: 7 of 40 small
+  simulated maps covered under 95%, and none with a tolerance that follows the noise.
 - A threshold for changed delays above the largest residual on one side of the instant. One reopened link disabled the test.
   A cap of 0.02% of the links instead withheld 21 real links of a lagging run.
 

@@ -65,6 +65,8 @@ func (f *offsetFit) refineOffsets() error {
 	gaps, gapChanges := f.sampleEchoGaps()
 	f.limitJitter(gapChanges)
 	echoDeviation := max(estimateDeviation(gaps), math.Sqrt2*f.jitter)
+	// Precise echoes dominate the diagonal, and would hide an error that both legs of a peer share.
+	f.system.toleranceFactor = min(1, echoDeviation*echoDeviation/4)
 	linkDeviation := f.estimateLinkDeviation()
 	f.system.replaceEquations(func(block *equationBlock) {
 		f.addEchoEquations(block, echoDeviation)

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	maxSolverIterations = 5000
+	maxSolverIterations, maxRefinementIterations = 5000, 1000
 	// solverTolerance is the mean square of the preconditioned gradient at which the
 	// solver stops. Its unit is the conditional variance of a parameter.
 	solverTolerance = 1e-3
@@ -42,6 +42,8 @@ type linearSystem struct {
 	diagonal                   []float64
 	// denseFactor is the Cholesky factor of the dense block.
 	denseFactor blas64.Triangular
+	// toleranceFactor, at most 1, tightens solverTolerance for up to maxRefinementIterations.
+	toleranceFactor float64
 	// Each call of solveTargets reuses these.
 	targetSums, preconditionerSums blockSums
 }
@@ -52,7 +54,7 @@ func newLinearSystem(parameterCount, denseCount, equationCount int) *linearSyste
 	for index := range blocks {
 		blocks[index].index, blocks[index].blockCount = index, len(blocks)
 	}
-	s := &linearSystem{parameterCount: parameterCount, denseCount: denseCount, blocks: blocks}
+	s := &linearSystem{parameterCount: parameterCount, denseCount: denseCount, blocks: blocks, toleranceFactor: 1}
 	s.targetSums = s.newBlockSums(maxBlockCount, parameterCount)
 	s.preconditionerSums = s.newBlockSums(maxBlockCount/2, parameterCount+denseCount*denseCount)
 	return s
@@ -159,7 +161,7 @@ func (s *linearSystem) solveFor(sums blockSums, accumulateGradient func(*equatio
 	for iteration := 0; ; iteration++ {
 		s.applyPreconditioner(preconditioned, gradient)
 		norm := floats.Dot(gradient, preconditioned)
-		if norm <= tolerance {
+		if norm <= s.toleranceFactor*tolerance || norm <= tolerance && iteration >= maxRefinementIterations {
 			return solution, nil
 		}
 		if iteration == maxSolverIterations || math.IsNaN(norm) {
