@@ -22,7 +22,7 @@ read one too low.
 replace that peer's decoys.
 
 **The claim is the expiry test's message.** The flood frame served at first, but is stored over a second later, and the first
-exclusive release waits for the result. On `observatory` the bound is 60.6 s, known 61.4 s into the sweep. Batches may begin at 3.2 s.
+exclusive release waits for the result. On `observatory` the bound is 60.6 s, known 61.4 s into the sweep.
 
 **One seed.** It takes `demo` from a median of 74.3 to 71.4 s (3 seeds each). More seeds would hold credits that the flood test needs.
 
@@ -32,7 +32,9 @@ machines it read 5 to 88 ms for a true 2 ms, and each change saved an event. The
 **Back-off inside the sweep**, not a refusal and a retry, so that a client's one request ends in a map. Stopping both clusters at
 every foreign echo would let each retry end the other's sweep, so the established one wins. It answers with a beacon, because the
 newcomer could otherwise finish its tests during the pause. Listening before the seed was not built: it would add its whole
-duration to every sweep.
+duration to every sweep. The price is that a beacon can land on the other cluster's full burst: 19 of 80 pairs of sweeps had
+drops, and none a disconnect. The flood test follows the beacon by 1.4 s. With 0.6 s, clusters that started 1 s apart sent 20
+messages into one window, and batches began up to 1 s sooner.
 
 **No count of proved links in the circuit breaker.** That count falls by a quarter on `mixed-clients` when hidden relays are
 detected. The engine compares closures with churn instead.
@@ -49,3 +51,19 @@ detected. The engine compares closures with churn instead.
 | | 1 map of a network without expiry | Tests that a new leader had restarted were not awaited. |
 | 3,200 | 12 needless refusals | Peers with another bump finish last, so a leader change left their class out of the longest expiry. All tests up to the first batch are now awaited. |
 | | 1 budget violation | An alias took over while a write to the first id was stalled. Tests now wait for such writes. |
+| 1,500 | 6 endless sweeps | In the two that were traced, a dial ended after its peer had moved, and that prober had no ranks for it. It now gets them. |
+| 1,500 at 3e06ac4 | 4 remain | A false link, drops on links, a second flood frame with drops, and an `unresolved_alias` refusal. |
+
+## Results
+
+At 3e06ac4 with default flags, every map met the map conditions. Real runs used 8-core machines.
+
+| Scenario | Seconds, 20 simulated seeds | Seconds, 3 real runs |
+|---|---|---|
+| `wrong-settings` | 73-78 | 78-82 |
+| `mixed-clients` | 144-151 | 168-172 |
+| `noisy-links` | 146-195 | 163-170 |
+| `crawled-directory` | 204-287 | 223-243 |
+
+One of six earlier real runs of `crawled-directory` found only 56 of 57 slow links. With four runs on one machine, 3 of 12 earlier
+maps missed the delay limits.

@@ -49,6 +49,9 @@ func (e *Executor) handleAnomalies(now time.Time) {
 
 // countClosedPeers counts the tested peers that are listed and reject working probers.
 func (e *Executor) countClosedPeers(now time.Time) (count int) {
+	if e.placement.MayHaveOccupiedSlots(now) {
+		return 0
+	}
 	for peer := range e.rules.tested.Difference(&e.placement.Available).EachSet() {
 		if e.placement.Roster.Listed[peer] && e.placement.IsLost(measurement.PeerIndex(peer), now) {
 			count++

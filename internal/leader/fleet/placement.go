@@ -7,6 +7,7 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"gossipmap/gossip"
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/fleet/shard"
 	"gossipmap/internal/measurement"
@@ -43,6 +44,8 @@ type Placement struct {
 	unstableSince time.Time
 	// proberFailureAt is the latest time at which probers failed, returned or lacked many peers.
 	proberFailureAt time.Time
+	// fleetChangedAt is the latest time at which peers moved between probers.
+	fleetChangedAt time.Time
 }
 
 // NewPlacement starts from the connections that an earlier leader of sweep has left.
@@ -103,6 +106,11 @@ func (p *Placement) IsStable(now time.Time) bool {
 
 // IsAvailable reports whether a prober can reach peer.
 func (p *Placement) IsAvailable(peer measurement.PeerIndex) bool { return len(p.senders[peer]) > 0 }
+
+// MayHaveOccupiedSlots reports whether connections of failed probers can still keep others from peers.
+func (p *Placement) MayHaveOccupiedSlots(now time.Time) bool {
+	return now.Sub(p.fleetChangedAt) < gossip.IdleTimeout+timing.ReconnectTimeout
+}
 
 // IsLost reports whether peer is unreachable, and no recent failure of probers explains that.
 func (p *Placement) IsLost(peer measurement.PeerIndex, now time.Time) bool {
@@ -167,6 +175,7 @@ func (p *Placement) assignShards(now time.Time) {
 	}
 	if hasNewSession || !slices.Equal(probers, p.probers) {
 		p.fleet.PathEpoch++
+		p.fleetChangedAt = now
 	} else if !p.hasRosterChanged {
 		return
 	}

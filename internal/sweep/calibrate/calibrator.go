@@ -66,6 +66,8 @@ type entry struct {
 	identity       entryIdentity
 	// openFloodFrameAt, unless zero, is when a flood frame of unknown result may have been sent.
 	openFloodFrameAt time.Time
+	// firstRecoveryAge is the age of that frame at the first answered query for it, or 0.
+	firstRecoveryAge time.Duration
 	bump             bumpSearch
 	expiry           entryExpiry
 }

@@ -51,8 +51,10 @@ type expiryTest struct {
 type entryExpiry struct {
 	// storedAt is the origin of ages: a query sent at storedAt + age arrives at about that age.
 	storedAt, heldAge time.Duration
-	isSentinel        bool
-	attemptCount      int
+	// isRepeated is true if an outage spoiled the first test. Those peers have the longer expiries.
+	isRepeated   bool
+	isSentinel   bool
+	attemptCount int
 }
 
 func (c *Calibrator) startExpiryTest(e *entry, answer Answer) {
@@ -81,12 +83,13 @@ func (c *Calibrator) stepExpiry(e *entry) {
 	case !c.config.Sweep.Settings.ExclusiveChannels || e.Rules.ChannelExpiry != 0:
 		return
 	case e.IdleSince == 0:
-		if c.now < c.events.readyAt+cohortDuration {
+		if own.isRepeated || c.now < c.events.readyAt+cohortDuration {
 			c.current.awaitedExpiryCount++
 		}
 		c.restartExpiryTest(e)
 		return
-	case own.storedAt < max(t.cohortStart, c.events.readyAt)+cohortDuration || own.heldAge >= min(t.surveyAge, cmp.Or(t.upperBound, maxExpiry)):
+	case own.isRepeated, own.storedAt < max(t.cohortStart, c.events.readyAt)+cohortDuration,
+		own.heldAge >= min(t.surveyAge, cmp.Or(t.upperBound, maxExpiry)):
 		c.current.awaitedExpiryCount++
 	}
 	if !own.isSentinel && own.heldAge >= t.surveyAge {
@@ -134,7 +137,7 @@ func (c *Calibrator) recordExpiryAnswer(e *entry, age, queryDelay time.Duration,
 			c.state.SurvivedAge = max(c.state.SurvivedAge, (age - sentinelPollInterval).Truncate(survivedAgeStep))
 		}
 	case queryDelay > maxQueryDelay && age > gossip.ChannelExpiry+cohortDuration:
-		e.IdleSince, e.expiry.heldAge = 0, 0
+		e.IdleSince, e.expiry.heldAge, e.expiry.isRepeated = 0, 0, true
 		if t.startedCount--; t.resultCount == 0 {
 			t.cohortStart = c.now
 		}
@@ -177,7 +180,7 @@ func (c *Calibrator) updateExpiry() {
 		c.refuseSweep(RefusalExpiry, "peers do not expire channels: %d still hold one that has been idle for %s. %s",
 			c.previous.awaitedExpiryCount, maxExpiry, WaiverAdvice)
 	case !c.events.latest.Ready, c.previous.awaitedExpiryCount > 0, 4*t.resultCount <= 3*min(t.startedCount, c.previous.availableCount):
-	case c.host.IsConnecting() && 10*t.resultCount < 8*t.startedCount, c.previous.availableCount == 0:
+	case c.host.IsConnecting(), c.previous.availableCount == 0:
 	case t.upperBound < minExpiry:
 		c.refuseSweep(RefusalExpiry, "peers expire a channel within %s, and a sweep needs at least %s", t.upperBound.Round(time.Second), minExpiry)
 	case c.previous.longestHeldAge > t.upperBound: // the peer that showed it has become unavailable

@@ -109,7 +109,7 @@ func (c *Calibrator) sendFloodFrame(e *entry) {
 	}
 	c.flood.sentCount++
 	c.flood.openCount++
-	e.openFloodFrameAt, c.state.FloodSentAt = c.getTime(), c.getTime()
+	e.openFloodFrameAt, e.firstRecoveryAge, c.state.FloodSentAt = c.getTime(), 0, c.getTime()
 }
 
 // recoverFloodFrame learns the result of a frame without a second one. The budget only
@@ -117,10 +117,16 @@ func (c *Calibrator) sendFloodFrame(e *entry) {
 func (c *Calibrator) recoverFloodFrame(e *entry) {
 	query, canStillArrive := c.newFloodFrame(), c.host.CountUsedCredits(e.Peer) >= c.GetBudget()
 	c.sendExchange(e, nil, query, func(answer Answer) {
+		age := c.getTime().Sub(e.openFloodFrameAt)
+		if answer.IsAnswered && e.firstRecoveryAge == 0 {
+			e.firstRecoveryAge = age
+		}
+		// SurvivedAge lags behind the age of the frame while the sentinels are being polled.
+		mayHaveExpired := e.firstRecoveryAge >= min(c.expiry.shortest, max(minExpiry, c.state.SurvivedAge+2*cohortDuration))
 		switch {
 		case answer.Held != 0:
 			c.recordFloodResult(e, answer.Held, len(query))
-		case answer.IsAnswered && !canStillArrive:
+		case answer.IsAnswered && !canStillArrive && (!mayHaveExpired || age > floodCooldown):
 			e.openFloodFrameAt = time.Time{}
 		default:
 			e.nextExchangeAt = c.now + gossip.FloodWindow
