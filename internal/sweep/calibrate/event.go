@@ -60,7 +60,7 @@ func (c *Calibrator) setLatestEvent(event measurement.Calibration) {
 func (c *Calibrator) checkReadiness() bool {
 	counts, waitTime := c.previous, c.events.waitTime
 	isComplete := counts.untestedCount == 0 || waitTime > stragglerTimeout && counts.untestedCount <= counts.availableCount/stragglerInverse
-	hasJitter := c.jitter.hasEstimate() || c.flood.resultCount == 0
+	hasJitter := c.jitter.hasEstimate() || len(c.bumpCounts) == 0 // a refusal needs none
 	switch {
 	case counts.availableCount == 0:
 		c.events.waitTime = 0
