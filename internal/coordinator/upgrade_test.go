@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -186,10 +187,10 @@ func (r release) requireStoreOpens(t *testing.T, install func(dataDirectory stri
 
 	c := startCoordinator(t, newConfig(t), member)
 	r.requireSpoolSaved(t, c)
-	replicatest.WaitUntil(t, "sweep 2 has ended with a reason, and p3 is drained", func() bool {
+	replicatest.WaitUntil(t, "sweep 2 is refused, and p3 is drained", func() bool {
 		cluster, err := c.GetCluster(t.Context())
 		sweep, sweepErr := store.GetSweep(t.Context(), 2)
-		isHandled := sweep.Outcome != measurement.OutcomeRunning && sweep.Reason != ""
+		isHandled := sweep.Outcome == measurement.OutcomeRefused && strings.Contains(sweep.Reason, "earlier release")
 		isDrained := func(p status.Prober) bool { return p.Name == "p3" && p.State == status.ProberDrained }
 		return err == nil && sweepErr == nil && isHandled && slices.ContainsFunc(cluster.Probers, isDrained)
 	})
