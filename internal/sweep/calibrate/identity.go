@@ -91,6 +91,7 @@ func (c *Calibrator) stepIdentity(e *entry) {
 	switch context := (lookupContext{c.state.Generation, c.flood.sentCount}); {
 	case len(e.identity.candidates) > 0:
 		c.queryCandidates(e)
+	case c.state.Epoch > 1 && c.now < c.identity.occupiedUntil: // a stalled write can fill the window of this entry's peer
 	case c.state.FloodSentAt.IsZero() || e.identity.unclaimedIn == context:
 		if rejected := e.identity.rejected; rejected == 0 || rejected != c.state.Generation && !c.previous.hasUnprotectedPeer {
 			c.sendClaim(e)
