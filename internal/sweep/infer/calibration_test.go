@@ -25,6 +25,22 @@ func (f *fixture) calibratePeer(tested measurement.PeerCalibration) {
 	require.NoError(f.t, f.Apply(measurement.Event{Calibration: &measurement.Calibration{At: f.now, Peers: []measurement.PeerCalibration{tested}}}))
 }
 
+func TestDepartedPeerWithFewUndecidedPairsVoidsOpenProof(t *testing.T) {
+	const peerCount, departed = 32, 2
+	for decidedCount, expected := range map[int]infer.ProofStatus{1: infer.ProvedOnce, peerCount - 3: infer.Unproved} {
+		f := newConfiguredFixture(t, peerCount, measurement.Settings{Calibrated: true})
+		var all peers
+		for peer := range peerIndex(peerCount) {
+			f.calibratePeer(measurement.PeerCalibration{Peer: peer, Rules: measurement.PeerRules{ReplaceBumpPercent: 10}})
+			all = append(all, peer)
+		}
+		f.showAbsent(departed, all[peerCount-decidedCount:]...)
+		f.changeRoster(measurement.RosterChange{Left: peers{departed}})
+		f.passProbe(0, 1, dropAnswers(departed))
+		assert.Equal(t, expected, f.getStatus(0, 1), "%d decided pairs", decidedCount)
+	}
+}
+
 func TestDeadEntryAndAliasVoidNothingAndAreNoRelays(t *testing.T) {
 	for _, isAlias := range []bool{false, true} {
 		f := newCalibratedFixture(t, 0, 1)

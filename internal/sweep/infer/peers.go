@@ -16,8 +16,9 @@ const (
 	// A listed peer is unreachable once it has answered nothing for both
 	// unreachableTimeout and unreachableBatchCount batches. The count keeps a pause
 	// of the whole cluster from expiring the timeout.
-	unreachableTimeout       = 60 * time.Second
-	unreachableBatchCount    = 10
+	unreachableTimeout    = 60 * time.Second
+	unreachableBatchCount = 10
+	// Open proofs account for a departed peer while under 1/departedUndecidedInverse of its pairs are undecided.
 	departedUndecidedInverse = 8
 	// silentBatchCount is the number of consecutive batches in which a peer must
 	// answer two probers and echo to neither before it counts as silent.
@@ -217,7 +218,7 @@ func (s *State) selectPresentPeers(record *measurement.Batch) pairs.Set {
 			return record.Members.Contains(peer) && (isListed || s.settings.Calibrated)
 		case !isListed:
 			// It may still relay. With many undecided pairs it would void every proof, so it then counts as a hidden peer.
-			return s.settings.Calibrated && int(s.table.GetUndecidedCount(peer)) < len(s.peers)/departedUndecidedInverse
+			return s.settings.Calibrated && s.table.GetUndecidedCount(peer) < len(s.peers)/departedUndecidedInverse
 		default:
 			return !state.unreachable && (int(peer) < record.PeerCount || !state.joinedAt.After(latestJoin))
 		}
