@@ -61,6 +61,9 @@ func (c checker) startCheck(b *batch, now time.Time) {
 
 func (c checker) recordHorizon(b *batch) {
 	c.record.LastHorizonBatch, c.changes[state.SweepKey] = b.Batch.ID, &c.record
+	if b.isRestored { // its late hits may not have been timed
+		return
+	}
 	c.record.Tail.AgedBatchCount++
 	for peer, count := range b.roles.sinkCounts {
 		if b.hasPeer(measurement.PeerIndex(peer)) && b.peers[peer].isReleased {

@@ -62,7 +62,7 @@ func (r *releaser) endSpreading(b *batch, now time.Time) {
 		r.policy.RecordSpread(b.release)
 		r.origins.RecordEchoes(b.echoDelays, spreadTime)
 	}
-	if b.Batch.ID == r.clockTest.batch {
+	if b.Batch.ID == r.clockTest.batch && !b.firstEchoAt.IsZero() {
 		r.clockTest.isComplete, r.clockTest.earliness = true, 0
 	}
 	if !b.isRestored && !b.firstEchoAt.IsZero() {

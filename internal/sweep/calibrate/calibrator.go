@@ -185,7 +185,7 @@ func (c *Calibrator) stepEntry(e *entry) {
 			c.rewriteIdentity(e)
 			c.stepExpiry(e)
 		}
-	} else if e.stage == stageTested && c.config.Roster.Listed[e.Peer] && e.identity.stored != c.state.Generation {
+	} else if (e.stage == stageBump || e.stage == stageTested) && c.config.Roster.Listed[e.Peer] && e.identity.stored != c.state.Generation {
 		c.current.hasUnprotectedPeer = true
 	}
 	if e.stage == stageIdentity && c.state.Epoch > 1 && c.host.CountUsedCredits(e.Peer) > 1 {

@@ -93,7 +93,7 @@ func (c *Calibrator) stepIdentity(e *entry) {
 		c.queryCandidates(e)
 	case c.state.Epoch > 1 && c.now < c.identity.occupiedUntil: // a stalled write can fill the window of this entry's peer
 	case c.state.FloodSentAt.IsZero() || e.identity.unclaimedIn == context:
-		if rejected := e.identity.rejected; rejected == 0 || rejected != c.state.Generation && !c.previous.hasUnprotectedPeer {
+		if e.identity.rejected != c.state.Generation && !c.previous.hasUnprotectedPeer && (c.state.FloodSentAt.IsZero() || c.previous.missingIdentityCount == 0) {
 			c.sendClaim(e)
 		}
 	case c.flood.openCount == 0 && c.previous.missingIdentityCount == 0 && !c.host.IsConnecting():
