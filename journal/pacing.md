@@ -62,6 +62,9 @@ asymmetric paths, and the causal bound costs the whole round trip. Two observati
 - On `long-tail` the slowest of 9,600 connections set every period. Making late peers origins did not help, because their echoes were late, not their relays.
 - The clock test first passed or failed for a whole epoch. A new connection's only round trip is its dial, which overstates its leg, so a
   few milliseconds failed the test and added 0.6 s to every period. The measured error is now the margin.
+- A reserve of 1.5 times the tail covers one slow link, but a sink relays its marker. The budget test dropped five messages when a marker
+  crossed two slow links (1.5 s, then 2 s) under a reserve of 2.2 s. Each hit now restarts a wait of one tail.
+- At a budget of 5 or less most windows are full, and the audit found drops from single unexpected hits. Such sweeps keep the assumed 3 s reserve.
 - Dialing a slow connection again would draw a new delay in the emulator. That was not built: it would tune the mapper to the emulator.
 
 ## Failures

@@ -80,6 +80,17 @@ func TestGuardCountsOneBatchBeyondTheMeasuredTail(t *testing.T) {
 	require.Equal(t, Backlog{3 + 1}, guard.CountBacklog(0, getTime(9)))
 }
 
+func TestGuardWaitsForMarkerThatASinkRelays(t *testing.T) {
+	release := &Release{Load: Load{Replacements: []uint8{1, 1}}, LastEchoAt: getTime(0), HasSpread: true}
+	guard := newGuard(release)
+	guard.Lateness = 2 * time.Second
+	require.Equal(t, Backlog{0, 0, 0}, guard.CountBacklog(2, getTime(4.9)))
+	release.AddHit(Hit{0, getTime(2)})
+	require.Equal(t, Backlog{0, 1, 0}, guard.CountBacklog(2, getTime(4.9)))
+	require.False(t, guard.IsSettled(release, getTime(4.9)))
+	require.True(t, guard.IsSettled(release, getTime(5.1)))
+}
+
 func TestGuardSpacesLateInjectionsOfDifferentReleases(t *testing.T) {
 	first, second := &Release{LastEchoAt: getTime(0)}, &Release{LastEchoAt: getTime(2)}
 	guard := newGuard(first, second)

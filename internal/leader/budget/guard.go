@@ -26,6 +26,13 @@ type Release struct {
 	HasSpread bool
 	// Hits holds the observed replacements, each once.
 	Hits []Hit
+	// LastHitAt is the latest time in Hits.
+	LastHitAt time.Time
+}
+
+// AddHit records an observed replacement.
+func (r *Release) AddHit(hit Hit) {
+	r.Hits, r.LastHitAt = append(r.Hits, hit), clock.GetLater(r.LastHitAt, hit.At)
 }
 
 // Hit is a replacement that Peer relayed no later than At.
@@ -44,6 +51,8 @@ type Guard struct {
 	// Beyond MeasuredReserve no such marker has been seen, and each peer gets those of one batch in a
 	// window: a link delivers one burst in it.
 	HitReserve, MeasuredReserve time.Duration
+	// Lateness is how long after a hit its marker can arrive at a further sink.
+	Lateness time.Duration
 	// Releases is in release order. The owner removes those that have settled.
 	Releases []*Release
 }
@@ -68,7 +77,7 @@ func (g *Guard) CountBacklog(peerCount int, startAt time.Time) Backlog {
 	backlog, late, buffer := make(Backlog, peerCount+1), make(Backlog, peerCount+1), make(Backlog, peerCount+1)
 	windowStart := startAt.Add(-g.Spacing)
 	for _, release := range g.Releases {
-		if !release.HasSpread || windowStart.Sub(release.LastEchoAt) <= g.MeasuredReserve {
+		if !release.HasSpread || windowStart.Sub(release.LastEchoAt) <= g.MeasuredReserve || windowStart.Sub(release.LastHitAt) < g.Lateness {
 			backlog.addRelease(release, windowStart)
 		} else if !g.IsSettled(release, startAt) {
 			buffer.addRelease(release, windowStart)
@@ -124,5 +133,5 @@ func (g *Guard) CanExtendRelease(extended *Release, now time.Time) bool {
 
 // IsSettled reports whether release cannot share a flood window with an event at the given time.
 func (g *Guard) IsSettled(release *Release, at time.Time) bool {
-	return release.HasSpread && at.After(release.LastEchoAt.Add(g.HitReserve+g.Spacing))
+	return release.HasSpread && at.After(release.LastEchoAt.Add(g.HitReserve+g.Spacing)) && at.After(release.LastHitAt.Add(g.Lateness+g.Spacing))
 }

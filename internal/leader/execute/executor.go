@@ -143,6 +143,7 @@ func (e *Executor) updateLimits(now time.Time) {
 	slack := max(timing.MinBurstSlack, jitterSlackFactor*e.rules.jitter)
 	e.guard.Limit, e.guard.Spacing = e.rules.budget, gossip.FloodWindow+slack+e.releaser.getClockMargin()
 	e.guard.HitReserve, e.guard.MeasuredReserve = e.record.Tail.GetReserve(&e.sweep.Settings, e.rules.budget, int(e.rules.tested.Count()), now)
+	e.guard.Lateness = min(e.record.Tail.GetLateness(now), e.guard.MeasuredReserve)
 	e.issuer.Ledger.Limit, e.pool.Expiry, e.pool.HitReserve = e.rules.budget, e.rules.expiry, e.guard.HitReserve
 }
 

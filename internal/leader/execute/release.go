@@ -168,7 +168,7 @@ func (r *releaser) recordHits(b *batch, prober *fleet.Prober, update fleet.Updat
 			continue
 		}
 		if b.peers[sink].hit |= 1 << hit.Layer; b.peers[sink].hit.Count() <= int(b.release.Replacements[sink]) {
-			b.release.Hits = append(b.release.Hits, budget.Hit{Peer: sink, At: at})
+			b.release.AddHit(budget.Hit{Peer: sink, At: at})
 		}
 		if isTimely = isTimely || !hit.WasStalled && b.peers[sink].isReleased && b.peers[hit.Probe.Source].isReleased; b.state < batchSaving {
 			b.earlyHits = append(b.earlyHits, hit.Probe)
