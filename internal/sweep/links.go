@@ -32,8 +32,9 @@ type provedMap struct {
 	links []provedLink
 	// candidateCount is the number of links that the sweep has tried to prove.
 	candidateCount int
-	// imprecise holds the proved links with no delay or with wide bounds.
-	imprecise []*infer.History
+	// imprecise holds the proved links with no delay or with wide bounds, and changed those that
+	// are withheld for a changed delay. A stalled echo looks like such a change.
+	imprecise, changed []*infer.History
 	// delayReasons is empty unless the delays degrade the map.
 	delayReasons []string
 	churn        churnRates
@@ -60,10 +61,13 @@ func (e *Engine) collectProvedMap() (*provedMap, error) {
 	acceptsSuspects := rates.estimateReopenedLinks(links, e.state.GetInstant()) <= maxNegligibleReopenedCount
 	for index, estimate := range estimates.Links {
 		link := links[index]
-		if estimate.IsWide || estimate.Status == delay.StatusUnmeasured {
+		isAccepted := estimate.Status == delay.StatusMeasured || estimate.Status == delay.StatusSuspect && acceptsSuspects
+		if !isAccepted && estimate.Status != delay.StatusUnmeasured {
+			proved.changed = append(proved.changed, link.History)
+		} else if estimate.IsWide || !isAccepted {
 			proved.imprecise = append(proved.imprecise, link.History)
 		}
-		if link.delay = estimate.Delay; estimate.Status == delay.StatusMeasured || estimate.Status == delay.StatusSuspect && acceptsSuspects {
+		if link.delay = estimate.Delay; isAccepted {
 			proved.links = append(proved.links, link)
 		}
 	}

@@ -22,15 +22,16 @@ func (e *Engine) continueRemeasurement() bool {
 	return now.Sub(r.startedAt) < remeasurementTimeout && float64(len(r.listRequests(false))) > leftoverShare*float64(e.work.linkCount)
 }
 
-// listImpreciseLinks returns the proved links without a timed proof, and those with wide
-// bounds if the timing was noisy.
+// listImpreciseLinks returns the proved links without a timed proof or with a changed delay, and
+// those with wide bounds if the timing was noisy.
 func (e *Engine) listImpreciseLinks() []*infer.History {
 	proved, err := e.collectProvedMap()
 	if err != nil {
 		return nil // BuildSnapshot reports it
 	}
 	if len(proved.delayReasons) > 0 {
-		return slices.Clone(proved.imprecise)
+		return slices.Concat(proved.imprecise, proved.changed)
 	}
-	return slices.DeleteFunc(slices.Clone(proved.imprecise), func(link *infer.History) bool { return e.sumTimingWeights(link) > 0 })
+	untimed := slices.DeleteFunc(slices.Clone(proved.imprecise), func(link *infer.History) bool { return e.sumTimingWeights(link) > 0 })
+	return append(untimed, proved.changed...)
 }
