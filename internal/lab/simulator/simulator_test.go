@@ -16,6 +16,7 @@ import (
 	"gossipmap/internal/lab/truth"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/verify"
+	"gossipmap/scenarios"
 	"gossipmap/snapshot"
 )
 
@@ -85,6 +86,19 @@ func TestHiddenRelaysAreReportedWithoutFalseLinks(t *testing.T) {
 }
 
 // With one layer in a batch, a layer that decides nothing stops the sweep if it is repeated.
+func TestClusteredNetworkWithChurnHasNoFalseLink(t *testing.T) {
+	for _, seed := range []string{"88106", "88403"} {
+		t.Run(seed, func(t *testing.T) {
+			t.Parallel()
+			config, err := scenarios.Load("triangles", "seed="+seed)
+			require.NoError(t, err)
+			result, err := Run(t.Context(), config, Options{})
+			require.NoError(t, err)
+			requirePassingMap(t, result.Sweeps[0])
+		})
+	}
+}
+
 func TestLowestBudgetFindsAllLinks(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []string{"9", "19", "84"} {
