@@ -1,7 +1,6 @@
 package audittest
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -41,7 +40,8 @@ func TestOutagesCostOnlyTime(t *testing.T) {
 			require.NoError(t, err)
 			require.Empty(t, result.ListBrokenPromises())
 			require.Equal(t, measurement.OutcomePublished, result.Sweeps[0].Outcome, result.Sweeps[0].Reason)
-			require.NotContains(t, strings.Join(result.Sweeps[0].Score.ListFailures(), "; "), "recall")
+			stable := result.Sweeps[0].Score.Recall.Stable
+			require.Equal(t, stable.Total, stable.Count)
 		})
 	}
 }
