@@ -28,7 +28,6 @@ limit of 3 and links of 8 s. Fixes landed between the rounds, so the totals mix 
 | 40,283 simulated, with 164,608 scheduled kills, pauses and partitions, and with cancellations and drains | 46,713 maps with 7.1 million links. No panic, false absence, disconnect or dependent proofs. 11 false links, where the maps stated 28 expected. |
 | 128 with real processes, each on one machine, with 558 scheduled faults of all kinds | 128 maps with all 118,993 stable links and no false one; 41,884 acknowledgements, none lost; 4,092 consistent reads; no drop. The driver stopped 21 runs after 330 s, unchecked; each was still saving batches. |
 | 7 power losses of a machine that ran a whole cluster under load | All 4,415 acknowledged observations, and the 9 published maps, were on each coordinator. |
-@FINAL@
 
 ## Defects
 
@@ -38,6 +37,7 @@ limit of 3 and links of 8 s. Fixes landed between the rounds, so the totals mix 
 | A sweep never ends | One prober is cut off for 12 s | It returned with connections outside its shard, had no ranks for them, and failed each release write forever | Fixed |
 | `simulate --verify` rejects a correct map | A leader fault | It missed events that were saved but not yet applied | Fixed |
 | 18 messages from all probers at a limit of 10, then a refusal | A prober pauses for 26 s during calibration | An alias claimed its peer while the first id was unreachable, and both were tested | Fixed |
+| One message too many from all probers, in 8 of 2,435 runs | The auditor's own fix of the row above | The delayed claim rested on a lookup from before the peer had its keys | Fixed |
 | Drops between peers | A leader change during calibration | The successor did not wait for a jitter estimate | Fixed |
 | Drops between peers | A leader change among the first batches, and slow links | Restored batches lowered the hit reserve, although their late hits were not timed | Fixed |
 | The longest expiry is taken as 60 s instead of 90 s | An outage while the longest class expires | The open tests were not awaited | Fixed |
@@ -48,9 +48,9 @@ limit of 3 and links of 8 s. Fixes landed between the rounds, so the totals mix 
 
 ## What remains
 
-The counts are of the 14,000 simulated runs of the last two large rounds.
+The counts are of the 14,785 simulated runs of the last two large rounds.
 
-- Nine runs had 3 to 14 drops between peers. Eight had links of up to 8 s, the statistical limit that `docs/budget.md` states.
+- Nine runs had 1 to 14 drops between peers. Eight had links of up to 8 s, the statistical limit that `docs/budget.md` states.
   The ninth had hidden peers and 100% peer churn, and its cause was not found.
 - A peer that was never listed can still carry a first proof. Unlike the 9 reopened links, that kind is not in `expected_false_links`.
 - With aliases and a fault during calibration, all probers together can exceed a limit by one message, without a drop.
@@ -59,7 +59,7 @@ The counts are of the 14,000 simulated runs of the last two large rounds.
   Such networks also account for most maps below 99.9% recall.
 
 Seeded simulations were poor regression tests: the first two passed without their fixes a few commits later, because any change of
-timing moves the fault. `internal/lab/audittest` tests those two causes directly. Its five seeded schedules each failed before
+timing moves the fault. `internal/lab/audittest` tests those two causes directly. Its six seeded schedules each failed before
 their fixes, and can become ineffective in the same way.
 
 One suspicion was wrong. A second flood test after a cancellation came from the driver, which began the next sweep's exempt second too early.

@@ -31,6 +31,10 @@ func TestOutagesCostOnlyTime(t *testing.T) {
 		"stalled echoes resemble a changed delay": `{seed: 9190324, mapper: {probers: 2},
 			network: {peers: 40, links: 106, topology: {model: small_world}},
 			faults: [{at: 65674ms, action: partition, target: everything, duration: 879ms}]}`,
+		"an alias has looked for keys that its peer gets later": `{seed: 12001343, mapper: {probers: 12},
+			network: {peers: 60, links: 160, directory: {alias_fraction: 0.2}, flood_limit: 6},
+			faults: [{at: 3151ms, action: partition, duration: 6214ms, target: leader},
+				{at: 5989ms, action: partition, duration: 14388ms, target: prober, count: 1}]}`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -95,8 +95,10 @@ func (c *Calibrator) stepIdentity(e *entry) {
 	case c.state.FloodSentAt.IsZero() || e.identity.unclaimedIn == context:
 		if e.identity.rejected != c.state.Generation && !c.previous.hasUnprotectedPeer && (c.state.FloodSentAt.IsZero() || c.previous.missingIdentityCount == 0) {
 			c.sendClaim(e)
+		} else { // its peer can get the keys meanwhile
+			e.identity.unclaimedIn = lookupContext{}
 		}
-	case c.flood.openCount == 0 && c.previous.missingIdentityCount == 0 && !c.host.IsConnecting():
+	case c.flood.openCount == 0 && c.previous.missingIdentityCount == 0 && !c.previous.hasUnprotectedPeer && !c.host.IsConnecting():
 		c.queryBuckets(e, context)
 	}
 }
