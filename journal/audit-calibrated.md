@@ -64,6 +64,13 @@ their fixes, and can become ineffective in the same way.
 
 One suspicion was wrong. A second flood test after a cancellation came from the driver, which began the next sweep's exempt second too early.
 
+## Repetition after the last fix
+
+| Runs | Result |
+|---|---|
+| 931 simulated | 1,066 maps without a false link or absence. Two runs had 4 drops between peers, with links of up to 8 s and a limit of 3. One had drops on prober connections outside the exempt second. Three maps were below 99.9% recall, and one sweep exceeded 40 minutes. |
+| 6 with real processes, on one busy machine | No promise was broken. One map's delay bounds covered 281 of 300 links, and the cause was not examined. |
+
 ## Review of changed fault tests
 
 | Change | As strict as before? |
