@@ -19,7 +19,7 @@ The audit's last fixes came after da8dfb5. They are in the runs on 123, 364 and 
 | Target | Measured | Cause |
 |---|---|---|
 | `long-tail`, 225 s | 282-383 s | 1,240-1,431 layers at 3.7-4.4 a second. Slow links keep batches at 6 layers, and a member that vanishes voids proofs until a channel without it is exclusive. |
-| `large`, 120 s | 172.8 s | The last 22 s or more went to publication; the rest was not profiled. Two earlier runs on about 45 machines were stopped at periods of 3.3-5 s, with the leader's loop about 20% busy. |
+| `large`, 120 s | 172.8 s | A release spread in 0.73 s, and publication took 22 s. The map was not scored. Two earlier runs on about 45 machines were stopped at periods of 3.3-5 s, with the leader's loop about 20% busy. |
 | `hubs`, 245 s | 344 s; 198-203 s simulated | A period of 2.0 s against 1.24 s. The tunnels of the one-core machines took 2 to 7 times the CPU of the emulator, and the run lacked the measured clock margin. |
 | `dense`, 380 s | Stopped at 406 s; 261 s simulated | The same machines and commit; a release spread in 0.7-0.9 s. |
 | `faults`, 1.3 times | 1.20, 1.14, 1.53 | Unknown. The slow seed had no stall above 3.2 s, but used 331 layers against 273-288. |
