@@ -44,6 +44,7 @@ type Engine struct {
 	planner   plan.Planner
 	timing    plan.Timing
 	random    *rand.Rand
+	tasks     taskList
 	// previous guides planning. It is dropped once the first roster is known.
 	previous          *snapshot.Snapshot
 	previousPeerCount int
@@ -109,6 +110,7 @@ func New(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (*E
 		estimator:         delay.NewEstimator(record.Settings),
 		receipts:          receipt.NewTracker(record.Settings),
 		planner:           planner,
+		tasks:             newTasks(record.Settings),
 		random:            rand.New(rand.NewPCG(seed, uint64(record.ID))),
 		previous:          previous,
 		previousPeerCount: previous.CountMappedPeers(),
@@ -122,13 +124,13 @@ func New(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (*E
 func (e *Engine) Apply(event measurement.Event) {
 	surveyed, measurable := e.work, e.state.SelectPeers(e.state.IsMeasurable)
 	e.work, e.proved = nil, nil
+	var estimation sync.WaitGroup // these share no mutable data with the state
 	if event.Result != nil && e.state.ValidateResult(event.Result) == nil {
-		var estimation sync.WaitGroup // these share no mutable data with the state
 		estimation.Go(func() { e.estimator.AddResult(event.Result) })
 		estimation.Go(func() { e.timing.AddResult(event.Result) })
-		defer estimation.Wait()
 	}
-	if err := e.state.Apply(event); err != nil {
+	err := e.state.Apply(event)
+	if estimation.Wait(); err != nil {
 		e.eventError = cmp.Or(e.eventError, err)
 		return
 	}
@@ -150,6 +152,9 @@ func (e *Engine) Apply(event measurement.Event) {
 			e.firstExclusiveAt = event.Result.Batch.ReleasedAt
 		}
 		e.stars.recordResult(event.Result.Batch)
+	}
+	for _, t := range e.tasks {
+		t.applyEvent(e, event)
 	}
 }
 

@@ -91,9 +91,19 @@ func (e *Engine) chooseNextPhase() phase {
 		return phaseStars
 	case e.phase < phaseRemeasure && !e.work.canLeaveOver(e.work.weighUnpublishable()):
 		return phaseSecondProofs
-	case e.continueRemeasurement():
+	case !e.tasks.isFinished(e) || e.continueRemeasurement():
 		return phaseRemeasure
 	default:
 		return phasePublish
 	}
+}
+
+func (e *Engine) getIdleTime() time.Duration {
+	if e.phase == phaseRemeasure {
+		return unlimitedIdleTime
+	}
+	if e.phase == phaseRefresh {
+		return max(0, e.getChannelWait()-instantLeadTime)
+	}
+	return 0
 }

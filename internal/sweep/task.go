@@ -1,0 +1,52 @@
+package sweep
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/pairs"
+)
+
+// unlimitedIdleTime is the batchSlot.idleTime of a sweep that waits only for its tasks.
+const unlimitedIdleTime = time.Duration(math.MaxInt64)
+
+// batchSlot describes the batch that is to be planned.
+type batchSlot struct {
+	measurement.Constraints
+	// usable holds the peers that can be a source or a sink.
+	usable pairs.Set
+	// idleTime is the time, from this batch on, for which the phase needs no batch. Tasks that
+	// take more delay the map.
+	idleTime time.Duration
+}
+
+// task is work that runs beside the phases, in batches of its own.
+type task interface {
+	// applyEvent follows each valid event, also in a replay.
+	applyEvent(e *Engine, event measurement.Event)
+	// planBatch is offered each slot before the phase. It returns false to decline it.
+	planBatch(e *Engine, slot batchSlot) (measurement.Plan, bool)
+	// isFinished reports whether the sweep may publish. It is called only after the proofs are
+	// complete, and must become true within a bounded time.
+	isFinished(e *Engine) bool
+}
+
+// taskList holds the tasks of a sweep in order of priority.
+type taskList []task
+
+func newTasks(measurement.Settings) taskList { return nil }
+
+func (l taskList) planBatch(e *Engine, slot batchSlot) (measurement.Plan, bool) {
+	for _, t := range l {
+		if planned, isPlanned := t.planBatch(e, slot); isPlanned {
+			return planned, true
+		}
+	}
+	return measurement.Plan{}, false
+}
+
+func (l taskList) isFinished(e *Engine) bool {
+	return !slices.ContainsFunc(l, func(t task) bool { return !t.isFinished(e) })
+}
