@@ -14,7 +14,8 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 	programs, outputPath := prepareClusterTest(t)
 	var summary strings.Builder
 	config := CampaignConfig{
-		FirstSeed: 1, RunCount: 4, ParallelCount: 4, OutputDirectory: outputPath, Console: io.MultiWriter(&summary, t.Output()),
+		FirstSeed: 1, RunCount: 4, ParallelCount: 4, GenerateScenario: GenerateScenario,
+		OutputDirectory: outputPath, Console: io.MultiWriter(&summary, t.Output()),
 	}
 	require.NoError(t, RunCampaign(t.Context(), config, cluster.Launch{Programs: programs}))
 	require.Regexp(t, `0 of 4 runs failed. [1-9]\d* faults applied, [1-9]\d* acknowledgements`, summary.String())
