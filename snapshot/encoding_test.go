@@ -28,6 +28,21 @@ func TestEncodingMatchesStandardLibrary(t *testing.T) {
 	requireRoundTrip(t, snapshottest.NewRandom(300, 3000, 1)) // It is decoded in several segments.
 }
 
+func TestUncertainLinksRoundTrip(t *testing.T) {
+	s := snapshottest.NewRandom(30, 100, 1)
+	for _, key := range []string{"uncertain_links", "proof_rules_version", "skipped_entry_count", "opt_out_count"} {
+		require.NotContains(t, string(encodeSnapshot(t, s)), key)
+	}
+	snapshottest.WithholdLinks(s, 3)
+	s.ProofRulesVersion, s.Coverage.SkippedEntryCount, s.Coverage.OptOutCount = 2, 5, 7
+	requireRoundTrip(t, s)
+
+	s.UndecidedPairs = s.UndecidedPairs[:2]
+	require.ErrorContains(t, s.Validate(), "uncertain_links[2]: the pair is not undecided")
+	s.UncertainLinks[2] = s.Links[0]
+	require.ErrorContains(t, s.Validate(), "link is duplicated")
+}
+
 func requireRoundTrip(t *testing.T, original *snapshot.Snapshot) {
 	t.Helper()
 	document := encodeSnapshot(t, original)

@@ -33,12 +33,18 @@ type Snapshot struct {
 	// Provenance and Quality are zero in maps of earlier releases.
 	Provenance Provenance `json:"provenance,omitzero"`
 	Quality    Quality    `json:"quality,omitzero"`
+	// ProofRulesVersion selects the rules by which the evidence is verified. It is 0 in
+	// maps of earlier releases.
+	ProofRulesVersion int `json:"proof_rules_version,omitempty"`
 	// Peers is in roster order, so the peer indexes of an observation refer to it.
 	Peers []Peer `json:"peers"`
 	Links []Link `json:"links"`
 	// UndecidedPairs lists the undecided pairs in which neither peer has
 	// Peer.UndecidedByDefault. Other unlinked pairs of such peers are absent.
 	UndecidedPairs [][2]string `json:"undecided_pairs"`
+	// UncertainLinks have two proofs, but are withheld from Links for their risk of having
+	// been closed at the instant and reopened. Their pairs are undecided.
+	UncertainLinks []Link `json:"uncertain_links,omitempty"`
 }
 
 // Window is the period that contains all evidence. Every link has a proof on
@@ -58,6 +64,10 @@ type Coverage struct {
 	// AbsenceHorizonMs is the link delay up to which every absence holds. It is 0 in maps of
 	// earlier releases, whose absences hold up to Settings.MaxLinkDelay.
 	AbsenceHorizonMs float64 `json:"absence_horizon_ms,omitempty"`
+	// SkippedEntryCount is the number of invalid directory entries, and OptOutCount the
+	// number of ids that the opt-out list removed. Neither kind is in Snapshot.Peers.
+	SkippedEntryCount int `json:"skipped_entry_count,omitempty"`
+	OptOutCount       int `json:"opt_out_count,omitempty"`
 }
 
 // Grade states whether a map has a weakness that a study must consider.

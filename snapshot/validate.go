@@ -3,6 +3,8 @@ package snapshot
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 )
 
 // Validate checks that s is a simple graph over its peers, in the current format.
@@ -14,20 +16,45 @@ func (s *Snapshot) Validate() error {
 	if w := s.Window; w.Start > w.Instant || w.Instant > w.End {
 		return fmt.Errorf("snapshot window is not ordered: start %s, instant %s, end %s", w.Start, w.Instant, w.End)
 	}
+	if s.ProofRulesVersion < 0 || s.Coverage.SkippedEntryCount < 0 || s.Coverage.OptOutCount < 0 {
+		return fmt.Errorf("snapshot proof_rules_version %d, skipped_entry_count %d and opt_out_count %d must not be negative",
+			s.ProofRulesVersion, s.Coverage.SkippedEntryCount, s.Coverage.OptOutCount)
+	}
 	indexes, err := s.validatePeers()
 	if err != nil {
 		return err
 	}
 	linked := make(map[[2]int32]struct{}, len(s.Links))
 	for i := range s.Links {
-		if err := validateLink(&s.Links[i], indexes, linked); err != nil {
+		if _, err := validateLink(&s.Links[i], indexes, linked); err != nil {
 			return fmt.Errorf("snapshot links[%d] (%q, %q): %w", i, s.Links[i].A, s.Links[i].B, err)
 		}
 	}
-	for i, pair := range s.UndecidedPairs {
-		if _, err := resolvePair(pair[0], pair[1], indexes); err != nil {
+	return s.validateUndecidedPairs(indexes, linked)
+}
+
+// validateUndecidedPairs checks UndecidedPairs, and that the pair of each uncertain link is undecided.
+func (s *Snapshot) validateUndecidedPairs(indexes map[string]int32, linked map[[2]int32]struct{}) error {
+	unlisted := make(map[[2]int32]int, len(s.UncertainLinks))
+	for i := range s.UncertainLinks {
+		link := &s.UncertainLinks[i]
+		pair, err := validateLink(link, indexes, linked)
+		if err != nil {
+			return fmt.Errorf("snapshot uncertain_links[%d] (%q, %q): %w", i, link.A, link.B, err)
+		}
+		if !s.Peers[pair[0]].UndecidedByDefault && !s.Peers[pair[1]].UndecidedByDefault {
+			unlisted[pair] = i
+		}
+	}
+	for i, ids := range s.UndecidedPairs {
+		pair, err := resolvePair(ids[0], ids[1], indexes)
+		if err != nil {
 			return fmt.Errorf("snapshot undecided_pairs[%d]: %w", i, err)
 		}
+		delete(unlisted, pair)
+	}
+	if len(unlisted) > 0 {
+		return fmt.Errorf("snapshot uncertain_links[%d]: the pair is not undecided", slices.Min(slices.Collect(maps.Values(unlisted))))
 	}
 	return nil
 }
@@ -58,19 +85,19 @@ func (s *Snapshot) validatePeers() (map[string]int32, error) {
 	return indexes, nil
 }
 
-func validateLink(link *Link, indexes map[string]int32, linked map[[2]int32]struct{}) error {
+func validateLink(link *Link, indexes map[string]int32, linked map[[2]int32]struct{}) ([2]int32, error) {
 	pair, err := resolvePair(link.A, link.B, indexes)
 	if err != nil {
-		return err
+		return pair, err
 	}
 	if _, exists := linked[pair]; exists {
-		return errors.New("the link is duplicated")
+		return pair, errors.New("the link is duplicated")
 	}
 	linked[pair] = struct{}{}
 	if d := link.Delay; d.Lower < 0 || d.Lower > d.Estimate || d.Estimate > d.Upper {
-		return fmt.Errorf("delay_ms violates 0 <= lower <= estimate <= upper: %v, %v, %v", d.Lower, d.Estimate, d.Upper)
+		return pair, fmt.Errorf("delay_ms violates 0 <= lower <= estimate <= upper: %v, %v, %v", d.Lower, d.Estimate, d.Upper)
 	}
-	return nil
+	return pair, nil
 }
 
 // resolvePair returns the indexes of two distinct listed peers, in ascending order.

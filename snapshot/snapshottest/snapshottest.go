@@ -77,3 +77,12 @@ func NewRandom(peerCount, linkCount int, seed uint64) *snapshot.Snapshot {
 	}
 	return New(peerIDs, links...)
 }
+
+// WithholdLinks makes the first linkCount links of s uncertain.
+func WithholdLinks(s *snapshot.Snapshot, linkCount int) {
+	for _, link := range s.Links[:linkCount] {
+		s.UncertainLinks = append(s.UncertainLinks, link)
+		s.UndecidedPairs = append(s.UndecidedPairs, [2]string{link.A, link.B})
+	}
+	s.Links = s.Links[linkCount:]
+}
