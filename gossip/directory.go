@@ -1,6 +1,10 @@
 package gossip
 
-import "reflect"
+import (
+	"cmp"
+	"maps"
+	"reflect"
+)
 
 // DirectoryEntry describes one id of the directory.
 type DirectoryEntry struct {
@@ -11,6 +15,40 @@ type DirectoryEntry struct {
 	AlternateAddresses []string `json:"alternate_addresses,omitempty"`
 	// Attributes are the entry's other fields. The mapper copies them to the snapshot.
 	Attributes map[string]string `json:"attributes,omitempty"`
+	// AlternateDescriptions is parallel to AlternateAddresses, or nil if Region and Attributes
+	// apply to all addresses.
+	AlternateDescriptions []PeerDescription `json:"alternate_descriptions,omitempty"`
+}
+
+// PeerDescription is what the directory states about a peer, besides its id and addresses.
+type PeerDescription struct {
+	Region     string            `json:"region"`
+	Attributes map[string]string `json:"attributes,omitempty"`
+}
+
+// Equal reports whether both have the same region and attributes.
+func (d PeerDescription) Equal(other PeerDescription) bool {
+	return d.Region == other.Region && maps.Equal(d.Attributes, other.Attributes)
+}
+
+// AddDefaults returns a copy of d in which each missing value is that of defaults.
+func (d PeerDescription) AddDefaults(defaults PeerDescription) PeerDescription {
+	if len(defaults.Attributes) > 0 {
+		merged := maps.Clone(defaults.Attributes)
+		maps.Copy(merged, d.Attributes)
+		d.Attributes = merged
+	}
+	d.Region = cmp.Or(d.Region, defaults.Region)
+	return d
+}
+
+// GetDescription returns the description of an address. addressIndex is 0 for Address, and
+// counts AlternateAddresses from 1.
+func (e DirectoryEntry) GetDescription(addressIndex int) PeerDescription {
+	if addressIndex > 0 && addressIndex <= len(e.AlternateDescriptions) {
+		return e.AlternateDescriptions[addressIndex-1]
+	}
+	return PeerDescription{Region: e.Region, Attributes: e.Attributes}
 }
 
 // SelectAddress returns the entry to dial after failureCount failed attempts.
@@ -27,6 +65,8 @@ func (e DirectoryEntry) SelectAddress(failureCount int) DirectoryEntry {
 type Directory struct {
 	Peers     []DirectoryEntry   `json:"peers"`
 	Omissions DirectoryOmissions `json:"-"`
+	// IsOptedOut, unless nil, reports whether the opt-out list names id or has removed it.
+	IsOptedOut func(id string) bool `json:"-"`
 }
 
 // DirectoryOmissions counts what the reader of a directory has left out.

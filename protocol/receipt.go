@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"context"
+	"time"
 
 	"gossipmap/gossip"
 )
@@ -14,4 +15,17 @@ type ReceiptQuerier interface {
 	// of a version that never existed. It sends no marked message, and may run concurrently
 	// with itself and with Send.
 	QueryReceipts(ctx context.Context, own gossip.Message, others []gossip.Message) ([]bool, error)
+	// DelayRelease keeps the peer from getting release from its neighbors for ReleaseDelay,
+	// unless they relay it within ReleaseDelaySetupTime of the call. release has the rank
+	// DelayableRank. It sends no marked message, does not wait for the peer, and must not keep
+	// Send from delivering release.
+	DelayRelease(release gossip.Message) error
 }
+
+const (
+	// DelayableRank is the rank of the release of a batch with a receipt test, and of no other release.
+	DelayableRank = 1 << 20
+	// ReleaseDelaySetupTime and ReleaseDelay count from the call of ReceiptQuerier.DelayRelease.
+	ReleaseDelaySetupTime = 700 * time.Millisecond
+	ReleaseDelay          = 5 * time.Second
+)

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ const maxAttributeFileSize = 32 << 20
 // attributeTable collects the rows of a file of attributes.
 type attributeTable struct {
 	columns        []string
+	keyColumn      string
 	idColumn       int
 	attributesByID map[string]map[string]string
 }
@@ -23,6 +25,11 @@ type attributeTable struct {
 // ReadAttributes reads a CSV file whose header has the column id, and returns the nonempty
 // values of the other columns for each id. Unlike a listing, it fails on any invalid row.
 func ReadAttributes(file io.Reader) (map[string]map[string]string, error) {
+	return ReadAttributeFile(file, "")
+}
+
+// ReadAttributeFile is ReadAttributes with the ids in keyColumn, or in id if that is empty.
+func ReadAttributeFile(file io.Reader, keyColumn string) (map[string]map[string]string, error) {
 	document, err := io.ReadAll(io.LimitReader(file, maxAttributeFileSize+1))
 	if err != nil {
 		return nil, err
@@ -37,7 +44,7 @@ func ReadAttributes(file io.Reader) (map[string]map[string]string, error) {
 	reader := csv.NewReader(bytes.NewReader(text))
 	reader.Comma, reader.Comment, reader.FieldsPerRecord = detectSeparator(text), '#', -1
 	reader.TrimLeadingSpace = reader.Comma != '\t'
-	table := attributeTable{attributesByID: map[string]map[string]string{}}
+	table := attributeTable{keyColumn: cmp.Or(keyColumn, "id"), attributesByID: map[string]map[string]string{}}
 	for {
 		row, line, err := readRow(reader)
 		switch {
@@ -59,7 +66,7 @@ func ReadAttributes(file io.Reader) (map[string]map[string]string, error) {
 }
 
 func (t *attributeTable) setHeader(row []string) error {
-	t.columns, t.idColumn = row, slices.IndexFunc(row, func(name string) bool { return strings.EqualFold(name, "id") })
+	t.columns, t.idColumn = row, slices.IndexFunc(row, func(name string) bool { return strings.EqualFold(name, t.keyColumn) })
 	if t.idColumn < 0 || len(row) < 2 || len(row) > 1+maxAttributeCount {
 		return fmt.Errorf("%.100q is not a header with the column id and 1 to %d attribute names", strings.Join(row, ","), maxAttributeCount)
 	}

@@ -1,5 +1,7 @@
 package measurement
 
+import "time"
+
 // ReceiptPlan makes one layer of blockers a receipt layer. Its versions have equal rank, so
 // each peer rejects those of its neighbors, and the check asks it which ones it has rejected.
 type ReceiptPlan struct {
@@ -38,4 +40,32 @@ func NewReceiptRecord(peer PeerIndex, partners []PeerIndex, isReceived []bool) R
 		}
 	}
 	return record
+}
+
+// MinReceiptLead is the least time by which a peer must relay a receipt layer before its
+// partner to lead it. The peer's version then fills its hidden neighbors before the partner's can.
+const MinReceiptLead = 3500 * time.Millisecond
+
+// EchoTimes holds the cluster time of each peer's first echo of a batch.
+type EchoTimes map[PeerIndex]time.Time
+
+// CollectEchoTimes returns the earliest echo that any prober has received from each peer.
+func (r *Result) CollectEchoTimes() EchoTimes {
+	times := EchoTimes{}
+	for _, observation := range r.Observations {
+		for _, record := range observation.Peers {
+			at := observation.EpochTime.Add(record.EchoAt.Duration())
+			if earliest, found := times[record.Peer]; record.EchoAt != 0 && (!found || at.Before(earliest)) {
+				times[record.Peer] = at
+			}
+		}
+	}
+	return times
+}
+
+// HasLed reports whether both peers echoed the batch, and peer at least MinReceiptLead before partner.
+func (t EchoTimes) HasLed(peer, partner PeerIndex) bool {
+	first, hasFirst := t[peer]
+	second, hasSecond := t[partner]
+	return hasFirst && hasSecond && second.Sub(first) >= MinReceiptLead
 }

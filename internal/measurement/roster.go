@@ -1,6 +1,8 @@
 package measurement
 
 import (
+	"cmp"
+	"maps"
 	"time"
 
 	"gossipmap/gossip"
@@ -19,10 +21,26 @@ type RosterChange struct {
 	Left []PeerIndex
 	// Returned peers are listed again after they left.
 	Returned []PeerIndex
+	// Descriptions replaces the region and attributes of peers that answered at another address.
+	Descriptions map[PeerIndex]gossip.PeerDescription `cbor:",omitempty" json:",omitempty"`
+	// KnownPeers maps the ids in Joined that have had an alias to their peers in earlier maps.
+	KnownPeers map[string]KnownPeer `cbor:",omitempty" json:",omitempty"`
+	// Summary is set in the first change of a sweep, and whenever it differs. Sweeps of earlier
+	// releases have none.
+	Summary *DirectorySummary `cbor:",omitempty" json:",omitempty"`
 }
 
-// IsEmpty reports whether the two readings listed the same peers.
-func (c RosterChange) IsEmpty() bool { return len(c.Joined)+len(c.Left)+len(c.Returned) == 0 }
+// DirectorySummary holds the figures by which the completeness of a directory is graded.
+type DirectorySummary struct {
+	SkippedCount, OptOutCount int
+	// BaselinePeerCount is the number of mapped peers in the latest good map, or 0.
+	BaselinePeerCount int
+}
+
+// IsEmpty reports whether c changes nothing.
+func (c RosterChange) IsEmpty() bool {
+	return len(c.Joined)+len(c.Left)+len(c.Returned)+len(c.Descriptions) == 0 && c.Summary == nil
+}
 
 // Roster holds every peer that the directory has listed during a sweep. The
 // zero value is an empty roster.
@@ -30,6 +48,9 @@ type Roster struct {
 	Peers []gossip.DirectoryEntry
 	// Listed reports, for each peer, whether the latest reading contains it.
 	Listed []bool
+	// Summary is the latest RosterChange.Summary.
+	Summary    *DirectorySummary
+	knownPeers map[string]KnownPeer
 }
 
 // Apply updates the roster with change.
@@ -44,6 +65,16 @@ func (r *Roster) Apply(change RosterChange) {
 	for _, index := range change.Returned {
 		r.Listed[index] = true
 	}
+	for index, description := range change.Descriptions {
+		if index >= 0 && int(index) < len(r.Peers) {
+			r.Peers[index].Region, r.Peers[index].Attributes = description.Region, description.Attributes
+		}
+	}
+	if len(change.KnownPeers) > 0 && r.knownPeers == nil {
+		r.knownPeers = map[string]KnownPeer{}
+	}
+	maps.Copy(r.knownPeers, change.KnownPeers)
+	r.Summary = cmp.Or(change.Summary, r.Summary)
 }
 
 // Compare returns the change that makes the roster match directory.
