@@ -113,16 +113,15 @@ func (p *pipeline) saveBatch(b *batch) {
 }
 
 func (e *Executor) restoreRecords(config Config, now time.Time) error {
-	var channels []channel.Record
-	if err := errors.Join(state.DecodeValue(config.State, state.CountersKey, &e.counters),
-		state.DecodeValue(config.State, state.SweepKey, &e.record), state.DecodeValue(config.State, state.ChannelsKey, &channels)); err != nil {
+	if err := errors.Join(state.DecodeValue(config.State, state.CountersKey, &e.counters), state.DecodeValue(config.State, state.SweepKey, &e.record)); err != nil {
 		return err
 	}
 	if e.counters.ClusterID == 0 { // earlier releases numbered channels like batches
 		e.counters.LastChannel = uint32(e.counters.LastBatch)
 	}
+	areChannelsUsable := e.record.Sweep == e.sweep.ID && e.counters.RestoreCount == config.RestoreCount
 	if e.record.Sweep != e.sweep.ID {
-		e.record, channels = sweepRecord{Sweep: e.sweep.ID}, nil
+		e.record = sweepRecord{Sweep: e.sweep.ID}
 	}
 	if e.counters.RestoreCount != config.RestoreCount {
 		// Probers can still hold observations of batches that the backup lacks. The time
@@ -130,12 +129,11 @@ func (e *Executor) restoreRecords(config Config, now time.Time) error {
 		restoredID := measurement.BatchID(e.anchor.Convert(now).Unix())<<32 | measurement.BatchID(uint32(e.counters.LastBatch))
 		e.counters.LastBatch, e.counters.RestoreCount = max(e.counters.LastBatch, restoredID), config.RestoreCount
 		// The next channels and slots may have been used since the backup.
-		e.counters.LastGrant, e.counters.ClusterID, channels = max(e.counters.LastGrant, control.GrantID(restoredID)), 0, nil
+		e.counters.LastGrant, e.counters.ClusterID = max(e.counters.LastGrant, control.GrantID(restoredID)), 0
 	}
 	e.counters.ClusterID = cmp.Or(e.counters.ClusterID, max(1, config.Random.Uint32()))
-	e.changes[state.SweepKey], e.changes[state.ChannelsKey] = &e.record, channels
-	e.pool.Start(channels, config.PredecessorStoppedAt)
-	return nil
+	e.changes[state.SweepKey] = &e.record
+	return e.restoreChannels(config, areChannelsUsable)
 }
 
 // restoreEntry applies one saved batch or grant. For one of an earlier sweep, it waits until
