@@ -83,7 +83,25 @@ const (
 type Quality struct {
 	Grade   Grade    `json:"grade"`
 	Reasons []string `json:"reasons"`
+	// Weakens lists, once each, the results that Reasons affect. It is empty in maps of earlier releases.
+	Weakens []ResultKind `json:"weakens,omitempty"`
 }
+
+// ResultKind is a group of results that a weakness of a map can affect.
+type ResultKind string
+
+// The kinds of result.
+const (
+	// ResultLinks: a link may be false, so every finding may be wrong.
+	ResultLinks ResultKind = "links"
+	// ResultConnectivity: links or peers are missing, which lowers degrees, cuts and
+	// robustness, and adds components, bridges and broadcast time.
+	ResultConnectivity ResultKind = "connectivity"
+	// ResultChurn: missing peers look like departures, in peer counts, churn and link lifetimes.
+	ResultChurn ResultKind = "churn"
+	// ResultDelays: link delays and broadcast times are imprecise.
+	ResultDelays ResultKind = "delays"
+)
 
 // PeerStatus states how completely a peer was measured.
 type PeerStatus string

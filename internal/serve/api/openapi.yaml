@@ -459,6 +459,8 @@ components:
           properties: {limit: {type: integer}, credits_in_use: {type: integer}, layers_per_batch: {type: integer}}
         coordinators: {type: array, items: {$ref: "#/components/schemas/Member"}}
         next_sweep_at: {$ref: "#/components/schemas/Time"}
+        min_prober_count: {type: integer, description: A sweep is refused with fewer usable probers.}
+        schedule_pending: {type: boolean, description: True until a new leader has decided next_sweep_at.}
         schedule_paused: {type: boolean, description: True from a restore until a client requests a sweep.}
         dial_errors: {type: object, additionalProperties: {type: integer}, description: Missing peer connections by cause.}
         sweep: {$ref: "#/components/schemas/Sweep"}
@@ -499,6 +501,7 @@ components:
       properties:
         grade: {type: string, enum: [good, degraded]}
         reasons: {type: array, items: {type: string}}
+        weakens: {type: array, items: {type: string, enum: [links, connectivity, churn, delays]}, description: The results that the reasons affect.}
     Sweep:
       type: object
       properties:
@@ -588,6 +591,8 @@ components:
         estimated_hidden_relays: {type: number}
         expected_false_links: {type: number}
         absence_horizon_ms: {type: number, description: The link delay up to which every absence holds.}
+        skipped_entry_count: {type: integer, description: Invalid directory entries.}
+        opt_out_count: {type: integer, description: IDs that the opt-out list removed.}
     Withdrawal:
       type: object
       description: Present only if an operator has withdrawn the snapshot.
@@ -625,6 +630,8 @@ components:
         peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
         links: {type: array, items: {$ref: "#/components/schemas/Link"}}
         undecided_pairs: {$ref: "#/components/schemas/Pairs"}
+        uncertain_links: {type: array, items: {$ref: "#/components/schemas/Link"}, description: Withheld for their risk of having reopened.}
+        proof_rules_version: {type: integer}
     Peer:
       type: object
       properties:

@@ -62,7 +62,12 @@ type Cluster struct {
 	Budget  Budget   `json:"budget"`
 	// Coordinators includes the leader.
 	Coordinators []membership.Member `json:"coordinators"`
-	// NextSweepAt is zero if no sweep is scheduled.
+	// MinProberCount is the number of usable probers below which a sweep is refused.
+	MinProberCount int `json:"min_prober_count"`
+	// SchedulePending is true while a new leader has a schedule, but waits for its
+	// probers before it decides NextSweepAt.
+	SchedulePending bool `json:"schedule_pending"`
+	// NextSweepAt is zero if the schedule is off, paused or pending.
 	NextSweepAt time.Time `json:"next_sweep_at,omitzero"`
 	// SchedulePaused is true from a restore until a client requests a sweep.
 	SchedulePaused bool `json:"schedule_paused"`
