@@ -127,11 +127,18 @@ func (l *Leader) SetProberDrained(name string, isDrained bool, now time.Time, re
 func (l *Leader) GetCluster(now time.Time) status.Cluster {
 	cluster := status.Cluster{Term: l.runtime.Term, Probers: l.fleet.ListProbers(now), Budget: status.Budget{Limit: l.config.Settings.Budget}}
 	cluster.DialErrors, cluster.SchedulePaused = l.fleet.CountDialErrors(), l.schedule.isPaused
+	cluster.MinProberCount = l.config.MinProbers
+	for index, p := range cluster.Probers {
+		if p.State == status.ProberUnresponsive { // its last report is out of date
+			cluster.Probers[index] = status.Prober{Name: p.Name, Region: p.Region, State: p.State}
+		}
+	}
 	if !l.schedule.isPaused && l.config.SweepInterval > 0 {
 		cluster.NextSweepAt = l.schedule.startAt
 		if clusterTime := l.readClusterTime(now); l.run != nil && cluster.NextSweepAt.Before(clusterTime) {
 			cluster.NextSweepAt = clusterTime.Truncate(l.config.SweepInterval).Add(l.config.SweepInterval)
 		}
+		cluster.SchedulePending = cluster.NextSweepAt.IsZero()
 	}
 	slices.SortFunc(cluster.Probers, func(a, b status.Prober) int { return cmp.Compare(a.Name, b.Name) })
 	if r := l.run; r != nil && r.record.Outcome == measurement.OutcomeRunning {

@@ -14,6 +14,7 @@ import (
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/codec"
 	"gossipmap/internal/platform/parallel"
+	"gossipmap/internal/serve/status"
 	"gossipmap/internal/verify"
 	"gossipmap/snapshot"
 )
@@ -21,28 +22,8 @@ import (
 // maxWindowBytes bounds the decompressor's memory for an untrusted archive.
 const maxWindowBytes = 128 << 20
 
-// Report is the result of checking a snapshot against its evidence and its manifest.
-type Report struct {
-	Snapshot uint64 `json:"snapshot"`
-	Verified bool   `json:"verified"`
-	// Reason is empty if Verified is true.
-	Reason    string `json:"reason,omitempty"`
-	LinkCount int    `json:"link_count"`
-	// ObservationCount counts the observations up to the first contradiction.
-	ObservationCount int `json:"observation_count"`
-	// SnapshotSHA256 and EvidenceDigest are computed from the bytes that were read.
-	SnapshotSHA256 string `json:"snapshot_sha256"`
-	EvidenceDigest string `json:"evidence_digest"`
-	// Withdrawal is that of the manifest. It does not affect Verified.
-	Withdrawal snapshot.Withdrawal `json:"withdrawal,omitzero"`
-}
-
-// AddFailure makes the report a failure. The first reason is kept.
-func (r *Report) AddFailure(reason string) {
-	if r.Verified {
-		r.Verified, r.Reason = false, reason
-	}
-}
+// Report is the result of a verification.
+type Report = status.Verification
 
 // VerifyEvents checks a snapshot's document against its sweep's events, and both against
 // manifest. An error means that the input could not be read; a contradiction is in the Report.
