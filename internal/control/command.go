@@ -85,6 +85,8 @@ type Grant struct {
 	// No frame is sent before NotBefore, or after the lease ends at Deadline.
 	NotBefore, Deadline time.Duration
 	Writes              []Write
+	// DelaysRelease makes each write call protocol.ReceiptQuerier.DelayRelease before its query.
+	DelaysRelease bool `cbor:",omitempty"`
 }
 
 // Payload is the content of an exchange: marked messages, then a query of at most

@@ -94,6 +94,9 @@ func (w *write) trySend() bool {
 	w.frame = &sentFrame{messageCount: count, freeAt: w.grant.Deadline + timing.StalledWriteLifetime + timing.CreditReturn}
 	*w.window = append(*w.window, w.frame)
 	p.Statistics.MessageCount += count
+	if w.grant.DelaysRelease {
+		peer.stream.delayRelease(w.batch)
+	}
 	peer.stream.sendRequest(w, messages, query)
 	return true
 }
