@@ -13,6 +13,7 @@ import (
 	"gossipmap/internal/leader/budget"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep"
+	"gossipmap/internal/sweep/delay"
 	"gossipmap/internal/timing"
 	"gossipmap/protocol"
 )
@@ -65,6 +66,9 @@ func AddFlags(flags *pflag.FlagSet, s *measurement.Settings, capabilities protoc
 // the first invalid one.
 func Resolve(s *measurement.Settings) error {
 	s.Budget, s.AbsenceHorizon = cmp.Or(s.Budget, s.FloodLimit), max(timing.AbsenceHorizon, s.MaxLinkDelay)
+	if s.RelayModel == delay.RelayPushOrAnnounce {
+		s.AbsenceHorizon = max(s.AbsenceHorizon, timing.FetchHorizon)
+	}
 	s.Calibrated = true
 	var b binder
 	if b.defineAll(s, protocol.Capabilities{}); b.err != nil {
