@@ -28,7 +28,12 @@ type Release struct {
 	Hits []Hit
 	// LastHitAt is the latest time in Hits.
 	LastHitAt time.Time
+	// In a timing batch, no prober's marker reaches a peer after LastMarkerAt, and no burst starts before QuietUntil.
+	LastMarkerAt, QuietUntil time.Time
 }
+
+// GetReserveStart returns the latest time at which a source can have relayed its marker.
+func (r *Release) GetReserveStart() time.Time { return clock.GetLater(r.LastEchoAt, r.LastMarkerAt) }
 
 // AddHit records an observed replacement.
 func (r *Release) AddHit(hit Hit) {
@@ -77,7 +82,7 @@ func (g *Guard) CountBacklog(peerCount int, startAt time.Time) Backlog {
 	backlog, late, buffer := make(Backlog, peerCount+1), make(Backlog, peerCount+1), make(Backlog, peerCount+1)
 	windowStart := startAt.Add(-g.Spacing)
 	for _, release := range g.Releases {
-		if !release.HasSpread || windowStart.Sub(release.LastEchoAt) <= g.MeasuredReserve || windowStart.Sub(release.LastHitAt) < g.Lateness {
+		if !release.HasSpread || windowStart.Sub(release.GetReserveStart()) <= g.MeasuredReserve || windowStart.Sub(release.LastHitAt) < g.Lateness {
 			backlog.addRelease(release, windowStart)
 		} else if !g.IsSettled(release, startAt) {
 			buffer.addRelease(release, windowStart)
@@ -104,7 +109,7 @@ func (b Backlog) addRelease(release *Release, windowStart time.Time) {
 // GetBurstTime returns the earliest start of the next burst, or false while a release is spreading.
 func (g *Guard) GetBurstTime() (earliest time.Time, isKnown bool) {
 	for _, release := range g.Releases {
-		earliest = clock.GetLater(earliest, release.LastEchoAt.Add(g.Spacing))
+		earliest = clock.GetLater(clock.GetLater(earliest, release.QuietUntil), release.LastEchoAt.Add(g.Spacing))
 	}
 	return earliest, !slices.ContainsFunc(g.Releases, func(release *Release) bool { return !release.HasSpread })
 }
@@ -133,5 +138,5 @@ func (g *Guard) CanExtendRelease(extended *Release, now time.Time) bool {
 
 // IsSettled reports whether release cannot share a flood window with an event at the given time.
 func (g *Guard) IsSettled(release *Release, at time.Time) bool {
-	return release.HasSpread && at.After(release.LastEchoAt.Add(g.HitReserve+g.Spacing)) && at.After(release.LastHitAt.Add(g.Lateness+g.Spacing))
+	return release.HasSpread && at.After(release.GetReserveStart().Add(g.HitReserve+g.Spacing)) && at.After(release.LastHitAt.Add(g.Lateness+g.Spacing))
 }
