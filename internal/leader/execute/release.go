@@ -105,7 +105,7 @@ func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time
 		origins = r.chooseOrigins(b)
 	}
 	group := r.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now)
-	group.NotBefore = release.StartAt
+	group.NotBefore = r.delayRelease(b, now)
 	for _, origin := range origins {
 		// A peer with stalled credits needs its remaining ones for staging.
 		if b.peers[origin].isStaged && r.issuer.GetCapacity(origin) > len(b.Batch.Layers) {
