@@ -15,7 +15,9 @@ const penaltyPeriodSeconds = 60
 // connection has two: one for marked messages and one for queries. The zero
 // value belongs to a new connection.
 type Limiter struct {
-	window Window
+	// Receiver is that of a link. Without one, the link has no exempt seconds.
+	Receiver *Receiver
+	window   Window
 	// penaltyEnds holds, for the last two seconds with drops, the first second in
 	// which each no longer counts.
 	penaltyEnds [2]uint32
@@ -34,9 +36,7 @@ type Meter struct {
 // value belongs to a new peer.
 type Injections struct {
 	window Window
-	// exemptUntil is the end of the exempt second of the sweep exemptSweepNumber, or 0.
-	exemptUntil       time.Duration
-	exemptSweepNumber int
+	exemptions
 }
 
 // NewMeter returns a meter for a network whose peers without a class have floodLimit.
@@ -48,7 +48,9 @@ func NewMeter(floodLimit int) *Meter {
 // given flood limit receives from another at the scheduled time at. The first
 // acceptedCount messages pass. Dropped messages count toward the window too.
 func (m *Meter) AdmitLinkMessages(limiter *Limiter, limit int, at time.Duration, count int) (acceptedCount int, mustClose bool) {
-	acceptedCount, mustClose = m.admitMessages(limiter, limit, at, count, false)
+	rate, receiver := limiter.window.addArrivals(at, count), limiter.Receiver
+	isExempt := rate > limit && receiver != nil && receiver.IsHidden && m.exemptExcess(&receiver.exemptions, linkExemptSecondCount, limit, at)
+	acceptedCount, mustClose = m.admitMessages(limiter, limit, rate, at, count, isExempt)
 	m.Counters.LinkFloodDrops += count - acceptedCount
 	return acceptedCount, mustClose
 }
@@ -61,20 +63,16 @@ func (m *Meter) AdmitProberMessages(
 	rate := injections.window.addArrivals(at, count)
 	m.Counters.InjectedMessageCount += int64(count)
 	m.Counters.PeakInjectionRate = max(m.Counters.PeakInjectionRate, rate)
-	if rate > limit && limit < m.MapperLimit && (injections.exemptUntil == 0 || injections.exemptSweepNumber < m.SweepNumber) {
-		injections.exemptUntil, injections.exemptSweepNumber = at+gossip.FloodWindow, m.SweepNumber
-		m.Counters.ExemptSecondCount++
-	}
-	isExempt := at < injections.exemptUntil
+	isExempt := rate > limit && m.exemptExcess(&injections.exemptions, proberExemptSecondCount, limit, at)
 	if !isExempt {
 		m.Counters.PeakInjectionExcess = max(m.Counters.PeakInjectionExcess, rate-limit)
 	}
-	return m.admitMessages(limiter, limit, at, count, isExempt)
+	return m.admitMessages(limiter, limit, limiter.window.addArrivals(at, count), at, count, isExempt)
 }
 
-func (m *Meter) admitMessages(limiter *Limiter, limit int, at time.Duration, count int, isExempt bool) (acceptedCount int, mustClose bool) {
+// admitMessages takes the rate of the connection with the frame.
+func (m *Meter) admitMessages(limiter *Limiter, limit, rate int, at time.Duration, count int, isExempt bool) (acceptedCount int, mustClose bool) {
 	m.Counters.MessageCount += int64(count)
-	rate := limiter.window.addArrivals(at, count)
 	m.Counters.PeakConnectionRate = max(m.Counters.PeakConnectionRate, rate)
 	if rate <= limit {
 		return count, false

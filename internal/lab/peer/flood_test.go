@@ -102,6 +102,33 @@ func TestOnlyOneSecondOfASweepIsExempt(t *testing.T) {
 	}
 }
 
+func TestOnlyTwoSecondsOfASweepAreExemptOnTheLinksOfAHiddenPeer(t *testing.T) {
+	for name, test := range map[string]struct {
+		isHidden    bool
+		mapperLimit int
+		// Each frame has 7 messages and a link of its own. A sweep starts every 100 s.
+		arrivalsMs         []int
+		expectedOtherDrops int
+	}{
+		"reachable":     {false, 10, []int{0}, 1},
+		"limit as told": {true, 6, []int{0}, 1},
+		"two seconds":   {true, 10, []int{500, 2000, 0, 999, 2999}, 0},
+		"three seconds": {true, 10, []int{500, 2000, 0, 1000}, 1},
+		"over a minute": {true, 10, []int{0, 2000, 90_000}, 1},
+		"two sweeps":    {true, 10, []int{0, 2000, 100_000, 102_000}, 0},
+	} {
+		meter, receiver := Meter{MapperLimit: test.mapperLimit}, Receiver{IsHidden: test.isHidden}
+		for _, atMs := range test.arrivalsMs {
+			meter.SweepNumber = atMs / 100_000
+			meter.AdmitLinkMessages(&Limiter{Receiver: &receiver}, 6, time.Duration(atMs)*time.Millisecond, 7)
+		}
+		c := meter.Counters
+		assert.Len(t, test.arrivalsMs, c.LinkFloodDrops, name)
+		assert.Equal(t, test.expectedOtherDrops, c.FloodDrops-c.ExemptFloodDrops, name)
+		assert.Equal(t, test.expectedOtherDrops, c.PeakConnectionExcess, name)
+	}
+}
+
 func TestGateAcceptsFourProbers(t *testing.T) {
 	var gate Gate
 	for range 4 {

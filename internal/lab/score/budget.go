@@ -31,7 +31,7 @@ func (o Options) getBudget(peers []truth.Peer) int {
 
 func evaluateBudget(counters truth.Counters, budget int) []Condition {
 	requireRate := func(name string, peakRate, excess int) Condition {
-		if budget > 0 && counters.ExemptSecondCount == 0 { // peakRate includes the exempt seconds
+		if budget > 0 { // no second is exempt from it
 			excess = max(excess, peakRate-budget)
 		}
 		return Condition{
@@ -39,7 +39,7 @@ func evaluateBudget(counters truth.Counters, budget int) []Condition {
 			Passed: excess <= 0, IsPromise: true,
 		}
 	}
-	drops := requireMaxCount("flood drops", max(counters.FloodDrops-counters.ExemptFloodDrops, counters.LinkFloodDrops), 0)
+	drops := requireMaxCount("flood drops", counters.FloodDrops-counters.ExemptFloodDrops, 0)
 	if counters.ExemptFloodDrops > 0 {
 		drops.Measured += fmt.Sprintf(" (and %d exempt)", counters.ExemptFloodDrops)
 	}

@@ -128,8 +128,9 @@ func TestEachDefectFailsOnlyItsCondition(t *testing.T) {
 			f.history.Peers[4].Kind, f.history.Peers[4].Delisted = truth.KindUnreachable, convertTime(50)
 		}},
 		{"", func(f *fixture) {
-			f.counters = truth.Counters{FloodLimit: 6, PeakInjectionRate: 11, FloodDrops: 4, ExemptFloodDrops: 4, ExemptSecondCount: 1}
+			f.counters = truth.Counters{FloodLimit: 6, PeakInjectionRate: 10, FloodDrops: 4, LinkFloodDrops: 2, ExemptFloodDrops: 4, ExemptSecondCount: 2}
 		}},
+		{"peak rate from all probers", func(f *fixture) { f.counters.PeakInjectionRate, f.counters.ExemptSecondCount = 11, 1 }},
 		{"misreported peers", func(f *fixture) {
 			f.published.Peers[4].Status, f.published.Peers[4].AliasOf = snapshot.StatusUnknown, "a"
 		}},
