@@ -53,7 +53,7 @@ func (h *host) openLink(link network.Link) {
 		if p == nil {
 			continue
 		}
-		end := &linkEnd{peer: p, id: newLinkEndID(link.Index) + linkEndID(side), remotePeer: remotePeer}
+		end := &linkEnd{peer: p, limiter: peer.Limiter{Receiver: &p.receiver}, id: newLinkEndID(link.Index) + linkEndID(side), remotePeer: remotePeer}
 		h.linkEnds = append(h.linkEnds, make([]*linkEnd, max(0, int(end.id)+1-len(h.linkEnds)))...)
 		h.linkEnds[end.id] = end
 		p.links = append(p.links, outboundLink{direction{delay: link.Delay}, end.id, int32(h.getRemoteHost(end))})

@@ -19,14 +19,15 @@ type hostedPeer struct {
 	links       []outboundLink
 	probers     []*proberConnection
 	injections  peer.Injections
+	receiver    peer.Receiver
 	gate        peer.Gate
 	region      scenario.Region
 }
 
 func (h *host) addPeer(added network.Peer) {
-	p := &hostedPeer{pool: peer.NewGenerated(&added), region: added.Region}
+	p := &hostedPeer{pool: peer.NewGenerated(&added), region: added.Region, receiver: peer.Receiver{IsHidden: added.Kind == truth.KindUnreachable}}
 	h.peers[added.Index] = p
-	if added.Kind != truth.KindUnreachable {
+	if !p.receiver.IsHidden {
 		for _, id := range added.ListIDs() {
 			h.reachablePeers[id] = p
 		}
@@ -39,6 +40,7 @@ func (h *host) delistPeer(delisted *network.Peer, at time.Duration) {
 	if p == nil {
 		return
 	}
+	p.receiver.IsHidden = true
 	for _, c := range slices.Clone(p.probers) {
 		c.closeAtPeer(at, reasonPeerLeft)
 	}
