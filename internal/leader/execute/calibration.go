@@ -1,13 +1,13 @@
 package execute
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"gossipmap/gossip"
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/budget"
+	"gossipmap/internal/leader/fleet"
 	"gossipmap/internal/leader/grant"
 	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
@@ -24,7 +24,15 @@ const beaconTime = gossip.FloodWindow + 400*time.Millisecond
 
 // calibrationHost runs the exchanges of a Calibrator under grants. It implements calibrate.Host.
 type calibrationHost struct {
-	*pipeline
+	*batchQueue
+	*savedState
+	sweep      *measurement.Sweep
+	anchor     *clock.Anchor
+	placement  *fleet.Placement
+	issuer     *grant.Issuer
+	rules      *peerRules
+	calibrator *calibrate.Calibrator
+	needsSeed  func() bool
 	// events have not been saved.
 	events []*measurement.Calibration
 
@@ -39,14 +47,14 @@ type calibrationHost struct {
 func (h *calibrationHost) startCalibrator(config Config, now time.Time) error {
 	firstChannel := uint64(h.counters.ClusterID)<<32 | testChannelFlag | uint64(uint32(h.sweep.ID*calibrate.ChannelCount))
 	calibration := calibrate.Config{
-		Sweep: h.sweep, MinBudget: budget.MinLimit, FirstChannel: firstChannel, Roster: &h.placement.Roster, Events: config.Calibrations,
+		Sweep: *h.sweep, MinBudget: budget.MinLimit, FirstChannel: firstChannel, Roster: &h.placement.Roster, Events: config.Calibrations,
 	}
 	err := state.DecodeValue(config.State, state.CalibrationKey, &calibration.State)
 	h.calibrator = calibrate.New(calibration, h, h.anchor.Convert(now))
 	return err
 }
 
-func (h *calibrationHost) stepCalibrator(now time.Time) {
+func (h *calibrationHost) stepCalibrator(now time.Time) *measurement.RefusalError {
 	tokens := map[measurement.PeerIndex]calibrate.Token{}
 	h.now, h.tokens, h.payloads = now, tokens, map[*gossip.Message]*control.Payload{}
 	h.group = h.issuer.NewGroup(0, func(result grant.Result) { h.calibrator.HandleAnswer(h.buildAnswer(result, tokens[result.Peer], now)) }, now)
@@ -54,9 +62,10 @@ func (h *calibrationHost) stepCalibrator(now time.Time) {
 		return b.isSeed() && (b.state <= batchStaging || b.release != nil && now.Sub(b.release.StartAt) < beaconTime)
 	})
 	event, refusal := h.calibrator.Step(h.anchor.Convert(now))
-	if h.refusal = cmp.Or(h.refusal, refusal); event != nil {
+	if event != nil {
 		h.events, h.rules.budget = append(h.events, event), event.Budget
 	}
+	return refusal
 }
 
 func (h *calibrationHost) buildAnswer(result grant.Result, token calibrate.Token, grantedAt time.Time) calibrate.Answer {

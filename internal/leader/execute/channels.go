@@ -13,15 +13,15 @@ import (
 )
 
 // restoreChannels takes over the saved channels if areUsable, and otherwise discards them.
-func (p *pipeline) restoreChannels(config Config, areUsable bool) error {
+func (e *Executor) restoreChannels(config Config, areUsable bool) error {
 	var records []channel.Record
 	if areUsable {
 		if err := state.DecodeValue(config.State, state.ChannelsKey, &records); err != nil {
 			return err
 		}
 	}
-	p.changes[state.ChannelsKey] = records
-	p.pool.Start(records, config.PredecessorStoppedAt)
+	e.changes[state.ChannelsKey] = records
+	e.pool.Start(records, config.PredecessorStoppedAt)
 	return nil
 }
 
@@ -35,12 +35,12 @@ func (e *Executor) stepChannels(now time.Time) {
 }
 
 // recordChannelRelease runs once, before the release of b is saved.
-func (p *pipeline) recordChannelRelease(b *batch, now time.Time) {
+func (e *Executor) recordChannelRelease(b *batch, now time.Time) {
 	var lapsed bitset.BitSet
 	for index, progress := range b.peers {
 		lapsed.SetTo(uint(index), !progress.isStaged && progress.delivered == b.getAllLayers())
 	}
-	p.pool.RecordLapses(b.Slot.Channel, &lapsed, now)
+	e.pool.RecordLapses(b.Slot.Channel, &lapsed, now)
 }
 
 // addChannel gives the pool the channel of b, once no write can make a peer store a message of it.

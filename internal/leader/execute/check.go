@@ -4,13 +4,22 @@ import (
 	"slices"
 	"time"
 
+	"gossipmap/internal/leader/fleet"
 	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/timing"
 )
 
 // checker has the probers query the peers of each batch, and collects their observations.
-type checker struct{ *pipeline }
+type checker struct {
+	*batchQueue
+	*savedState
+	*releaseSchedule
+	sweep     *measurement.Sweep
+	anchor    *clock.Anchor
+	placement *fleet.Placement
+}
 
 func (c checker) startChecks(now time.Time) {
 	index := slices.IndexFunc(c.batches, func(b *batch) bool { return b.state < batchChecking })

@@ -10,15 +10,15 @@ import (
 )
 
 // synchronizeProbers queues what a new session lacks, and the ranks of the peers that have moved.
-func (p *pipeline) synchronizeProbers() {
-	for _, prober := range p.fleet.Probers {
+func (e *Executor) synchronizeProbers() {
+	for _, prober := range e.fleet.Probers {
 		peers, needsState := prober.AddedPeers, prober.NeedsState()
 		if prober.AddedPeers = nil; needsState {
-			peers, p.hasScopeChanged = p.listWatchedPeers(prober), true
-			p.issuer.RepeatGrants(prober)
+			peers, e.hasScopeChanged = listWatchedPeers(prober, len(e.rules.bumps)), true
+			e.issuer.RepeatGrants(prober)
 			prober.MarkActive()
 		}
-		for _, b := range p.batches {
+		for _, b := range e.batches {
 			if b.state != batchQueued && (needsState || len(peers) > 0) {
 				b.sendWatch(prober, peers)
 				b.sendCheck(prober)
@@ -27,32 +27,32 @@ func (p *pipeline) synchronizeProbers() {
 	}
 }
 
-func (p *pipeline) listWatchedPeers(prober *fleet.Prober) []measurement.PeerIndex {
+func listWatchedPeers(prober *fleet.Prober, peerCount int) []measurement.PeerIndex {
 	if !prober.NeedsAllRanks {
 		return prober.ListPeers()
 	}
-	peers := make([]measurement.PeerIndex, len(p.rules.bumps))
+	peers := make([]measurement.PeerIndex, peerCount)
 	for index := range peers {
 		peers[index] = measurement.PeerIndex(index)
 	}
 	return peers
 }
 
-func (p *pipeline) sendScope() {
-	if !p.hasScopeChanged {
+func (e *Executor) sendScope() {
+	if !e.hasScopeChanged {
 		return
 	}
-	scope := control.Scope{Sweep: p.sweep.ID, ClusterID: p.counters.ClusterID, Parameters: p.preparation.Parameters}
-	scope.StagedVersions = p.calibrator.ListCommonVersions()
-	for _, b := range p.batches {
+	scope := control.Scope{Sweep: e.sweep.ID, ClusterID: e.counters.ClusterID, Parameters: e.preparation.Parameters}
+	scope.StagedVersions = e.calibrator.ListCommonVersions()
+	for _, b := range e.batches {
 		scope.Batches = append(scope.Batches, b.Batch.ID)
 	}
-	for _, prober := range p.fleet.Probers {
-		if scope.ClockOrigin = p.anchor.Convert(prober.EstimateTime(0)); prober.IsActive() {
+	for _, prober := range e.fleet.Probers {
+		if scope.ClockOrigin = e.anchor.Convert(prober.EstimateTime(0)); prober.IsActive() {
 			prober.GetCommand().Scope = new(scope)
 		}
 	}
-	p.hasScopeChanged = false
+	e.hasScopeChanged = false
 }
 
 func (b *batch) sendWatch(prober *fleet.Prober, peers []measurement.PeerIndex) {

@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"log/slog"
 	"slices"
 	"time"
 
@@ -8,13 +9,25 @@ import (
 
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/budget"
+	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/leader/fleet"
 	"gossipmap/internal/leader/grant"
 	"gossipmap/internal/leader/pacing"
 	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
+	"gossipmap/internal/sweep/calibrate"
 	"gossipmap/internal/timing"
 )
+
+// releaseSchedule holds what determines the times of the releases.
+type releaseSchedule struct {
+	guard  budget.Guard
+	policy pacing.Policy
+	fleet  *fleet.Fleet
+	// channels is batchQueue.pool.
+	channels *channel.Pool
+}
 
 // releaser injects each release when the guard allows it, and follows its spread.
 //
@@ -23,7 +36,17 @@ import (
 // before its start by the clock of that peer's prober. A clock test measures that for the
 // current paths, by making every peer an origin.
 type releaser struct {
-	*pipeline
+	*batchQueue
+	*savedState
+	*releaseSchedule
+	sweep      *measurement.Sweep
+	anchor     *clock.Anchor
+	logger     *slog.Logger
+	placement  *fleet.Placement
+	issuer     *grant.Issuer
+	rules      *peerRules
+	calibrator *calibrate.Calibrator
+
 	origins     pacing.Origins
 	nextGuardAt time.Time
 	clockTest   clockTest
@@ -54,8 +77,8 @@ func (r *releaser) getClockMargin() time.Duration {
 }
 
 // getReleaseLead returns the time in which a grant is saved and reaches every prober.
-func (p *pipeline) getReleaseLead() time.Duration {
-	return min(p.fleet.MaxRoundTrip/2+2*timing.LeaderTick, timing.Lease/4)
+func (s *releaseSchedule) getReleaseLead() time.Duration {
+	return min(s.fleet.MaxRoundTrip/2+2*timing.LeaderTick, timing.Lease/4)
 }
 
 func (r *releaser) releaseIfDue(b *batch, now time.Time) {
@@ -115,16 +138,16 @@ func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time
 	r.saveBatch(b)
 }
 
-func (p *pipeline) startSpreading(b *batch, release *budget.Release, now time.Time) {
+func (r *releaser) startSpreading(b *batch, release *budget.Release, now time.Time) {
 	b.enterState(batchSpreading, now)
-	b.isSilent = p.pool.IsSilent
+	b.isSilent = r.pool.IsSilent
 	b.release, b.progressAt, b.waiting, b.echoDelays = release, now, nil, make([]time.Duration, len(b.peers))
 	for peer := range measurement.PeerIndex(len(b.peers)) {
 		if b.peers[peer].isQueried = false; b.peers[peer].isStaged {
 			b.waiting = append(b.waiting, peer)
 		}
 	}
-	p.guard.Releases = append(p.guard.Releases, release)
+	r.guard.Releases = append(r.guard.Releases, release)
 }
 
 func (r *releaser) chooseOrigins(b *batch) []measurement.PeerIndex {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"gossipmap/internal/control"
+	"gossipmap/internal/leader/fleet"
 	"gossipmap/internal/leader/grant"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/failpoint"
@@ -12,7 +13,13 @@ import (
 )
 
 // stager writes the versions of the first batch of the staging queue.
-type stager struct{ *pipeline }
+type stager struct {
+	*batchQueue
+	*releaseSchedule
+	placement *fleet.Placement
+	issuer    *grant.Issuer
+	rules     *peerRules
+}
 
 // stageNextBatch returns the batch once its release need not wait for more peers, or nil.
 func (s stager) stageNextBatch(now time.Time) *batch {
@@ -54,21 +61,10 @@ func (s stager) startStaging(b *batch, now time.Time) {
 	}
 	for _, prober := range s.fleet.Probers {
 		if prober.IsActive() {
-			b.sendWatch(prober, s.listWatchedPeers(prober))
+			b.sendWatch(prober, listWatchedPeers(prober, len(b.peers)))
 		}
 	}
 	s.hasScopeChanged = true
-}
-
-// abandonBatch ends an unreleased batch. Its release leaves a gap, which ends its channel too.
-func (p *pipeline) abandonBatch(abandoned *batch, now time.Time) {
-	p.pool.RemoveChannel(abandoned.Slot.Channel, now)
-	for _, b := range p.listUnreleased() {
-		if b.Slot.Channel == abandoned.Slot.Channel {
-			b.enterState(batchFinished, now)
-			b.providesChannel, p.outcomes = false, append(p.outcomes, Outcome{Batch: b.Batch.ID})
-		}
-	}
 }
 
 // stagePeers grants the versions that peers lack, and reports whether no awaited peer does.

@@ -24,6 +24,13 @@ import (
 	"gossipmap/protocol"
 )
 
+// savedState holds the saved records, and the changes that the next save includes.
+type savedState struct {
+	counters counters
+	record   sweepRecord
+	changes  state.Changes
+}
+
 // counters outlast sweeps and leaders.
 type counters struct {
 	LastBatch    measurement.BatchID
@@ -65,20 +72,7 @@ type Config struct {
 
 // New returns an executor that starts config.Sweep, or resumes it.
 func New(config Config, now time.Time) (*Executor, error) {
-	p := &pipeline{
-		sweep: config.Sweep, preparation: config.Preparation, anchor: config.Anchor, logger: config.Logger, fleet: config.Fleet,
-		placement: config.Fleet.NewPlacement(config.Sweep.ID, config.RosterChanges, now),
-		changes:   state.Changes{},
-	}
-	p.issuer = &grant.Issuer{Fleet: p.fleet, Sweep: p.sweep.ID, Changes: p.changes, LastID: &p.counters.LastGrant}
-	p.pool = &channel.Pool{Issuer: p.issuer, Placement: p.placement, Tested: &p.rules.tested}
-	// Ended grants are not saved, and their credits are in use for one more window.
-	e := &Executor{
-		pipeline: p, stager: stager{p}, releaser: releaser{pipeline: p, clockTest: clockTest{epoch: -1}}, checker: checker{p},
-		calibration: calibrationHost{pipeline: p}, backoff: calibrate.Backoff{Random: config.Random},
-		quietUntil: config.PredecessorStoppedAt.Add(timing.CreditReturn),
-	}
-	p.rules = newPeerRules(p.sweep.Settings.Budget, len(p.placement.Roster.Peers))
+	e := assembleExecutor(config, now)
 	for _, calibration := range config.Calibrations {
 		e.ApplyCalibration(calibration)
 	}
@@ -92,7 +86,35 @@ func New(config Config, now time.Time) (*Executor, error) {
 	}
 	e.updateLimits(now)
 	e.hasSeed = e.rules.isReady || e.record.BatchCount > 0
-	return e, e.calibration.startCalibrator(config, now)
+	err := e.calibration.startCalibrator(config, now)
+	e.calibrator, e.releaser.calibrator = e.calibration.calibrator, e.calibration.calibrator
+	return e, err
+}
+
+// assembleExecutor gives each part its dependencies.
+func assembleExecutor(config Config, now time.Time) *Executor {
+	queue, saved, schedule := &batchQueue{}, &savedState{changes: state.Changes{}}, &releaseSchedule{fleet: config.Fleet}
+	placement := config.Fleet.NewPlacement(config.Sweep.ID, config.RosterChanges, now)
+	issuer := &grant.Issuer{Fleet: config.Fleet, Sweep: config.Sweep.ID, Changes: saved.changes, LastID: &saved.counters.LastGrant}
+	e := &Executor{
+		batchQueue: queue, savedState: saved, releaseSchedule: schedule, placement: placement, issuer: issuer,
+		sweep: config.Sweep, preparation: config.Preparation, anchor: config.Anchor, logger: config.Logger,
+		rules: newPeerRules(config.Sweep.Settings.Budget, len(placement.Roster.Peers)), backoff: calibrate.Backoff{Random: config.Random},
+		// Ended grants are not saved, and their credits are in use for one more window.
+		quietUntil: config.PredecessorStoppedAt.Add(timing.CreditReturn),
+	}
+	queue.pool = &channel.Pool{Issuer: issuer, Placement: placement, Tested: &e.rules.tested}
+	schedule.channels = queue.pool
+	e.stager = stager{batchQueue: queue, releaseSchedule: schedule, placement: placement, issuer: issuer, rules: &e.rules}
+	e.releaser = releaser{
+		batchQueue: queue, savedState: saved, releaseSchedule: schedule, sweep: &e.sweep, anchor: &e.anchor, logger: e.logger,
+		placement: placement, issuer: issuer, rules: &e.rules, clockTest: clockTest{epoch: -1},
+	}
+	e.checker = checker{batchQueue: queue, savedState: saved, releaseSchedule: schedule, sweep: &e.sweep, anchor: &e.anchor, placement: placement}
+	e.calibration = calibrationHost{
+		batchQueue: queue, savedState: saved, sweep: &e.sweep, anchor: &e.anchor, placement: placement, issuer: issuer, rules: &e.rules, needsSeed: e.needsSeed,
+	}
+	return e
 }
 
 // GetAnchor returns the mapping to cluster time that the executor uses.
@@ -106,10 +128,10 @@ func (e *Executor) TakeStateChanges() (map[string][]byte, error) {
 	return e.changes.TakeEncoded()
 }
 
-func (p *pipeline) saveBatch(b *batch) {
+func (s *savedState) saveBatch(b *batch) {
 	record := b.batchRecord
 	record.Batch.Plan = measurement.Plan{Origins: b.Batch.Origins}
-	p.changes[state.MakeKey(state.BatchPrefix, b.Batch.ID)] = record
+	s.changes[state.MakeKey(state.BatchPrefix, b.Batch.ID)] = record
 }
 
 func (e *Executor) restoreRecords(config Config, now time.Time) error {
@@ -199,7 +221,7 @@ func (e *Executor) restoreBatch(record batchRecord, config Config, now time.Time
 	}
 	// The times of the release are bounded again from what the probers report.
 	startAt := e.anchor.ConvertToLocal(b.Batch.ReleasedAt)
-	e.startSpreading(b, &budget.Release{Load: b.measureLoad(len(b.peers)), StartAt: startAt, LastEchoAt: startAt}, now)
+	e.releaser.startSpreading(b, &budget.Release{Load: b.measureLoad(len(b.peers)), StartAt: startAt, LastEchoAt: startAt}, now)
 	switch {
 	case b.IsVoid || b.Batch.ID <= config.LastHorizonBatch:
 		b.state = batchFinished
