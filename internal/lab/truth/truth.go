@@ -74,9 +74,9 @@ type Counters struct {
 	LagP99Ms   float64 `json:"lag_p99_ms"`
 	// LinkFloodDrops is the part of FloodDrops on links between peers.
 	LinkFloodDrops int `json:"link_flood_drops"`
-	// ExemptFloodDrops is the part of FloodDrops in exempt seconds. A peer whose limit
-	// is lower than the mapper was told has one such second in each sweep. It starts
-	// when probers first exceed that limit, and covers only their marked messages.
+	// ExemptFloodDrops is the part of FloodDrops in exempt seconds. In each sweep, a peer whose
+	// limit is lower than the mapper was told has one such second on its prober connections and,
+	// if it is hidden, two on all its links together. They cover only marked messages.
 	ExemptFloodDrops  int `json:"exempt_flood_drops"`
 	ExemptSecondCount int `json:"exempt_second_count"`
 	// PeakConnectionExcess and PeakInjectionExcess are the most by which each rate

@@ -41,7 +41,7 @@ func (n *Network) openLink(link network.Link) {
 func newOutboundLink(link network.Link, receiver *node) outboundLink {
 	return outboundLink{
 		path: path{delay: link.Delay}, receiverIndex: receiver.index, linkIndex: link.Index,
-		floodLimit: int32(receiver.pool.GetRules().FloodLimit),
+		floodLimit: int32(receiver.pool.GetRules().FloodLimit), limiter: peer.Limiter{Receiver: &receiver.receiver},
 	}
 }
 

@@ -50,6 +50,7 @@ type node struct {
 	connections []*Connection
 	gate        peer.Gate
 	injections  peer.Injections
+	receiver    peer.Receiver
 	// acceptedCount is the number of prober connections that the peer has ever accepted.
 	acceptedCount int
 }
@@ -136,7 +137,7 @@ func (n *Network) applyChurn(event network.Event) {
 }
 
 func (n *Network) addNode(joined network.Peer) {
-	added := &node{index: joined.Index, pool: peer.NewGenerated(&joined)}
+	added := &node{index: joined.Index, pool: peer.NewGenerated(&joined), receiver: peer.Receiver{IsHidden: joined.Kind == truth.KindUnreachable}}
 	n.nodes, n.digests = append(n.nodes, added), append(n.digests, peer.Digest{})
 	for _, id := range joined.ListIDs() {
 		n.endpoints[id] = endpoint{node: added, region: joined.Region}
@@ -145,6 +146,7 @@ func (n *Network) addNode(joined network.Peer) {
 
 // disconnectProbers handles a peer that has left or is delisted.
 func (n *Network) disconnectProbers(unreachable *node) {
+	unreachable.receiver.IsHidden = true
 	for _, connection := range slices.Clone(unreachable.connections) {
 		connection.closeFromPeer(ErrPeerUnreachable)
 	}
