@@ -37,6 +37,10 @@ type Observation struct {
 	InexactEchoes     []int32 `json:"inexact_echoes,omitempty"`
 	InexactRoundTrips []int32 `json:"inexact_round_trips,omitempty"`
 	InexactHits       []int32 `json:"inexact_hits,omitempty"`
+	// These are upper quartiles, over the injected releases and deferred markers, of the round
+	// trip less the least one of its connection. They are 0 without such an injection.
+	ReleaseLag Microseconds `json:"release_lag_us,omitempty"`
+	MarkerLag  Microseconds `json:"marker_lag_us,omitempty"`
 }
 
 // HorizonRecord lists the sinks of an earlier batch that still held a decoy at the horizon.
@@ -62,8 +66,8 @@ type PeerRecord struct {
 	// EchoAt is when the peer's relay of the release arrived: the frame with
 	// sequence 0 or its own staged versions. It is 0 if none arrived.
 	EchoAt Microseconds `json:"echo_at_us"`
-	// Echoed holds the layers in which the peer echoed its own version. A peer
-	// does not echo a version to the connection that staged it.
+	// Echoed holds the layers in which the peer echoed its own marker or blocker, and in older
+	// records also its decoy. A peer does not echo a version to the connection that staged it.
 	Echoed LayerMask `json:"echoed"`
 	// Held holds the layers in which the peer still held its own version at the check.
 	Held LayerMask `json:"held"`
@@ -71,8 +75,9 @@ type PeerRecord struct {
 	RoundTrip Microseconds `json:"round_trip_us"`
 }
 
-// Hit is an echo by Peer of the marker of another peer, Source. Peer is a sink,
-// or a peer that was not staged. It has a PeerRecord in the same observation.
+// Hit is an echo by Peer of the marker of Source. Peer is a sink, or a peer that was not
+// staged. It has a PeerRecord in the same observation. Source equals Peer only for a deferred
+// marker, whose injector gets no echo and records the answer behind the marker instead.
 type Hit struct {
 	_      struct{}     `cbor:",toarray"`
 	Peer   PeerIndex    `json:"peer"`

@@ -29,6 +29,8 @@ type batchRecorder struct {
 	state      recorderState
 	epoch      time.Duration
 	traces     map[measurement.PeerIndex]*peerTrace
+	// These hold the excess of each injection's round trip over the least of its connection.
+	releaseLags, markerLags []time.Duration
 
 	check     control.Check
 	checkedAt time.Duration
@@ -112,29 +114,50 @@ func (b *batchRecorder) recordEcho(stream *Stream, message *gossip.Message, rece
 	if layerIndex < -1 || layerIndex >= b.layerCount {
 		return
 	}
-	peer, updates, trace := stream.peer.index, &stream.peer.prober.updates, b.getTrace(stream)
-	offset := max(1, measurement.Microseconds((received.At - b.epoch).Microseconds()))
+	peer, trace := stream.peer.index, b.getTrace(stream)
 	switch owner, hasOwner := measurement.ParseVersionOwner(message); {
 	case layerIndex < 0:
-	case hasOwner && owner == peer:
-		trace.Echoed |= 1 << layerIndex
-	case hasOwner && message.Rank >= measurement.MarkerRank && !trace.hitLayers.Contains(layerIndex):
-		trace.hits = append(trace.hits, measurement.Hit{Peer: peer, Source: owner, Layer: uint8(layerIndex), At: offset})
-		if trace.hitLayers |= 1 << layerIndex; received.IsUpperBound {
-			trace.inexactHitLayers |= 1 << layerIndex
+	case hasOwner && message.Rank >= measurement.MarkerRank && (owner != peer || b.hasDecoy(peer, layerIndex)):
+		if b.recordHit(stream, owner, layerIndex, received); owner == peer {
+			trace.Echoed |= 1 << layerIndex
 		}
-		update := updates.addEvent(control.UpdateHit, b.id, 0, received.At-stream.getLeg())
-		update.Hits = append(update.Hits, control.Hit{
-			Probe: measurement.Probe{Source: owner, Sink: peer}, Layer: uint8(layerIndex), WasStalled: stream.wasStalled(received.At),
-		})
 		return
+	case hasOwner && owner == peer:
+		if message.Rank >= measurement.BlockerRank {
+			trace.Echoed |= 1 << layerIndex
+		}
 	default:
 		return
 	}
 	if trace.EchoAt == 0 {
-		trace.EchoAt, trace.isEchoInexact = offset, received.IsUpperBound
-		updates.addEvent(control.UpdateReleased, b.id, 0, received.At-stream.getLeg(), peer)
+		trace.EchoAt, trace.isEchoInexact = b.getOffset(received), received.IsUpperBound
+		stream.peer.prober.updates.addEvent(control.UpdateReleased, b.id, 0, received.At-stream.getLeg(), peer)
 	}
+}
+
+func (b *batchRecorder) hasDecoy(peer measurement.PeerIndex, layerIndex int) bool {
+	ranks := b.ranks[peer]
+	return layerIndex < len(ranks) && ranks[layerIndex] < measurement.BlockerRank
+}
+
+func (b *batchRecorder) getOffset(received Timestamp) measurement.Microseconds {
+	return max(1, measurement.Microseconds((received.At - b.epoch).Microseconds()))
+}
+
+// recordHit records and reports the first marker that stream's peer has relayed in a layer.
+func (b *batchRecorder) recordHit(stream *Stream, source measurement.PeerIndex, layerIndex int, received Timestamp) {
+	peer, trace := stream.peer.index, b.getTrace(stream)
+	if trace.hitLayers.Contains(layerIndex) {
+		return
+	}
+	trace.hits = append(trace.hits, measurement.Hit{Peer: peer, Source: source, Layer: uint8(layerIndex), At: b.getOffset(received)})
+	if trace.hitLayers |= 1 << layerIndex; received.IsUpperBound {
+		trace.inexactHitLayers |= 1 << layerIndex
+	}
+	update := stream.peer.prober.updates.addEvent(control.UpdateHit, b.id, 0, received.At-stream.getLeg())
+	update.Hits = append(update.Hits, control.Hit{
+		Probe: measurement.Probe{Source: source, Sink: peer}, Layer: uint8(layerIndex), WasStalled: stream.wasStalled(received.At),
+	})
 }
 
 // isComplete reports whether the observation is due.
@@ -148,6 +171,7 @@ func (b *batchRecorder) buildObservation(hello control.Hello, scope control.Scop
 	b.state = recorderSubmitted
 	o := &measurement.Observation{
 		Sweep: scope.Sweep, Batch: b.id, Prober: hello.Name, Incarnation: hello.Incarnation,
+		ReleaseLag: summarizeLags(b.releaseLags), MarkerLag: summarizeLags(b.markerLags),
 		Epoch: b.epoch, EpochTime: scope.ClockOrigin.Add(b.epoch), Horizons: b.horizons, Receipts: b.receiptRecords,
 	}
 	for _, peer := range slices.Sorted(maps.Keys(b.traces)) {
@@ -176,4 +200,13 @@ func (b *batchRecorder) appendTrace(o *measurement.Observation, trace *peerTrace
 		hit.BeforeCheck = b.epoch+(hit.At+1).Duration() <= b.check.Cutoff // At is rounded down
 		o.Hits = append(o.Hits, hit)
 	}
+}
+
+// summarizeLags returns the upper quartile of lags, which it sorts, or 0 if there is none.
+func summarizeLags(lags []time.Duration) measurement.Microseconds {
+	if len(lags) == 0 {
+		return 0
+	}
+	slices.Sort(lags)
+	return max(1, measurement.Microseconds(lags[len(lags)*3/4].Microseconds()))
 }
