@@ -21,10 +21,6 @@ const (
 	jitterErrorPerLagMargin = 0.4
 )
 
-// scaleMarginPerLegBias is the relative margin for each ms of lag in the legs, which give
-// the scale of all times from which queue waits were subtracted.
-const scaleMarginPerLegBias = 0.04
-
 // minMargin, in ms, covers rounding on input without noise.
 const minMargin = 0.05
 
@@ -73,9 +69,6 @@ func (c boundsCalculator) combineSamples(link *linkSamples, samples []*sample) s
 	offsetMargin, backlog := offsetMarginPerDeviation*c.computeOffsetDeviation(samples), c.backlog*minLevel
 	// No equation determines the rate error that all clocks share.
 	offsetMargin = math.Hypot(offsetMargin, minMargin+clockRateDeviation*estimate)
-	if c.waits != nil {
-		offsetMargin = math.Hypot(offsetMargin, scaleMarginPerLegBias*c.model.meanLegBias*estimate)
-	}
 	// In a small map, the residuals can understate the lag by chance.
 	jitterError := min(jitterErrorPerLagMargin*c.noise.computeLagMargin(minLevel)+(c.sizeFactor-1)*c.jitter, c.jitter)
 	lowerMargin := c.sizeFactor * math.Hypot(estimate-lower, offsetMargin)

@@ -3,12 +3,12 @@
 //
 // A reading is the arrival time of an echo on one connection:
 //
-//	reading = relay time + leg (peer to prober) + clock offset + queue wait + noise
+//	reading = relay time + leg (peer to prober) + clock offset + noise
 //
 // A sample is the sink's reading minus the source's reading in one proof. The
-// estimator fits all legs and clock offsets at once (fit.go), measures the waits
-// (queue.go), subtracts both from the samples, and derives bounds from the disagreement
-// between samples of the same link (bounds.go). docs/delay.md describes the method.
+// estimator fits all legs and clock offsets at once (fit.go), subtracts them from the
+// samples, and derives bounds from the disagreement between samples of the same link
+// (bounds.go). docs/delay.md describes the method.
 //
 // All floating-point times are milliseconds. Equal input gives equal output.
 package delay
@@ -17,7 +17,6 @@ import (
 	"slices"
 	"time"
 
-	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
 )
 
@@ -46,13 +45,6 @@ func NewEstimator(settings measurement.Settings) *Estimator {
 		settings:     settings,
 		registry:     registry{clockIndexes: map[clockKey]int32{}},
 		batchIndexes: map[measurement.BatchID]int32{},
-	}
-}
-
-// AddPeers records the addresses of the peers that take the next indexes.
-func (e *Estimator) AddPeers(entries []gossip.DirectoryEntry) {
-	for _, entry := range entries {
-		e.registry.addresses = append(e.registry.addresses, entry.Address)
 	}
 }
 
@@ -100,3 +92,6 @@ func isInRange(peer measurement.PeerIndex, peerCount int) bool {
 func extendSlice[T any](values []T, length int) []T {
 	return append(values, make([]T, max(0, length-len(values)))...)
 }
+
+// AddPeers has no effect.
+func (*Estimator) AddPeers(any) {}

@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// fitRoundCount is the number of rounds of iteratively reweighted least squares.
+	fitRoundCount = 4
 	// The number of random draws from the fit's error distribution is errorDrawBudget
 	// divided by the link count, within these limits. A draw costs one solution of the system.
 	minErrorDrawCount, maxErrorDrawCount = 8, 128
@@ -29,12 +31,10 @@ type offsetFit struct {
 	batches []*batchReadings
 	// batchSamples lists the samples of links by batch.
 	batchSamples [][]*sample
-	// waits holds the queue wait of each reading, by batch and echo. It is nil without queues.
-	waits  [][][2]float32
-	model  *offsetModel
-	relay  relayModel
-	jitter float64
-	system *linearSystem
+	model        *offsetModel
+	relay        relayModel
+	jitter       float64
+	system       *linearSystem
 	// errorDraws holds random draws from the error distribution of model.parameters.
 	errorDraws [][]float64
 }
@@ -48,9 +48,8 @@ func (e *Estimator) fitOffsets(links []linkSamples) (*offsetFit, error) {
 	}
 	fit.batchSamples = groupSamplesByBatch(links, len(e.batches))
 	fit.alignSamples()
-	// Each call of refineOffsets is a round of iteratively reweighted least squares.
-	for _, step := range []func() error{fit.refineOffsets, fit.refineOffsets, fit.subtractQueueWaits, fit.refineOffsets, fit.refineOffsets} {
-		if err := step(); err != nil {
+	for range fitRoundCount {
+		if err := fit.refineOffsets(); err != nil {
 			return nil, err
 		}
 	}
@@ -90,11 +89,7 @@ func (f *offsetFit) getClockTime(batch int32, timed reading) float64 {
 // computeRelayTime returns the time of a relay according to one reading of its echo.
 func (f *offsetFit) computeRelayTime(batch, echoIndex int32, readingIndex uint8) float64 {
 	timed := f.batches[batch].echoes[echoIndex][readingIndex]
-	relayTime := f.model.convertClockTime(timed.getConnection(), f.getClockTime(batch, timed)) - f.model.getLeg(timed.getConnection())
-	if f.waits != nil {
-		relayTime -= float64(f.waits[batch][echoIndex][readingIndex])
-	}
-	return relayTime
+	return f.model.convertClockTime(timed.getConnection(), f.getClockTime(batch, timed)) - f.model.getLeg(timed.getConnection())
 }
 
 // alignSamples computes all transits under the current model. It works by batch, whose echoes fit in the cache.

@@ -22,8 +22,6 @@ type registry struct {
 	connectionClocks []int32
 	// peerConnections holds the connection indexes of each peer, oldest first.
 	peerConnections [][]int32
-	// addresses holds the directory address of each peer.
-	addresses []string
 }
 
 type clockKey struct {
