@@ -3,6 +3,7 @@ package execute
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"gossipmap/internal/control"
@@ -112,6 +113,15 @@ func (b *batch) hasPeer(peer measurement.PeerIndex) bool {
 	return peer >= 0 && int(peer) < len(b.peers)
 }
 
+// hasConfirmed reports whether peer has confirmed its versions and the release, to this leader or to an earlier one.
+func (b *batch) hasConfirmed(peer measurement.PeerIndex) bool {
+	if progress := &b.peers[peer]; progress.isReleased || b.Batch.CheckedAt.IsZero() {
+		return progress.isStaged && progress.isReleased
+	}
+	_, isUnconfirmed := slices.BinarySearch(b.Batch.Unconfirmed, peer)
+	return b.peers[peer].isStaged && !isUnconfirmed
+}
+
 // grantWrite grants write to the first of senders that has the credits. It returns false if
 // there is none, or if an earlier write is still expected to be answered.
 func (b *batch) grantWrite(group *grant.Group, senders []*fleet.Prober, write control.Write) bool {
@@ -150,7 +160,7 @@ func (b *batch) applyWriteResult(result grant.Result) {
 	if progress.openWriteCount--; progress.pending == result.Grant {
 		progress.pending = nil
 	}
-	if result.FrameSize > 0 && (!progress.isStaged || !progress.isReleased) { // otherwise it can have delivered only duplicates
+	if result.FrameSize > 0 && !b.hasConfirmed(result.Peer) { // otherwise it can have delivered only duplicates
 		b.lastWriteEndAt = clock.GetLater(b.lastWriteEndAt, result.LatestAt)
 	}
 	if result.Status != grant.Answered {
