@@ -87,6 +87,16 @@ type Grant struct {
 	Writes              []Write
 	// DelaysRelease makes each write call protocol.ReceiptQuerier.DelayRelease before its query.
 	DelaysRelease bool `cbor:",omitempty"`
+	// With Markers, each write has one layer, in which it replaces its peer's decoy by that peer's marker.
+	Markers map[measurement.PeerIndex]Marker `cbor:",omitempty"`
+}
+
+// Marker is a deferred marker of a timing batch.
+type Marker struct {
+	_     struct{} `cbor:",toarray"`
+	Level uint8
+	// DueAt is when the marker should reach its peer, or 0 if it repeats a stalled write.
+	DueAt time.Duration
 }
 
 // Payload is the content of an exchange: marked messages, then a query of at most

@@ -55,7 +55,7 @@ func (p *Prober) applyGrant(grant *control.Grant) {
 		w := &write{Write: granted, prober: p, grant: grant, batch: batch, window: p.windows[granted.Peer]}
 		switch {
 		case batch != nil && batch.hasPeer(w.Peer):
-			w.unsent = batch.listMessages(granted)
+			w.unsent = batch.listGrantedMessages(grant, granted)
 		case batch == nil && w.PayloadIndex < len(grant.Payloads):
 			w.unsent = grant.Payloads[w.PayloadIndex].Messages
 		default: // a new leader repeats an exchange without its payload
@@ -84,7 +84,7 @@ func (w *write) trySend() bool {
 	case now >= w.grant.Deadline || peer == nil || !peer.isUsable():
 		w.reportFailure()
 		return true
-	case now < w.grant.NotBefore || count > 0 && w.window.countInUse(now)+count > w.Allowance || !peer.stream.canQuery(now):
+	case now < w.grant.NotBefore || !isMarkerDue(w.grant, peer.stream, now) || count > 0 && w.window.countInUse(now)+count > w.Allowance || !peer.stream.canQuery(now):
 		return false
 	}
 	messages, query := w.unsent[:count], []gossip.Message(nil)
@@ -124,6 +124,7 @@ func (w *write) handleAnswer(stream *Stream, held []bool, roundTrip time.Duratio
 		update.Answers = append(update.Answers, control.Answer{Held: packBits(held), RoundTrip: roundTrip, IsUpperBound: received.IsUpperBound})
 		return
 	}
+	w.batch.recordInjection(w.grant, w.Write, stream, held, roundTrip, received)
 	if w.batch.receipts != nil && w.Layers.Contains(w.batch.receipts.Layer) {
 		w.batch.receiptPeers = append(w.batch.receiptPeers, w.Peer)
 	}

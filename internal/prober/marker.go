@@ -1,0 +1,41 @@
+package prober
+
+import (
+	"math/bits"
+	"time"
+
+	"gossipmap/gossip"
+	"gossipmap/internal/control"
+	"gossipmap/internal/measurement"
+)
+
+// listGrantedMessages returns the messages of write, which belongs to grant.
+func (b *batchRecorder) listGrantedMessages(grant *control.Grant, write control.Write) []gossip.Message {
+	messages := b.listMessages(write)
+	if marker, isMarker := grant.Markers[write.Peer]; isMarker {
+		for index := range messages {
+			messages[index].Rank = measurement.RoleSource.Rank(gossip.Rules{}, marker.Level)
+		}
+	}
+	return messages
+}
+
+// isMarkerDue is false while the marker that grant has for stream's peer would arrive early.
+func isMarkerDue(grant *control.Grant, stream *Stream, now time.Duration) bool {
+	return now+stream.getLeg() >= grant.Markers[stream.peer.index].DueAt
+}
+
+// recordInjection records the answer behind a release or a marker. It takes that behind a marker as
+// its echo, unless the marker is a repetition or has preceded the release.
+func (b *batchRecorder) recordInjection(grant *control.Grant, write control.Write, stream *Stream, held []bool, roundTrip time.Duration, received Timestamp) {
+	isMarker, layerIndex := grant.Markers[write.Peer].DueAt != 0, bits.TrailingZeros32(uint32(write.Layers))
+	switch lag := roundTrip - stream.minRoundTrip; {
+	case isMarker:
+		b.markerLags = append(b.markerLags, lag)
+	case write.Release:
+		b.releaseLags = append(b.releaseLags, lag)
+	}
+	if isMarker && held[0] && !held[1+layerIndex] {
+		b.recordHit(stream, write.Peer, layerIndex, received)
+	}
+}
