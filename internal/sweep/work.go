@@ -144,7 +144,6 @@ func (e *Engine) surveyWork(isNewObjective bool) *work {
 		Engine:   e,
 		missing:  state.SelectPeers(func(peer measurement.PeerIndex) bool { return state.GetCondition(peer) == infer.Missing }),
 		awaited:  state.SelectPeers(func(peer measurement.PeerIndex) bool { return int(peer) < e.corePeerCount && state.IsMeasurable(peer) }),
-		carriers: e.listCarriers(),
 		usable:   e.selectUsableMembers(),
 	}
 	e.pending.addChanged(state, isNewObjective || e.record.Settings.Receipts) // receipts change no history
