@@ -1,49 +1,128 @@
 package verify
 
 import (
-	"sync"
+	"cmp"
+	"iter"
+	"math"
+	"slices"
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/pairs"
 )
 
-// taskRowCount is the number of rows of an absenceTable that one goroutine updates.
-const taskRowCount = 4096
-
-// absenceTable holds, for each peer, itself and the peers with which no layer showed it absent.
-type absenceTable []pairs.Set
-
-func newAbsenceTable(peerCount int) absenceTable {
-	table := make(absenceTable, peerCount)
-	for peer := range table {
-		table[peer] = pairs.NewFullSet(peerCount)
-	}
-	return table
-}
-
-// addLayers records the absences of one batch. It loads each row into the CPU cache once.
-func (t absenceTable) addLayers(layers []*layer) {
-	coverages := make([]*pairs.Coverage, len(layers))
-	for index, l := range layers {
-		coverages[index] = pairs.NewCoverage(l.unreplacedSinks, l.echoedSources, l.levels)
-	}
-	var workers sync.WaitGroup
-	for first := 0; first < len(t); first += taskRowCount {
-		workers.Go(func() {
-			for peer := first; peer < min(first+taskRowCount, len(t)); peer++ {
-				for _, coverage := range coverages {
-					clearBits(t[peer], coverage.GetPartners(measurement.PeerIndex(peer)))
+// applyHorizons confirms the absences of the sinks that show their decoys again in result.
+func (v *Verifier) applyHorizons(result *measurement.Result) {
+	for _, id := range result.Batch.HorizonBatches {
+		b := v.findBatch(id)
+		if b == nil || b.hasAbsences || result.Batch.CheckedAt.Sub(b.releasedAt) < v.settings.AbsenceHorizon {
+			continue
+		}
+		held := mergeHorizonRecords(result, id, len(v.peers))
+		for index, l := range b.layers {
+			for peer := range l.roles {
+				if !held[peer].Contains(index) {
+					l.roles[peer] = max(l.roles[peer], 0)
 				}
 			}
-		})
+		}
+		b.hasAbsences = true
 	}
-	workers.Wait()
 }
 
-// clearBits is pairs.Set.Subtract without the count. mask must not be longer than row.
-func clearBits(row, mask pairs.Set) {
-	row = row[:len(mask)]
-	for index, word := range mask {
-		row[index] &^= word
+func mergeHorizonRecords(result *measurement.Result, id measurement.BatchID, peerCount int) []measurement.LayerMask {
+	held := make([]measurement.LayerMask, peerCount)
+	for _, observation := range result.Observations {
+		for _, record := range observation.Horizons {
+			for index := 0; record.Batch == id && index < len(record.Peers); index++ {
+				held[record.Peers[index]] |= record.Held[index]
+			}
+		}
+	}
+	return held
+}
+
+func (v *Verifier) findBatch(id measurement.BatchID) *batch {
+	if index, found := slices.BinarySearchFunc(v.batches, id, func(b *batch, id measurement.BatchID) int { return cmp.Compare(b.id, id) }); found {
+		return v.batches[index]
+	}
+	return nil
+}
+
+// listConfirmedLayers iterates over the layers of batches whose absences count.
+func listConfirmedLayers(batches []*batch) iter.Seq[*layer] {
+	return func(yield func(*layer) bool) {
+		for _, b := range batches {
+			for _, l := range b.layers {
+				if b.hasAbsences && !yield(l) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// deleteAbsent deletes from others, in place, the peers that batches show absent with peer.
+func deleteAbsent(batches []*batch, peer peerIndex, others []peerIndex) []peerIndex {
+	// A sink has far more partners than a source, so those layers come first.
+	for _, isSink := range [2]bool{true, false} {
+		for l := range listConfirmedLayers(batches) {
+			if len(others) == 0 {
+				return nil
+			}
+			if own := l.getRole(peer); own != 0 && own < 0 == isSink {
+				others = slices.DeleteFunc(others, func(other peerIndex) bool { return own.isAbsentWith(l.getRole(other)) })
+			}
+		}
+	}
+	return others
+}
+
+func hasAbsence(batches []*batch, a, b peerIndex) bool {
+	return len(deleteAbsent(batches, a, []peerIndex{b})) == 0
+}
+
+// blockLength is the number of partners that listUnshownPairs tests at once.
+const blockLength = 512
+
+// block is a set of positions in a list of at most blockLength peers.
+type block [blockLength / 64]uint64
+
+func (b *block) addAll(other *block) {
+	b[0], b[1], b[2], b[3] = b[0]|other[0], b[1]|other[1], b[2]|other[2], b[3]|other[3]
+	b[4], b[5], b[6], b[7] = b[4]|other[4], b[5]|other[5], b[6]|other[6], b[7]|other[7]
+}
+
+// listUnshownPairs iterates over the pairs of peers and partners that no layer shows absent. It
+// is hasAbsence for many pairs, and requires at most blockLength partners.
+func (v *Verifier) listUnshownPairs(peers, partners []peerIndex) iter.Seq2[peerIndex, peerIndex] {
+	const noRole = math.MaxUint8 + 1
+	absent := make([]block, len(peers))
+	for l := range listConfirmedLayers(v.batches) {
+		// Both arrays are indexed by noRole plus a role.
+		var withRole, absentWith [2*noRole + 2]block
+		for position, partner := range partners {
+			pairs.Set(withRole[noRole+l.getRole(partner)][:]).Add(peerIndex(position))
+		}
+		var sinks, sources block
+		for low, high := 1, noRole; high > 0; low, high = low+1, high-1 {
+			sinks.addAll(&withRole[noRole-low])
+			sources.addAll(&withRole[noRole+high])
+			absentWith[noRole+low], absentWith[noRole-high] = sinks, sources
+		}
+		for position, peer := range peers {
+			absent[position].addAll(&absentWith[noRole+l.getRole(peer)])
+		}
+	}
+	return func(yield func(peerIndex, peerIndex) bool) {
+		all, unshown := pairs.NewFullSet(len(partners)), pairs.NewSet(len(partners))
+		for index, peer := range peers {
+			copy(unshown, all)
+			unshown.Subtract(absent[index][:])
+			for position := range unshown.All() {
+				if peer != partners[position] && !yield(peer, partners[position]) {
+					return
+				}
+			}
+		}
 	}
 }

@@ -1,15 +1,81 @@
 package verify
 
 import (
+	"cmp"
+	"slices"
+	"time"
+
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/parallel"
 	"gossipmap/internal/sweep/pairs"
+	"gossipmap/snapshot"
 )
+
+// batch is what a result shows.
+type batch struct {
+	id                    measurement.BatchID
+	number                int
+	releasedAt, checkedAt time.Time
+	// isExclusive is true if no hidden peer can have relayed the batch.
+	isExclusive bool
+	// observations and probers are parallel to Result.Observations.
+	observations []measurement.ObservationID
+	probers      []string
+	layers       []*layer
+	// departed holds the peers that had left the directory before an open batch, and
+	// requiredCount is the number of the other peers.
+	departed      []peerIndex
+	requiredCount int
+	// hasAbsences is true once a horizon query has confirmed the absences of the layers.
+	hasAbsences bool
+}
+
+// layer is what the observations show of one layer.
+type layer struct {
+	sinks pairs.Set
+	// holders[i] echoed the marker of markers[i] and no other. They are sorted by marker, then by holder.
+	markers, holders []peerIndex
+	// echoes holds the hits that causally precede the check, sorted by sink.
+	echoes []echo
+	// unaccounted holds the peers that may have held any marker.
+	unaccounted []peerIndex
+	// roles is indexed by peer. unsteadySources had lost their markers at the check.
+	roles           []role
+	unsteadySources []peerIndex
+}
+
+type echo struct {
+	sink          peerIndex
+	observerIndex int32
+	// observedAfter is the low half of the microseconds since the release.
+	observedAfter int32
+}
+
+// role is the part of a peer in the absences of a layer: level+1 for a source that echoed its
+// marker, -(level+1) for a sink that kept its decoy, and 0 for any other peer.
+type role int16
+
+// isAbsentWith reports whether one is a sink whose decoy the other's marker would have replaced.
+func (r role) isAbsentWith(other role) bool { return min(r, other) < 0 && r+other >= 0 }
+
+func (l *layer) getRole(peer peerIndex) role {
+	if int(peer) >= len(l.roles) {
+		return 0
+	}
+	return l.roles[peer]
+}
+
+func (l *layer) getHolders(source peerIndex) []peerIndex {
+	start, _ := slices.BinarySearch(l.markers, source)
+	end, _ := slices.BinarySearch(l.markers, source+1)
+	return l.holders[start:end]
+}
 
 // response merges what all probers saw of one peer in one batch.
 type response struct {
-	// echoed and held refer to the peer's own versions, and hit to the markers of others.
-	echoed, held, hit measurement.LayerMask
-	hasResponded      bool
+	// echoed and held refer to the peer's own versions.
+	echoed, held measurement.LayerMask
+	hasRelayed   bool
 }
 
 func mergeResponses(result *measurement.Result, peerCount int) []response {
@@ -19,101 +85,122 @@ func mergeResponses(result *measurement.Result, peerCount int) []response {
 			merged := &responses[record.Peer]
 			merged.echoed |= record.Echoed
 			merged.held |= record.Held
-			merged.hasResponded = merged.hasResponded || record.EchoAt != 0 || record.Echoed|record.Held != 0
+			merged.hasRelayed = merged.hasRelayed || record.EchoAt != 0 || record.Echoed != 0
 		}
 		for _, hit := range observation.Hits {
-			responses[hit.Peer].hasResponded = true
+			responses[hit.Peer].hasRelayed = true
 		}
 	}
 	return responses
 }
 
-// layer is what the observations show of one layer.
-type layer struct {
-	index          int
-	sources, sinks pairs.Set
-	levels         []uint8
-	// markerSources maps each peer that echoed a marker to the source of the first.
-	markerSources map[measurement.PeerIndex]measurement.PeerIndex
-	// holders maps a source to the peers that echoed its marker and no other.
-	holders map[measurement.PeerIndex][]measurement.PeerIndex
-	// unaccounted holds the peers that may have held any marker.
-	unaccounted pairs.Set
-	// Each of unreplacedSinks is absent with each of echoedSources at its level or above.
-	unreplacedSinks, echoedSources pairs.Set
-	// holdingSources still held their markers at the check.
-	holdingSources pairs.Set
+// layerReader holds what the layers of one result share.
+type layerReader struct {
+	*measurement.Result
+	responses []response
+	// required holds the peers that must be accounted for. Only a sink in replaceable, which
+	// has shown a replacement in its calibration, and no peer in unconfirmed, shows an absence.
+	required, replaceable, unconfirmed pairs.Set
 }
 
-func (l *layer) showsAbsence(source, sink measurement.PeerIndex) bool {
-	return l.unreplacedSinks.Contains(sink) && l.echoedSources.Contains(source) && l.levels[source] >= l.levels[sink]
-}
-
-// readLayers requires a valid result. required holds the peers that must be accounted for.
-func readLayers(result *measurement.Result, responses []response, required pairs.Set) []*layer {
-	layers := make([]*layer, len(result.Batch.Layers))
-	for index := range layers {
-		layers[index] = newLayer(index, &result.Batch.Layers[index], len(responses))
+func (v *Verifier) readBatch(result *measurement.Result) *batch {
+	record := result.Batch
+	reader := layerReader{
+		Result: result, responses: mergeResponses(result, len(v.peers)), unconfirmed: pairs.NewSet(len(v.peers), record.Unconfirmed...),
+		replaceable: selectPeers(len(v.peers), func(peer peerIndex) bool {
+			return !v.settings.Calibrated || v.peers[peer].getRules().ReplaceBumpPercent > 0
+		}),
+	}
+	v.recordResponses(record, reader.responses)
+	members := v.findMembers(record, reader.responses)
+	b := &batch{
+		id: record.ID, number: len(v.batches), releasedAt: record.ReleasedAt, checkedAt: record.CheckedAt, isExclusive: members != nil,
+		observations: record.Observations, layers: make([]*layer, len(record.Layers)), hasAbsences: v.settings.AbsenceHorizon <= 0,
 	}
 	for _, observation := range result.Observations {
-		for _, hit := range observation.Hits {
-			if l := layers[hit.Layer]; l.sources.Contains(hit.Source) && hit.Peer != hit.Source {
-				responses[hit.Peer].hit |= 1 << hit.Layer
-				l.addHit(hit)
+		b.probers = append(b.probers, observation.Prober)
+	}
+	reader.required, b.departed = v.selectRequiredPeers(record, members)
+	b.requiredCount = reader.required.Count()
+	parallel.ProcessIndexes(len(b.layers), func(index int) { b.layers[index] = reader.readLayer(index) })
+	if v.version > firstRulesVersion {
+		for _, l := range b.layers {
+			v.recordPasses(l, b.number)
+			for _, source := range l.unsteadySources { // it may not have sent its marker to every neighbor
+				l.roles[source] = 0
 			}
 		}
 	}
-	unconfirmed := pairs.NewSet(len(responses), result.Batch.Unconfirmed...)
-	for _, l := range layers {
-		for peer, merged := range responses {
-			l.classifyPeer(measurement.PeerIndex(peer), merged, required)
+	return b
+}
+
+func (r *layerReader) readLayer(index int) *layer {
+	planned, peerCount := &r.Batch.Layers[index], len(r.responses)
+	l := &layer{sinks: pairs.NewSet(peerCount, planned.Sinks...), roles: make([]role, peerCount)}
+	sources, levels := pairs.NewSet(peerCount, planned.Sources...), planned.GetLevels(peerCount)
+	markers := r.readHits(l, index, sources)
+	for peer := range peerIndex(peerCount) {
+		isSink, isEchoed, isHeld := l.sinks.Contains(peer), r.responses[peer].echoed.Contains(index), r.responses[peer].held.Contains(index)
+		if isEchoed && sources.Contains(peer) && !r.unconfirmed.Contains(peer) {
+			if l.roles[peer] = role(levels[peer]) + 1; !isHeld {
+				l.unsteadySources = append(l.unsteadySources, peer)
+			}
 		}
-		l.unreplacedSinks.Subtract(unconfirmed)
-		l.echoedSources.Subtract(unconfirmed)
+		switch {
+		case markers[peer] == severalMarkers: // No marker replaces another, so the peer lost its state.
+			l.unaccounted = append(l.unaccounted, peer)
+		case markers[peer] != noMarker:
+			l.holders = append(l.holders, peer)
+		case isSink && isHeld:
+			if r.replaceable.Contains(peer) && !r.unconfirmed.Contains(peer) {
+				l.roles[peer] = -role(levels[peer]) - 1
+			}
+		case !isSink && (isHeld || isEchoed): // Nothing replaces a marker or a blocker.
+		case r.required.Contains(peer):
+			l.unaccounted = append(l.unaccounted, peer)
+		}
 	}
-	return layers
+	slices.SortFunc(l.holders, func(a, b peerIndex) int { return int(cmp.Or(markers[a]-markers[b], a-b)) })
+	l.holders, l.markers = slices.Clone(l.holders), make([]peerIndex, len(l.holders))
+	for position, holder := range l.holders {
+		l.markers[position] = markers[holder]
+	}
+	return l
 }
 
-func newLayer(index int, roles *measurement.Layer, peerCount int) *layer {
-	return &layer{
-		index:           index,
-		sources:         pairs.NewSet(peerCount, roles.Sources...),
-		sinks:           pairs.NewSet(peerCount, roles.Sinks...),
-		levels:          roles.GetLevels(peerCount),
-		markerSources:   map[measurement.PeerIndex]measurement.PeerIndex{},
-		holders:         map[measurement.PeerIndex][]measurement.PeerIndex{},
-		unaccounted:     pairs.NewSet(peerCount),
-		unreplacedSinks: pairs.NewSet(peerCount),
-		holdingSources:  pairs.NewSet(peerCount),
-		echoedSources:   pairs.NewSet(peerCount),
+// The values that readHits returns for a peer without exactly one marker.
+const noMarker, severalMarkers peerIndex = -1, -2
+
+// readHits fills l.echoes, and returns the source of the marker that each peer echoed.
+func (r *layerReader) readHits(l *layer, index int, sources pairs.Set) []peerIndex {
+	markers := slices.Repeat([]peerIndex{noMarker}, len(r.responses))
+	checkedAfter := int64(snapshot.NewTime(r.Batch.CheckedAt) - snapshot.NewTime(r.Batch.ReleasedAt))
+	for observerIndex, observation := range r.Observations {
+		epoch := observation.EpochTime.Sub(r.Batch.ReleasedAt).Microseconds()
+		for _, hit := range observation.Hits {
+			if int(hit.Layer) != index || !sources.Contains(hit.Source) || hit.Peer == hit.Source {
+				continue
+			}
+			if markers[hit.Peer] == noMarker {
+				markers[hit.Peer] = hit.Source
+			} else if markers[hit.Peer] != hit.Source {
+				markers[hit.Peer] = severalMarkers
+			}
+			if hit.BeforeCheck {
+				l.echoes = append(l.echoes, echo{hit.Peer, int32(observerIndex), int32(min(max(epoch+int64(hit.At), 0), checkedAfter))})
+			}
+		}
 	}
+	slices.SortFunc(l.echoes, func(a, b echo) int { return int(a.sink - b.sink) })
+	l.echoes = slices.Clone(l.echoes)
+	return markers
 }
 
-func (l *layer) addHit(hit measurement.Hit) {
-	if source, exists := l.markerSources[hit.Peer]; !exists {
-		l.markerSources[hit.Peer] = hit.Source
-	} else if source != hit.Source {
-		l.unaccounted.Add(hit.Peer) // No marker replaces another, so the peer lost its state.
-	}
-}
-
-func (l *layer) classifyPeer(peer measurement.PeerIndex, merged response, required pairs.Set) {
-	isEchoed, isHeld := merged.echoed.Contains(l.index), merged.held.Contains(l.index)
-	if isEchoed && l.sources.Contains(peer) {
-		l.echoedSources.Add(peer)
-	}
-	if isHeld && l.sources.Contains(peer) {
-		l.holdingSources.Add(peer)
-	}
-	switch isSink := l.sinks.Contains(peer); {
-	case l.unaccounted.Contains(peer):
-	case merged.hit.Contains(l.index):
-		source := l.markerSources[peer]
-		l.holders[source] = append(l.holders[source], peer)
-	case isSink && isHeld:
-		l.unreplacedSinks.Add(peer)
-	case !isSink && (isHeld || isEchoed): // Nothing replaces a marker or a blocker.
-	case required.Contains(peer):
-		l.unaccounted.Add(peer)
+func (v *Verifier) recordPasses(l *layer, batchNumber int) {
+	for index, source := range l.markers {
+		if sink := l.holders[index]; len(l.getHolders(source)) == 1 && l.sinks.Contains(sink) {
+			v.peers[source].passes = append(v.peers[source].passes, pass{sink, int32(batchNumber)})
+			v.peers[sink].passes = append(v.peers[sink].passes, pass{source, int32(batchNumber)})
+		}
 	}
 }

@@ -4,153 +4,197 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
+	"sync"
 
-	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/pairs"
 	"gossipmap/snapshot"
 )
 
-// echo is a hit that causally precedes the check, as an evidence entry describes it.
-type echo struct {
-	observation  *measurement.Observation
-	layerIndex   int
-	source, sink measurement.PeerIndex
-	observedAt   snapshot.Time
+// An open batch accounts for a departed peer if under one part in departedUndecidedInverse of its
+// pairs lack an absence. Any other one would void every proof, and counts as a hidden peer.
+const departedUndecidedInverse = 8
+
+// proofChecker compares evidence with the events. Its methods may run concurrently.
+type proofChecker struct {
+	*Verifier
+	*claims
+	// getPossibleNeighbors[peer] returns the peers with which peer has passed a probe, or has no absence.
+	getPossibleNeighbors []func() pairs.Set
 }
 
-// conditionalProof is a star, or a proof in a layer with unaccounted peers.
-type conditionalProof struct {
-	citation
-	layer *layer
+// probe is the marker of source in one layer, as the evidence of a link to sink.
+type probe struct {
+	*batch
+	*layer
+	source, sink peerIndex
+	// otherHolders is ascending.
+	otherHolders []peerIndex
 }
 
-// batchEvidence is what the citations of one batch are compared with.
-type batchEvidence struct {
-	releasedAt, checkedAt snapshot.Time
-	observations          map[measurement.ObservationID]*measurement.Observation
-	echoes                map[echo]bool
-}
-
-func newBatchEvidence(result *measurement.Result) *batchEvidence {
-	b := &batchEvidence{
-		releasedAt: snapshot.NewTime(result.Batch.ReleasedAt), checkedAt: snapshot.NewTime(result.Batch.CheckedAt),
-		observations: map[measurement.ObservationID]*measurement.Observation{},
-		echoes:       make(map[echo]bool, result.Batch.PeerCount),
-	}
-	for _, observation := range result.Observations {
-		b.observations[observation.ID()] = observation
-		epoch := b.releasedAt + snapshot.Time(observation.EpochTime.Sub(result.Batch.ReleasedAt).Microseconds())
-		for _, hit := range observation.Hits {
-			if hit.BeforeCheck {
-				observedAt := min(max(epoch+snapshot.Time(hit.At), b.releasedAt), b.checkedAt)
-				b.echoes[echo{observation, int(hit.Layer), hit.Source, hit.Peer, observedAt}] = true
+func (v *Verifier) newProofChecker(claimed *claims) *proofChecker {
+	c := &proofChecker{Verifier: v, claims: claimed}
+	all := slices.Collect(selectPeers(len(v.peers), func(peer peerIndex) bool { return v.peers[peer].isPeer() }).All())
+	for peer := range peerIndex(len(v.peers)) {
+		c.getPossibleNeighbors = append(c.getPossibleNeighbors, sync.OnceValue(func() pairs.Set {
+			possible := pairs.NewSet(len(v.peers), deleteAbsent(v.batches, peer, slices.Clone(all))...)
+			for _, passed := range v.peers[peer].passes {
+				possible.Add(passed.partner)
 			}
-		}
+			return possible
+		}))
 	}
-	return b
+	return c
 }
 
-// checkCitations checks the evidence entries that cite result, except for the
-// absences on which they rely, which later batches may show.
-func (c *checker) checkCitations(result *measurement.Result, layers []*layer) error {
-	batch := newBatchEvidence(result)
-	for _, cited := range c.citations[result.Batch.ID] {
-		if err := c.checkEcho(cited, batch); err != nil {
-			return cited.annotateError(err)
-		}
-		isLast := cited.Evidence == &cited.link.Evidence[len(cited.link.Evidence)-1]
-		hasRelays := c.published.Settings.Calibrated && c.published.Coverage.EstimatedHiddenRelays > 0 // earlier releases cited any first proof
-		if (isLast || hasRelays) && c.published.Settings.ExclusiveChannels && result.Batch.Members == nil {
-			return cited.annotateError(errors.New("the batch is not exclusive, but exclusive_channels is true"))
-		}
-		if err := c.checkHolders(cited, layers[cited.Layer]); err != nil {
-			return cited.annotateError(err)
-		}
-		if cited.Kind == snapshot.ProofRecheckedStar {
-			c.addRecheck(cited, result.Batch.CheckedAt, layers[cited.Layer].holders[cited.source])
-		}
+func (c *proofChecker) hasHiddenRelays() bool { return c.Coverage.EstimatedHiddenRelays > 0 }
+
+// checkProof requires that the cited echo exists, and that its marker can only have crossed link.
+func (c *proofChecker) checkProof(link claimedLink, cited *snapshot.Evidence, needsExclusive bool) error {
+	p := probe{batch: c.findBatch(cited.BatchID), source: link.a, sink: link.b}
+	if cited.Source == link.B {
+		p.source, p.sink = link.b, link.a
 	}
-	delete(c.citations, result.Batch.ID)
+	if p.batch == nil || cited.Layer < 0 || cited.Layer >= len(p.layers) {
+		return errors.New("the events do not contain the batch or the layer")
+	}
+	p.layer = p.layers[cited.Layer]
+	if err := p.checkEcho(cited, c.Window.Instant); err != nil {
+		return err
+	}
+	holders := p.getHolders(p.source)
+	p.otherHolders = slices.DeleteFunc(slices.Clone(holders), func(holder peerIndex) bool { return holder == p.sink })
+	switch {
+	case needsExclusive && !p.isExclusive:
+		return errors.New("the batch is not exclusive, but exclusive_channels is true")
+	case !containsPeer(holders, p.sink) || slices.Contains(p.unaccounted, p.source) || slices.Contains(p.unaccounted, p.sink):
+		return errors.New("the source or the sink is unaccounted for")
+	case slices.ContainsFunc(holders, func(holder peerIndex) bool { return !p.sinks.Contains(holder) }):
+		return errors.New("a holder of the marker is not a sink")
+	}
+	if err := c.checkKind(&p, cited.Kind); err != nil {
+		return err
+	}
+	if relay, found := c.findPossibleRelay(&p); found {
+		return fmt.Errorf("no absence rules out a path through peer %q", c.Peers[relay].ID)
+	}
 	return nil
 }
 
-func (c *checker) checkEcho(cited citation, batch *batchEvidence) error {
-	observation, instant := batch.observations[cited.ObservationID], c.published.Window.Instant
+func (p *probe) checkEcho(cited *snapshot.Evidence, instant snapshot.Time) error {
+	releasedAt, checkedAt := snapshot.NewTime(p.releasedAt), snapshot.NewTime(p.checkedAt)
+	expected := echo{p.sink, int32(slices.Index(p.observations, cited.ObservationID)), int32(cited.ObservedAt - releasedAt)}
+	findEchoes := func(sink peerIndex) int {
+		return sort.Search(len(p.echoes), func(index int) bool { return p.echoes[index].sink >= sink })
+	}
 	switch {
-	case cited.Source != c.getPeerID(cited.source):
-		return fmt.Errorf("source %q is not an end of the link", cited.Source)
-	case cited.ReleasedAt != batch.releasedAt:
-		return fmt.Errorf("released_at is %s, but the batch was released at %s", cited.ReleasedAt, batch.releasedAt)
-	case batch.releasedAt < instant && instant < batch.checkedAt:
+	case cited.ReleasedAt != releasedAt:
+		return fmt.Errorf("released_at is %s, but the batch was released at %s", cited.ReleasedAt, releasedAt)
+	case releasedAt < instant && instant < checkedAt:
 		return fmt.Errorf("the batch spans the instant %s", instant)
-	case observation == nil || observation.Prober != cited.Prober:
+	case expected.observerIndex < 0 || p.probers[expected.observerIndex] != cited.Prober:
 		return fmt.Errorf("the batch has no observation %q by prober %q", cited.ObservationID, cited.Prober)
-	case !batch.echoes[echo{observation, cited.Layer, cited.source, cited.sink, cited.ObservedAt}]:
+	case cited.ObservedAt < releasedAt || cited.ObservedAt > checkedAt || !slices.Contains(p.echoes[findEchoes(p.sink):findEchoes(p.sink+1)], expected):
 		return fmt.Errorf("observation %q has no echo of the marker by the sink at %s, before the check", cited.ObservationID, cited.ObservedAt)
 	default:
 		return nil
 	}
 }
 
-func (c *checker) checkHolders(cited citation, l *layer) error {
-	holders := l.holders[cited.source]
-	switch {
-	case cited.Kind != snapshot.ProofStrict && cited.Kind != snapshot.ProofStar && cited.Kind != snapshot.ProofRecheckedStar:
-		return fmt.Errorf("kind %q is not strict, star or rechecked-star", cited.Kind)
-	case l.unaccounted.Contains(cited.source) || l.unaccounted.Contains(cited.sink):
-		return errors.New("the source or the sink is unaccounted for")
-	case slices.ContainsFunc(holders, func(holder measurement.PeerIndex) bool { return !l.sinks.Contains(holder) }):
-		return errors.New("a holder of the marker is not a sink")
-	case cited.Kind == snapshot.ProofStrict && len(holders) > 1:
-		return fmt.Errorf("it is not strict: %d sinks held the marker", len(holders))
-	case len(holders) > 1 || l.unaccounted.Count() > 0:
-		c.conditionalProofs = append(c.conditionalProofs, conditionalProof{cited, l})
-	}
-	return nil
-}
-
-// checkConditionalProofs checks that the marker of each had no other path to its sink.
-func (c *checker) checkConditionalProofs() error {
-	for _, proof := range c.conditionalProofs {
-		if relay, exists := c.findPossibleRelay(proof); exists {
-			return proof.annotateError(fmt.Errorf("no absence rules out a path through peer %q", c.getPeerID(relay)))
+func (c *proofChecker) checkKind(p *probe, kind snapshot.ProofKind) error {
+	switch kind {
+	case snapshot.ProofStar:
+	case snapshot.ProofStrict:
+		if len(p.otherHolders) > 0 {
+			return fmt.Errorf("it is not strict: %d sinks held the marker", 1+len(p.otherHolders))
 		}
-	}
-	return nil
-}
-
-func (c *checker) checkReceipts() error {
-	if !c.published.Settings.Receipts {
-		return nil
-	}
-	for peer := range measurement.PeerIndex(len(c.links)) {
-		for _, link := range c.links[peer] {
-			if err := c.receipts.checkLink(peer, link.partner); err != nil {
-				return fmt.Errorf("link %q-%q: %w", c.getPeerID(peer), c.getPeerID(link.partner), err)
-			}
+	case snapshot.ProofRecheckedStar:
+		later := slices.DeleteFunc(slices.Clone(c.batches[p.number:]), func(b *batch) bool { return !b.releasedAt.After(p.checkedAt) })
+		if missing := deleteAbsent(later, p.sink, slices.Clone(p.otherHolders)); len(missing) > 0 {
+			return fmt.Errorf("no later batch shows the sink absent with holder %q", c.Peers[missing[0]].ID)
 		}
+	default:
+		return fmt.Errorf("kind %q is not strict, star or rechecked-star", kind)
 	}
 	return nil
 }
 
-// findPossibleRelay searches from the sink, through unaccounted peers and over pairs
-// that were never shown absent, for the source or another holder. It returns a peer
-// on such a path.
-func (c *checker) findPossibleRelay(proof conditionalProof) (relay measurement.PeerIndex, exists bool) {
-	unvisited := slices.Clone(proof.layer.unaccounted)
-	for queue := []measurement.PeerIndex{proof.sink}; len(queue) > 0; queue = queue[1:] {
-		possibleNeighbors := c.possibleNeighbors[queue[0]]
-		if queue[0] != proof.sink && possibleNeighbors.Contains(proof.source) {
+// findPossibleRelay returns a peer through which the marker can have reached the sink.
+//
+// Every peer on the marker's path stored it, and so is a holder or is unaccounted for. The sink
+// therefore had it from the source, unless it can be adjacent to another holder, or a path of
+// unaccounted peers can connect it to the source or a holder.
+func (c *proofChecker) findPossibleRelay(p *probe) (peerIndex, bool) {
+	if holder, found := c.findPossibleNeighbor(p.sink, p.otherHolders, p.batch); found {
+		return holder, true
+	}
+	unvisited := c.listCarriers(p)
+	isAdjacent := func(carrier, peer peerIndex) (found bool) {
+		if c.getPossibleNeighbors[carrier]().Contains(peer) {
+			_, found = c.findPossibleNeighbor(carrier, []peerIndex{peer}, p.batch)
+		}
+		return found
+	}
+	canReceive := func(carrier peerIndex) bool {
+		return isAdjacent(carrier, p.source) || slices.ContainsFunc(p.otherHolders, func(holder peerIndex) bool { return isAdjacent(carrier, holder) })
+	}
+	// A pair that passes after its own absence shows that a link has opened. One new link of a
+	// carrier beside the marker's holders explains that as well as a link of the pair does.
+	index := slices.IndexFunc(unvisited, func(carrier peerIndex) bool { return canReceive(carrier) || isAdjacent(carrier, p.sink) })
+	if index < 0 {
+		return 0, false
+	}
+	if c.version > firstRulesVersion && hasAbsence(c.batches[:p.number+1], p.source, p.sink) {
+		return unvisited[index], true
+	}
+	for queue := []peerIndex{p.sink}; len(queue) > 0; queue = queue[1:] {
+		if queue[0] != p.sink && canReceive(queue[0]) {
 			return queue[0], true
 		}
-		for _, holder := range proof.layer.holders[proof.source] {
-			if holder != proof.sink && possibleNeighbors.Contains(holder) {
-				return holder, true
+		unvisited = slices.DeleteFunc(unvisited, func(carrier peerIndex) bool {
+			isReached := isAdjacent(carrier, queue[0])
+			if isReached {
+				queue = append(queue, carrier)
 			}
-		}
-		queue = slices.AppendSeq(queue, unvisited.Common(possibleNeighbors))
-		unvisited.Subtract(possibleNeighbors)
+			return isReached
+		})
 	}
 	return 0, false
 }
 
-func (c *checker) getPeerID(peer measurement.PeerIndex) string { return c.published.Peers[peer].ID }
+// listCarriers returns a new list of the peers that may have relayed the marker unseen.
+func (c *proofChecker) listCarriers(p *probe) []peerIndex {
+	carriers := slices.Clone(p.unaccounted)
+	for _, peer := range p.departed {
+		if c.getPossibleNeighbors[peer]().Count() < p.requiredCount/departedUndecidedInverse {
+			carriers = append(carriers, peer)
+		}
+	}
+	return carriers
+}
+
+// findPossibleNeighbor returns one of the ascending others that can have been linked to peer
+// during b. An absence rules that out unless the pair passed a probe between it and b, or passed
+// one before b and has no absence from then until b.
+func (c *proofChecker) findPossibleNeighbor(peer peerIndex, others []peerIndex, b *batch) (peerIndex, bool) {
+	if len(others) == 0 {
+		return 0, false
+	}
+	if unshown := deleteAbsent(c.batches, peer, slices.Clone(others)); len(unshown) > 0 {
+		return unshown[0], true
+	}
+	for _, passed := range c.peers[peer].passes {
+		number := int(passed.batchNumber)
+		if !containsPeer(others, passed.partner) || c.hasHiddenRelays() && !c.batches[number].isExclusive {
+			continue
+		}
+		decisive := c.batches[:number+1]
+		if number <= b.number {
+			decisive = c.batches[number+1 : b.number+1]
+		}
+		if !hasAbsence(decisive, peer, passed.partner) {
+			return passed.partner, true
+		}
+	}
+	return 0, false
+}

@@ -7,9 +7,10 @@ import (
 	"gossipmap/internal/measurement"
 )
 
-// A link of a sweep with Settings.Receipts needs mutual receipt in minReceiptCount batches, of
-// which each end must have been the pair's only origin in one, and no missing receipt.
-const minReceiptCount = 10
+// A link of a sweep with Settings.Receipts needs mutual receipt in minReceiptCount batches, and no
+// missing receipt. Each end must have led minLeadCount of them by measurement.MinReceiptLead. Under
+// firstRulesVersion it must have been the pair's only origin in one.
+const minReceiptCount, minLeadCount = 10, 2
 
 // receiptChecker collects the receipts of a sweep. The zero value is ready for use.
 type receiptChecker struct {
@@ -18,8 +19,8 @@ type receiptChecker struct {
 }
 
 type receiptTally struct {
-	receiptCount int
-	hasLed       bool
+	receiptCount, leadCount int
+	wasOnlyOrigin           bool
 	// latestBatch is the latest batch with an answer, and missingBatch the latest without a receipt.
 	latestBatch, missingBatch *measurement.Batch
 }
@@ -44,23 +45,27 @@ func (c *receiptChecker) addResult(result *measurement.Result) {
 	for _, peer := range batch.Unconfirmed {
 		delete(records, peer)
 	}
+	echoTimes := result.CollectEchoTimes()
 	for receiver, owners := range plan.GroupPartners() {
 		for _, owner := range owners {
 			if len(records[receiver]) == 1 && len(records[owner]) == 1 {
-				c.addAnswer(batch, measurement.Probe{Source: owner, Sink: receiver}, slices.Contains(records[receiver][0].Received, owner))
+				c.addAnswer(batch, echoTimes, measurement.Probe{Source: owner, Sink: receiver}, slices.Contains(records[receiver][0].Received, owner))
 			}
 		}
 	}
 }
 
-func (c *receiptChecker) addAnswer(batch *measurement.Batch, direction measurement.Probe, isReceived bool) {
+func (c *receiptChecker) addAnswer(batch *measurement.Batch, echoTimes measurement.EchoTimes, direction measurement.Probe, isReceived bool) {
 	tally, origins := c.tallies[direction], batch.Receipts.Origins
 	if tally.latestBatch == batch {
 		return
 	}
 	if tally.latestBatch = batch; isReceived {
 		tally.receiptCount++
-		tally.hasLed = tally.hasLed || slices.Contains(origins, direction.Source) && !slices.Contains(origins, direction.Sink)
+		if echoTimes.HasLed(direction.Source, direction.Sink) {
+			tally.leadCount++
+		}
+		tally.wasOnlyOrigin = tally.wasOnlyOrigin || slices.Contains(origins, direction.Source) && !slices.Contains(origins, direction.Sink)
 	} else {
 		tally.missingBatch = batch
 	}
@@ -68,14 +73,16 @@ func (c *receiptChecker) addAnswer(batch *measurement.Batch, direction measureme
 }
 
 // checkLink returns an error unless the receipts confirm the link between a and b.
-func (c *receiptChecker) checkLink(a, b measurement.PeerIndex) error {
+func (c *receiptChecker) checkLink(a, b peerIndex, version int) error {
 	for _, direction := range []measurement.Probe{{Source: a, Sink: b}, {Source: b, Sink: a}} {
 		switch tally := c.tallies[direction]; {
 		case tally.missingBatch != nil:
 			return fmt.Errorf("peer %d has no receipt of peer %d in batch %d", direction.Sink, direction.Source, tally.missingBatch.ID)
 		case tally.receiptCount < minReceiptCount:
 			return fmt.Errorf("peer %d has %d receipts of peer %d, expected at least %d", direction.Sink, tally.receiptCount, direction.Source, minReceiptCount)
-		case !tally.hasLed:
+		case version > firstRulesVersion && tally.leadCount < minLeadCount:
+			return fmt.Errorf("peer %d has led peer %d in %d batches, expected at least %d", direction.Source, direction.Sink, tally.leadCount, minLeadCount)
+		case version == firstRulesVersion && !tally.wasOnlyOrigin:
 			return fmt.Errorf("peer %d has no receipt from a batch with peer %d as the only origin of the two", direction.Sink, direction.Source)
 		}
 	}

@@ -35,7 +35,7 @@ func TestReceiptChecker(t *testing.T) {
 				}
 				checker.addResult(result)
 			}
-			if err := checker.checkLink(0, 1); test.expectedError == "" {
+			if err := checker.checkLink(0, 1, firstRulesVersion); test.expectedError == "" {
 				require.NoError(t, err)
 			} else {
 				require.ErrorContains(t, err, test.expectedError)

@@ -1,13 +1,25 @@
-// Package verify checks a snapshot's links and absences against the saved events of
-// its sweep. docs/exports.md lists the rules.
+// Package verify states why a link or an absence is right, and checks a snapshot against
+// the saved events of its sweep. It shares no rule with package infer.
 //
-// The rules are part of the stored format: a later release may accept more, never
-// less. So this package does not use package infer, which may become stricter, and
-// ignores what heuristics decide: delays, the hidden-relay estimates, and which proved
-// links were withheld. The evidence digest protects those.
+// Apply reduces each event to what it shows:
+//
+//	peers.go       which peers a batch must account for
+//	membership.go  which peers can have relayed on a batch's channel
+//	layer.go       who held each marker, and which pairs a layer shows absent
+//
+// Check compares a snapshot with that:
+//
+//	link.go        a link has two independent proofs
+//	proof.go       a marker had no other path than the link
+//	receipts.go    a link passed the receipt test, if the sweep has one
+//	statements.go  absences, peers, statuses and the window
+//
+// It ignores what heuristics decide: delays, the estimates, and which proved links were
+// withheld. The evidence digest protects those.
 package verify
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -17,136 +29,118 @@ import (
 	"gossipmap/snapshot"
 )
 
-// maxPeerCount bounds the table of absences, which has one bit for each ordered pair, to 8 GiB.
+// The versions of the rules. They are part of the stored format: a map is always checked
+// under the version that it states, so a released version must never become stricter.
+const (
+	// firstRulesVersion applies to maps that state none. It takes Batch.Members on trust.
+	firstRulesVersion = 1
+	// RulesVersion is the version under which the leader publishes.
+	RulesVersion = 2
+)
+
+// maxPeerCount bounds the time and memory that an untrusted archive can take.
 const maxPeerCount = 1 << 18
 
 // ErrMismatch is wrapped by every error that means that the snapshot does not follow
-// from the events. Any other error comes from reading the events.
+// from the events.
 var ErrMismatch = errors.New("snapshot does not follow from its evidence")
 
-// checker accumulates what the events show.
-type checker struct {
-	published *snapshot.Snapshot
-	claims
-	// peers has one element for each peer that the events have listed so far.
-	peers             []peerState
-	possibleNeighbors absenceTable
-	// conditionalProofs are valid if the whole sweep shows certain pairs absent.
-	conditionalProofs []conditionalProof
-	openRechecks      []*openRecheck
-	pending           []pendingBatch
-	receipts          receiptChecker
-	lastBatch         *measurement.Batch
+// Verifier accumulates what the events of one sweep show.
+type Verifier struct {
+	version  int
+	sweep    measurement.SweepID
+	settings measurement.Settings
+	roster   measurement.Roster
+	// peers is parallel to roster.Peers.
+	peers    []peerState
+	channels channelTable
+	// batches holds the results in order. An index of it is a batch number.
+	batches  []*batch
+	receipts receiptChecker
 	// instant is the last one in the events.
-	instant time.Time
+	instant    time.Time
+	eventCount int
+	// err describes the first malformed event.
+	err error
+}
+
+// New returns a verifier of the current rules, before the first event of record.
+func New(record measurement.Sweep) *Verifier {
+	return &Verifier{version: RulesVersion, sweep: record.ID, settings: record.Settings}
+}
+
+// GetRulesVersion returns the version of the rules under which published is checked.
+func GetRulesVersion(published *snapshot.Snapshot) int {
+	return cmp.Or(published.ProofRulesVersion, firstRulesVersion)
 }
 
 // CheckSnapshot returns nil if events, the whole log of the snapshot's sweep, contain
 // two independent proofs of each link and show each pair absent that the snapshot calls so.
 func CheckSnapshot(published *snapshot.Snapshot, events iter.Seq2[measurement.Event, error]) error {
-	c, err := newChecker(published)
-	if err != nil {
-		return wrapMismatch(err)
+	v := &Verifier{version: GetRulesVersion(published), sweep: published.Sweep, settings: published.Settings}
+	if v.version > RulesVersion {
+		return fmt.Errorf("proof_rules_version is %d, but this program knows the versions up to %d", v.version, RulesVersion)
 	}
-	eventIndex := 0
 	for event, err := range events {
 		if err != nil {
-			return fmt.Errorf("read event %d of sweep %d: %w", eventIndex, published.Sweep, err)
+			return fmt.Errorf("read event %d of sweep %d: %w", v.eventCount, published.Sweep, err)
 		}
-		if err := c.applyEvent(event); err != nil {
-			return wrapMismatch(fmt.Errorf("event %d: %w", eventIndex, err))
-		}
-		eventIndex++
-	}
-	for _, check := range []func() error{
-		c.checkEventsAreComplete, c.checkHorizon, c.checkPeerRules, c.checkConditionalProofs, c.checkRechecks,
-		c.checkReceipts, c.checkAbsentPairs, c.checkStatuses,
-	} {
-		if err := check(); err != nil {
-			return wrapMismatch(err)
+		if v.Apply(event); v.err != nil {
+			break
 		}
 	}
-	return nil
+	claimed, err := v.checkStatements(published)
+	if err == nil {
+		err = cmp.Or(v.checkLinks(claimed)...)
+	}
+	return wrapMismatch(err)
 }
 
-func wrapMismatch(err error) error { return fmt.Errorf("%w: %w", ErrMismatch, err) }
-
-func newChecker(published *snapshot.Snapshot) (*checker, error) {
-	if len(published.Peers) > maxPeerCount {
-		return nil, fmt.Errorf("the snapshot has %d peers, but the limit is %d", len(published.Peers), maxPeerCount)
+func wrapMismatch(err error) error {
+	if err == nil {
+		return nil
 	}
-	if err := published.Validate(); err != nil {
-		return nil, err
-	}
-	claimed, err := indexClaims(published)
-	if err != nil {
-		return nil, err
-	}
-	return &checker{published: published, claims: claimed, possibleNeighbors: newAbsenceTable(len(published.Peers))}, nil
+	return fmt.Errorf("%w: %w", ErrMismatch, err)
 }
 
-func (c *checker) applyEvent(event measurement.Event) error {
+// Apply adds the next event. After a malformed one, every check fails.
+func (v *Verifier) Apply(event measurement.Event) {
+	if v.err != nil {
+		return
+	}
+	if err := v.applyEvent(event); err != nil {
+		v.err = fmt.Errorf("event %d: %w", v.eventCount, err)
+	}
+	v.eventCount++
+}
+
+func (v *Verifier) applyEvent(event measurement.Event) error {
 	switch event {
 	case measurement.Event{}:
 		return errors.New("it has no roster change, result, calibration or instant")
 	case measurement.Event{Roster: event.Roster}:
-		return c.applyRosterChange(event.Roster)
+		return v.applyRosterChange(event.Roster)
 	case measurement.Event{Result: event.Result}:
-		return c.applyResult(event.Result)
+		return v.applyResult(event.Result)
 	case measurement.Event{Calibration: event.Calibration}:
-		return c.applyCalibration(event.Calibration)
+		return v.applyCalibration(event.Calibration)
 	case measurement.Event{Instant: event.Instant}:
-		c.instant = *event.Instant
+		v.instant = *event.Instant
 		return nil
 	default:
 		return errors.New("it has more than one of roster change, result, calibration and instant")
 	}
 }
 
-func (c *checker) applyResult(result *measurement.Result) error {
-	batch := result.Batch
-	if batch == nil {
+func (v *Verifier) applyResult(result *measurement.Result) error {
+	if result.Batch == nil {
 		return errors.New("the result has no batch")
 	}
-	if err := c.validateResult(result); err != nil {
-		return fmt.Errorf("batch %d: %w", batch.ID, err)
+	if err := v.validateResult(result); err != nil {
+		return fmt.Errorf("batch %d: %w", result.Batch.ID, err)
 	}
-	c.lastBatch = batch
-	c.receipts.addResult(result)
-	responses := mergeResponses(result, len(c.peers))
-	c.updateReachability(batch, responses)
-	layers := readLayers(result, responses, c.selectRequiredPeers(batch))
-	untested := c.selectUntestedSinks()
-	for _, l := range layers {
-		l.unreplacedSinks.Subtract(untested)
-	}
-	if err := errors.Join(c.applyHorizons(result), c.checkCitations(result, layers)); err != nil {
-		return err
-	}
-	added := pendingBatch{batch.ID, batch.ReleasedAt, layers}
-	if c.published.Settings.AbsenceHorizon <= 0 {
-		return c.acceptAbsences(added)
-	}
-	c.pending = append(c.pending, added)
-	return nil
-}
-
-func (c *checker) checkEventsAreComplete() error {
-	if len(c.peers) != len(c.published.Peers) {
-		return fmt.Errorf("the snapshot has %d peers, but the events list %d", len(c.published.Peers), len(c.peers))
-	}
-	if c.instant.IsZero() {
-		return errors.New("the events have no instant")
-	}
-	if actual := snapshot.NewTime(c.instant); actual != c.published.Window.Instant {
-		return fmt.Errorf("the instant is %s, but the window's is %s", actual, c.published.Window.Instant)
-	}
-	for _, link := range c.published.Links {
-		for _, evidence := range link.Evidence {
-			if unchecked := c.citations[evidence.BatchID]; len(unchecked) > 0 {
-				return unchecked[0].annotateError(errors.New("the events do not contain the batch"))
-			}
-		}
-	}
+	v.receipts.addResult(result)
+	v.applyHorizons(result)
+	v.batches = append(v.batches, v.readBatch(result))
 	return nil
 }

@@ -99,7 +99,7 @@ func TestCheckSnapshot(t *testing.T) {
 		"has the attributes":                    func(a *archive) { a.Peers[0].Attributes = nil },
 		"coverage counts":                       func(a *archive) { a.Coverage.UndecidedPairCount-- },
 		"but the window's is":                   func(a *archive) { a.Window.Instant++ },
-		"both sides of the instant":             func(a *archive) { a.Window.Instant = a.Window.End },
+		"both sides of the instant":             func(a *archive) { a.Links[0].Evidence[0].ObservedAt = a.Window.End },
 		"within the window":                     func(a *archive) { a.Window.Start += 5e6 },
 		"belongs to sweep":                      func(a *archive) { a.Sweep++ },
 		"but the events list 0":                 func(a *archive) { a.events = nil },

@@ -1,0 +1,85 @@
+package verify
+
+import (
+	"slices"
+	"time"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
+	"gossipmap/internal/sweep/pairs"
+)
+
+// channelTable follows who can relay on each channel. A peer relays a sequence only if it holds
+// all lower ones, and the first is never sent again. So a peer at which a channel has once
+// expired relays nothing more on it.
+type channelTable struct {
+	// expiry is the longest measured channel expiry, or 0 while it is unknown.
+	expiry time.Duration
+	latest map[uint64]channelState
+}
+
+// channelState describes a channel at its latest batch.
+type channelState struct {
+	// members is nil while a hidden peer can relay.
+	members    pairs.Set
+	releasedAt time.Time
+}
+
+// findMembers returns the only peers that can have relayed record, or nil if a hidden peer can have.
+func (v *Verifier) findMembers(record *measurement.Batch, responses []response) pairs.Set {
+	if v.version == firstRulesVersion {
+		if record.Members == nil {
+			return nil
+		}
+		return selectPeers(len(v.peers), record.Members.Contains)
+	}
+	members := v.channels.deriveMembers(record, len(v.peers))
+	for peer := range peerIndex(len(v.peers)) {
+		if state := &v.peers[peer]; responses[peer].hasRelayed && state.calibration != nil && !state.isAlias() && !members.Contains(peer) {
+			return nil // the channel has outlasted the measured expiry
+		}
+	}
+	return members
+}
+
+func (t *channelTable) deriveMembers(record *measurement.Batch, peerCount int) (members pairs.Set) {
+	history := record.Channel
+	if history == nil {
+		return nil
+	}
+	previous := t.latest[history.Slot.Channel]
+	canRelay := func(peer peerIndex) bool {
+		_, isLacking := slices.BinarySearch(history.Lacking, peer)
+		idleTime := findLongestIdleTime(peer, history.Renewals, clock.GetLater(history.RelayedUntil, previous.releasedAt), record.ReleasedAt)
+		hasExpired := t.expiry > 0 && !history.RelayedUntil.IsZero() && idleTime > t.expiry
+		return (previous.members == nil || previous.members.Contains(peer)) && !isLacking && !hasExpired
+	}
+	if hiddenPeer := peerIndex(peerCount); history.Slot.ReleaseSequence > 0 && !canRelay(hiddenPeer) {
+		members = selectPeers(peerCount, canRelay)
+	}
+	if t.latest == nil {
+		t.latest = map[uint64]channelState{}
+	}
+	t.latest[history.Slot.Channel] = channelState{members, record.ReleasedAt}
+	return members
+}
+
+// findLongestIdleTime returns the longest period between start and end in which no renewal can have reached peer.
+func findLongestIdleTime(peer peerIndex, renewals []measurement.Renewal, start, end time.Time) (longest time.Duration) {
+	for index := range renewals {
+		if renewal := &renewals[index]; renewal.StartedAt.Before(end) && renewal.Peers.Contains(peer) {
+			longest, start = max(longest, renewal.StartedAt.Sub(start)), clock.GetLater(start, renewal.EndedAt)
+		}
+	}
+	return max(longest, end.Sub(start))
+}
+
+func selectPeers(peerCount int, predicate func(peerIndex) bool) pairs.Set {
+	selected := pairs.NewSet(peerCount)
+	for peer := range peerIndex(peerCount) {
+		if predicate(peer) {
+			selected.Add(peer)
+		}
+	}
+	return selected
+}
