@@ -1,10 +1,13 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 
+	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/codec"
 	"gossipmap/internal/platform/parallel"
@@ -17,6 +20,9 @@ type eventRecord struct {
 	// Event.Result is always nil. Batch replaces it.
 	measurement.Event
 	Batch *measurement.Batch
+	// AddressedRoster is Event.Roster with the addresses, which a new leader needs and evidence
+	// archives omit. It is nil in the records of earlier releases, whose Event.Roster has them.
+	AddressedRoster *measurement.RosterChange `cbor:",omitempty"`
 	// Checksum covers the event with its observations. It is computed when the event
 	// is saved, so that publication does not read the observations again.
 	Checksum evidence.Checksum
@@ -28,6 +34,9 @@ func (w *Writer) AppendEvent(ctx context.Context, id measurement.SweepID, event 
 	record := eventRecord{Event: event}
 	if event.Result != nil {
 		record.Batch, record.Result = event.Result.Batch, nil
+	}
+	if event.Roster != nil {
+		record.AddressedRoster, record.Roster = event.Roster, removeAddresses(*event.Roster)
 	}
 	if record == (eventRecord{}) {
 		return fmt.Errorf("sweep %d: the event is empty", id)
@@ -45,6 +54,14 @@ func (w *Writer) AppendEvent(ctx context.Context, id measurement.SweepID, event 
 		key := makeKey(prefix, eventCount+1)
 		return w.commitTransaction(ctx, transaction.Require(key, nil).Put(key, value))
 	})
+}
+
+func removeAddresses(change measurement.RosterChange) *measurement.RosterChange {
+	change.Joined = slices.Clone(change.Joined)
+	for index, entry := range change.Joined {
+		change.Joined[index] = gossip.DirectoryEntry{ID: entry.ID, Region: entry.Region, Attributes: entry.Attributes}
+	}
+	return &change
 }
 
 // prepareEvent returns the value that stores record with its checksum.
@@ -96,7 +113,7 @@ func iterateEvents[T any](ctx context.Context, a *Archive, id measurement.SweepI
 
 func (a *Archive) readEvent(ctx context.Context, key string) (measurement.Event, error) {
 	record, err := getLocalRecord[eventRecord](a, key)
-	if err != nil || record.Batch == nil {
+	if record.Roster = cmp.Or(record.AddressedRoster, record.Roster); err != nil || record.Batch == nil {
 		return record.Event, err
 	}
 	ids := record.Batch.Observations

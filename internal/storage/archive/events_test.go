@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/codec"
 )
@@ -32,4 +33,19 @@ func TestEveryEventFieldIsStoredAndIsEvidence(t *testing.T) {
 		expected = expected[1:]
 	}
 	require.Empty(t, expected)
+}
+
+func TestAddressesAreStoredButAreNoEvidence(t *testing.T) {
+	store, writer := startArchive(t)
+	sweep := createSweep(t, writer)
+	entry := gossip.DirectoryEntry{ID: "peer-1", Address: "192.0.2.1:30303", AlternateAddresses: []string{"192.0.2.2:30303"}}
+	require.NoError(t, writer.AppendEvent(t.Context(), sweep.ID, measurement.Event{Roster: &measurement.RosterChange{Joined: []gossip.DirectoryEntry{entry}}}))
+	require.Equal(t, entry, collectEvents(t, store, sweep.ID)[0].Roster.Joined[0])
+	var archived []byte
+	for encoded, err := range store.ReadEncodedEvents(t.Context(), sweep.ID) {
+		require.NoError(t, err)
+		archived = append(archived, encoded...)
+	}
+	require.Contains(t, string(archived), entry.ID)
+	require.NotContains(t, string(archived), "192.0.2.")
 }

@@ -40,6 +40,7 @@ func (a *Archive) assembleEvent(ctx context.Context, encodedRecord []byte) ([]by
 	encodedBatch := fields["Batch"]
 	delete(fields, "Batch")
 	delete(fields, "Checksum")
+	delete(fields, "AddressedRoster")
 	fields["Result"] = nil
 	var batch *struct{ Observations []measurement.ObservationID }
 	if err := codec.Unmarshal(encodedBatch, &batch); err != nil {
