@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"gossipmap/internal/serve/export/evidence"
+	"gossipmap/internal/verify"
 )
 
 func newVerifyCommand() *cobra.Command {
@@ -51,6 +52,7 @@ func verifyEvidence(ctx context.Context, call *invocation, reference string) (ev
 func formatVerification(t *table, report evidence.Report) {
 	t.addRow("snapshot", report.Snapshot)
 	t.addRow("verified", report.Verified)
+	t.addRow("proof rules", fmt.Sprintf("version %d (the latest is %d)", report.ProofRulesVersion, verify.RulesVersion))
 	t.addRow("links", report.LinkCount)
 	t.addRow("observations", report.ObservationCount)
 	t.addRow("snapshot SHA-256", report.SnapshotSHA256)

@@ -728,6 +728,7 @@ components:
         verified: {type: boolean}
         reason: {type: string}
         link_count: {type: integer}
+        proof_rules_version: {type: integer, description: The version of the rules under which the snapshot was published and checked.}
         observation_count: {type: integer}
         snapshot_sha256: {type: string}
         evidence_digest: {type: string, description: The SHA-256 of the evidence archive's SHA256SUMS.}

@@ -9,6 +9,8 @@ type Verification struct {
 	// Reason is empty if Verified is true.
 	Reason    string `json:"reason,omitempty"`
 	LinkCount int    `json:"link_count"`
+	// ProofRulesVersion is the version of the rules that were applied, which the snapshot selects.
+	ProofRulesVersion int `json:"proof_rules_version"`
 	// ObservationCount counts the observations up to the first contradiction.
 	ObservationCount int `json:"observation_count"`
 	// SnapshotSHA256 and EvidenceDigest are computed from the bytes that were read.

@@ -151,7 +151,7 @@ func (r *Run) readDirectory() {
 }
 
 func (r *Run) calibratePeers() {
-	calibration := &measurement.Calibration{At: r.getTime()}
+	calibration := &measurement.Calibration{At: r.getTime(), LongestExpiry: gossip.ChannelExpiry - 1}
 	r.untested = slices.DeleteFunc(r.untested, func(peer measurement.PeerIndex) bool {
 		isAvailable := !r.network.Peers[r.positions[peer]].isUnavailable(r.Elapsed)
 		if isAvailable {
@@ -187,6 +187,11 @@ func (r *Run) startBatch() {
 		if !r.hasRunControl && !slices.Contains(batch.Unconfirmed, controlPeer) {
 			batch.Members.Excluded, batch.Unconfirmed = slices.Insert(batch.Members.Excluded, 0, controlPeer), slices.Insert(batch.Unconfirmed, 0, controlPeer)
 			r.hasRunControl = true
+		}
+		renewedAt := r.getTime().Add(-gossip.ChannelExpiry / 2)
+		batch.Channel = &measurement.ChannelHistory{
+			Slot: measurement.Slot{Channel: uint64(batch.ID), ReleaseSequence: 1}, RelayedUntil: r.getTime().Add(-gossip.ChannelExpiry),
+			Renewals: []measurement.Renewal{{StartedAt: renewedAt, EndedAt: renewedAt, Peers: *batch.Members}},
 		}
 	}
 	var isUseful bool

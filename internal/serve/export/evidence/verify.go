@@ -64,6 +64,7 @@ type verification struct {
 	readErr          error
 	checksums        Checksums
 	observationCount int
+	rulesVersion     int
 	contradiction    error
 	// actual is the manifest of what was read.
 	actual snapshot.Manifest
@@ -79,7 +80,7 @@ func runVerification(document []byte, events Events) (*verification, error) {
 	defer stop()
 	v := &verification{nextEvent: nextEvent, checksums: Checksums{Document: sha256.Sum256(document)}}
 	v.actual = snapshot.NewManifest(published, len(document), v.checksums.Document)
-	v.contradiction = verify.CheckSnapshot(published, v.decodeEvents)
+	v.rulesVersion, v.contradiction = verify.GetRulesVersion(published), verify.CheckSnapshot(published, v.decodeEvents)
 	v.readRemainingEvents(func([]byte) bool { return true })
 	v.actual.EvidenceDigest = v.checksums.ComputeDigest()
 	return v, v.readErr
@@ -120,7 +121,7 @@ func decodeEvent(data []byte) (measurement.Event, error) {
 func (v *verification) buildReport(recorded *snapshot.Manifest) Report {
 	report := Report{
 		Snapshot: v.actual.Number, Verified: true, LinkCount: v.actual.LinkCount, ObservationCount: v.observationCount,
-		SnapshotSHA256: v.actual.SHA256, EvidenceDigest: v.actual.EvidenceDigest,
+		SnapshotSHA256: v.actual.SHA256, EvidenceDigest: v.actual.EvidenceDigest, ProofRulesVersion: v.rulesVersion,
 	}
 	if recorded != nil {
 		report.Withdrawal = recorded.Withdrawal
