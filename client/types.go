@@ -2,9 +2,9 @@ package client
 
 import (
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/analysis"
 	"gossipmap/internal/serve/export"
 	"gossipmap/internal/serve/export/evidence"
+	"gossipmap/internal/serve/finding"
 	"gossipmap/internal/serve/query"
 	"gossipmap/internal/serve/status"
 	"gossipmap/internal/storage/membership"
@@ -57,33 +57,33 @@ type (
 
 // Findings. docs/analysis.md defines them.
 type (
-	AnalysisOptions   = analysis.Options
-	Analysis          = analysis.Report
-	Selection         = analysis.Selection
-	Basis             = analysis.Basis
-	Metrics           = analysis.Metrics
-	Bin               = analysis.Bin
-	Degrees           = analysis.Degrees
-	Components        = analysis.Components
-	Cores             = analysis.Cores
-	Clustering        = analysis.Clustering
-	Betweenness       = analysis.Betweenness
-	CentralPeer       = analysis.CentralPeer
-	Broadcast         = analysis.Broadcast
-	Removal           = analysis.Removal
-	RemovalCurve      = analysis.RemovalCurve
-	RegionRemoval     = analysis.RegionRemoval
-	Connectivity      = analysis.Connectivity
-	WhatIf            = analysis.WhatIf
-	Ranking           = analysis.Ranking
-	Damage            = analysis.Damage
-	Cut               = analysis.Cut
-	Trend             = analysis.Trend
-	TrendPoint        = analysis.TrendPoint
-	TrendStep         = analysis.TrendStep
-	LinkLosses        = analysis.LinkLosses
-	LifetimeRow       = analysis.LifetimeRow
-	WithdrawnSnapshot = analysis.WithdrawnSnapshot
+	AnalysisOptions   = finding.Options
+	Analysis          = finding.Report
+	Selection         = finding.Selection
+	Basis             = finding.Basis
+	Metrics           = finding.Metrics
+	Bin               = finding.Bin
+	Degrees           = finding.Degrees
+	Components        = finding.Components
+	Cores             = finding.Cores
+	Clustering        = finding.Clustering
+	Betweenness       = finding.Betweenness
+	CentralPeer       = finding.CentralPeer
+	Broadcast         = finding.Broadcast
+	Removal           = finding.Removal
+	RemovalCurve      = finding.RemovalCurve
+	RegionRemoval     = finding.RegionRemoval
+	Connectivity      = finding.Connectivity
+	WhatIf            = finding.WhatIf
+	Ranking           = finding.Ranking
+	Damage            = finding.Damage
+	Cut               = finding.Cut
+	Trend             = finding.Trend
+	TrendPoint        = finding.TrendPoint
+	TrendStep         = finding.TrendStep
+	LinkLosses        = finding.LinkLosses
+	LifetimeRow       = finding.LifetimeRow
+	WithdrawnSnapshot = finding.WithdrawnSnapshot
 )
 
 // The values of the enumerations above.

@@ -7,18 +7,19 @@ import (
 	"github.com/spf13/cobra"
 
 	"gossipmap/internal/serve/analysis"
+	"gossipmap/internal/serve/finding"
 )
 
 func newAnalyzeCommand() *cobra.Command {
 	var flags analysisFlags
-	compute := func(ctx context.Context, a *analysis.Analyzer) (*analysis.Report, error) { return a.ComputeReport(ctx) }
+	compute := func(ctx context.Context, a *analysis.Analyzer) (*finding.Report, error) { return a.ComputeReport(ctx) }
 	command := newFindingCommand("analyze", "Compare a map's robustness with a random graph's; --json adds the curves", &flags, compute, formatAnalysis)
 	flags.addSampleFlags(command, analysis.DefaultSourceCount)
 	flags.addTrialFlag(command, analysis.DefaultTrialCount)
 	return command
 }
 
-func formatAnalysis(t *table, report *analysis.Report) {
+func formatAnalysis(t *table, report *finding.Report) {
 	formatBasis(t, report.Basis)
 	t.addRow()
 	t.addRow("METRIC", "MAP", "RANDOM GRAPH")
@@ -49,7 +50,7 @@ func (m metric) formatValue() string {
 	return fmt.Sprint(m.value)
 }
 
-func listMetrics(m *analysis.Metrics) []metric {
+func listMetrics(m *finding.Metrics) []metric {
 	var assortativity any = "undefined"
 	if m.Assortativity != nil {
 		assortativity = *m.Assortativity

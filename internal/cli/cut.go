@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"gossipmap/internal/serve/analysis"
+	"gossipmap/internal/serve/finding"
 )
 
 // maxListedCount is the number of a cut's peers, and of its links, that a table shows.
@@ -14,8 +15,8 @@ const maxListedCount = 50
 
 func newCutCommand() *cobra.Command {
 	var flags analysisFlags
-	var from, to analysis.Selection
-	compute := func(ctx context.Context, a *analysis.Analyzer) (*analysis.Cut, error) {
+	var from, to finding.Selection
+	compute := func(ctx context.Context, a *analysis.Analyzer) (*finding.Cut, error) {
 		return a.FindCut(ctx, from, to)
 	}
 	command := newFindingCommand("cut", "Find the fewest peers, and the fewest links, that separate two peers or groups", &flags, compute, formatCut)
@@ -25,7 +26,7 @@ func newCutCommand() *cobra.Command {
 	return command
 }
 
-func formatCut(t *table, cut *analysis.Cut) {
+func formatCut(t *table, cut *finding.Cut) {
 	var peerCut any = len(cut.Peers)
 	if cut.DirectLinkCount > 0 {
 		peerCut = fmt.Sprintf("none: the groups have %d direct links", cut.DirectLinkCount)

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"gossipmap/internal/serve/analysis"
+	"gossipmap/internal/serve/finding"
 	"gossipmap/snapshot"
 )
 
@@ -21,7 +22,7 @@ const (
 
 // analysisFlags holds the flags that the commands for findings share.
 type analysisFlags struct {
-	options        analysis.Options
+	options        finding.Options
 	attributesPath string
 }
 
@@ -60,13 +61,13 @@ func newFindingCommand[Result any](
 }
 
 // addSelectionFlags requires one of the flags PREFIXpeer and PREFIXattribute.
-func addSelectionFlags(command *cobra.Command, selection *analysis.Selection, prefix, purpose string) {
+func addSelectionFlags(command *cobra.Command, selection *finding.Selection, prefix, purpose string) {
 	command.Flags().StringArrayVar(&selection.Peers, prefix+"peer", nil, "`ID` of a peer "+purpose+"; repeatable")
 	command.Flags().StringArrayVar(&selection.Attributes, prefix+"attribute", nil, "`NAME=VALUE` of the peers "+purpose+"; repeatable")
 	command.MarkFlagsOneRequired(prefix+"peer", prefix+"attribute")
 }
 
-func formatBasis(t *table, b analysis.Basis) {
+func formatBasis(t *table, b finding.Basis) {
 	t.addRow("snapshot", b.Snapshot)
 	if b.Withdrawal.Reason != "" {
 		t.addRow("WITHDRAWN", b.Withdrawal.Reason)
@@ -91,11 +92,11 @@ func describeNetwork(provenance snapshot.Provenance) string {
 	return name
 }
 
-func formatBroadcast(b analysis.Broadcast) string {
+func formatBroadcast(b finding.Broadcast) string {
 	return fmt.Sprintf("%.1f (%.1f to %.1f)", b.MeanMilliseconds, b.MeanLowerMilliseconds, b.MeanUpperMilliseconds)
 }
 
-func formatHeadlineBroadcast(times []analysis.Broadcast) string {
+func formatHeadlineBroadcast(times []finding.Broadcast) string {
 	for _, broadcast := range times {
 		if broadcast.ReachedPercent == headlinePercent {
 			return formatBroadcast(broadcast)

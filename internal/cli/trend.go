@@ -12,6 +12,7 @@ import (
 
 	"gossipmap/client"
 	"gossipmap/internal/serve/analysis"
+	"gossipmap/internal/serve/finding"
 	"gossipmap/internal/serve/query"
 	"gossipmap/snapshot"
 )
@@ -87,7 +88,7 @@ func formatOptional(format string, value *float64, factor float64) string {
 	return fmt.Sprintf(format, *value*factor)
 }
 
-func formatTrend(t *table, trend *analysis.Trend) {
+func formatTrend(t *table, trend *finding.Trend) {
 	for _, withdrawn := range trend.Withdrawn {
 		t.addRow("WITHDRAWN", fmt.Sprintf("snapshot %d is left out: %s", withdrawn.Snapshot, withdrawn.Reason))
 	}

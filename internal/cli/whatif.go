@@ -7,12 +7,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"gossipmap/internal/serve/analysis"
+	"gossipmap/internal/serve/finding"
 )
 
 func newWhatIfCommand() *cobra.Command {
 	var flags analysisFlags
-	var removed analysis.Selection
-	compute := func(ctx context.Context, a *analysis.Analyzer) (*analysis.WhatIf, error) {
+	var removed finding.Selection
+	compute := func(ctx context.Context, a *analysis.Analyzer) (*finding.WhatIf, error) {
 		return a.ComputeWhatIf(ctx, removed)
 	}
 	command := newFindingCommand("what-if", "Compare a map with and without some peers; --json lists the disconnected ones", &flags, compute, formatWhatIf)
@@ -22,7 +23,7 @@ func newWhatIfCommand() *cobra.Command {
 	return command
 }
 
-func formatWhatIf(t *table, result *analysis.WhatIf) {
+func formatWhatIf(t *table, result *finding.WhatIf) {
 	before, after := result.Before, result.After
 	formatBasis(t, result.Basis)
 	t.addRow("removed peers", result.RemovedPeerCount)
@@ -40,7 +41,7 @@ func formatWhatIf(t *table, result *analysis.WhatIf) {
 func newRankCommand() *cobra.Command {
 	var flags analysisFlags
 	var attribute string
-	compute := func(ctx context.Context, a *analysis.Analyzer) (*analysis.Ranking, error) {
+	compute := func(ctx context.Context, a *analysis.Analyzer) (*finding.Ranking, error) {
 		return a.RankValues(ctx, attribute)
 	}
 	command := newFindingCommand("rank", "Rank an attribute's values by the damage of removing their peers", &flags, compute, formatRanking)
@@ -50,7 +51,7 @@ func newRankCommand() *cobra.Command {
 	return command
 }
 
-func formatRanking(t *table, ranking *analysis.Ranking) {
+func formatRanking(t *table, ranking *finding.Ranking) {
 	formatBasis(t, ranking.Basis)
 	t.addRow("attribute", fmt.Sprintf("%s (%d peers lack it)", ranking.Attribute, ranking.UnlabelledPeerCount))
 	t.addRow()

@@ -17,6 +17,7 @@ import (
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/lab/truth"
 	"gossipmap/internal/serve/analysis"
+	"gossipmap/internal/serve/finding"
 	"gossipmap/internal/serve/query"
 	"gossipmap/snapshot"
 )
@@ -64,8 +65,8 @@ func TestFindingsOfRun(t *testing.T) {
 }
 
 func compareFindings(t *testing.T, mapped *snapshot.Snapshot, history *truth.Truth) {
-	computeMetrics := func(source *snapshot.Snapshot) analysis.Metrics {
-		analyzer, err := analysis.NewAnalyzer(query.NewIndex(source), analysis.Options{})
+	computeMetrics := func(source *snapshot.Snapshot) finding.Metrics {
+		analyzer, err := analysis.NewAnalyzer(query.NewIndex(source), finding.Options{})
 		require.NoError(t, err)
 		report, err := analyzer.ComputeReport(t.Context())
 		require.NoError(t, err)
@@ -106,7 +107,7 @@ func buildTrueSnapshot(history *truth.Truth, instant snapshot.Time) *snapshot.Sn
 	return &result
 }
 
-func listFindings(metrics analysis.Metrics) map[string]float64 {
+func listFindings(metrics finding.Metrics) map[string]float64 {
 	findings := metrics.ListScalars()
 	delete(findings, "assortativity")
 	findings["max_core_size"], findings["max_betweenness"] = float64(metrics.Cores.MaxCoreSize), metrics.Betweenness.Max

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"gossipmap/internal/serve/finding"
 	"gossipmap/internal/serve/query"
 )
 
@@ -31,21 +32,7 @@ const (
 // ErrInvalidOptions is wrapped by the error for an option that is out of range.
 var ErrInvalidOptions = errors.New("invalid analysis options")
 
-// Options configures an analysis. A zero field selects its default.
-type Options struct {
-	// Seed selects the sampled peers, the removal orders and the random graph.
-	Seed uint64 `json:"seed"`
-	// SourceCount is the number of peers from which broadcast time is computed, and the
-	// minimum for betweenness. A value of at least the peer count makes both exact.
-	SourceCount int `json:"source_count"`
-	// TrialCount is the number of random removal orders that are averaged.
-	TrialCount int `json:"trial_count"`
-	// WorkerCount is the largest number of goroutines that compute concurrently.
-	// The default is GOMAXPROCS. It does not affect the report.
-	WorkerCount int `json:"-"`
-}
-
-func (o Options) applyDefaults() (Options, error) {
+func applyDefaults(o finding.Options) (finding.Options, error) {
 	switch {
 	case o.SourceCount < 0:
 		return o, fmt.Errorf("%w: source count %d is negative", ErrInvalidOptions, o.SourceCount)
@@ -61,9 +48,9 @@ func (o Options) applyDefaults() (Options, error) {
 }
 
 // runTasks calls run for each index below taskCount. If ctx ends, it skips tasks and returns ctx's error.
-func (o Options) runTasks(ctx context.Context, taskCount int, run func(index int)) error {
+func runTasks(ctx context.Context, workerCount, taskCount int, run func(index int)) error {
 	var group errgroup.Group
-	group.SetLimit(o.WorkerCount)
+	group.SetLimit(workerCount)
 	for index := 0; index < taskCount && ctx.Err() == nil; index++ {
 		group.Go(func() error {
 			run(index)
@@ -77,14 +64,14 @@ func (o Options) runTasks(ctx context.Context, taskCount int, run func(index int
 type Analyzer struct {
 	index              *query.Index
 	graph              *graph
-	basis              Basis
-	options            Options
+	basis              finding.Basis
+	options            finding.Options
 	rankingSourceCount int
 }
 
 // NewAnalyzer validates options and builds the graph of index.
-func NewAnalyzer(index *query.Index, options Options) (*Analyzer, error) {
-	resolved, err := options.applyDefaults()
+func NewAnalyzer(index *query.Index, options finding.Options) (*Analyzer, error) {
+	resolved, err := applyDefaults(options)
 	if err != nil {
 		return nil, err
 	}
@@ -99,11 +86,11 @@ func NewAnalyzer(index *query.Index, options Options) (*Analyzer, error) {
 }
 
 // GetBasis describes the snapshot.
-func (a *Analyzer) GetBasis() Basis { return a.basis }
+func (a *Analyzer) GetBasis() finding.Basis { return a.basis }
 
 // ComputeReport returns the metrics of the snapshot and of a random graph with the same degrees.
-func (a *Analyzer) ComputeReport(ctx context.Context) (*Report, error) {
-	report := &Report{FormatVersion: FormatVersion, Basis: a.basis, Options: a.options}
+func (a *Analyzer) ComputeReport(ctx context.Context) (*finding.Report, error) {
+	report := &finding.Report{FormatVersion: finding.FormatVersion, Basis: a.basis, Options: a.options}
 	sourceCount := countBetweennessSources(len(a.graph.peers), len(a.graph.edges), a.options.SourceCount)
 	random, err := rewireGraph(ctx, a.graph, a.options.Seed)
 	if err != nil {
@@ -118,7 +105,7 @@ func (a *Analyzer) ComputeReport(ctx context.Context) (*Report, error) {
 	return report, nil
 }
 
-func computeMetrics(ctx context.Context, g *graph, betweennessSourceCount int, options Options) (metrics Metrics, err error) {
+func computeMetrics(ctx context.Context, g *graph, betweennessSourceCount int, options finding.Options) (metrics finding.Metrics, err error) {
 	order := g.shufflePeers(options.Seed, 0)
 	tasks := []func(){
 		func() { metrics.Removal = computeRemoval(ctx, g, order, options) },
@@ -128,7 +115,7 @@ func computeMetrics(ctx context.Context, g *graph, betweennessSourceCount int, o
 		func() { metrics.Bridges, metrics.ArticulationPoints = findCuts(g) },
 		func() { metrics.Degrees, metrics.Assortativity = summarizeDegrees(g), computeAssortativity(g) },
 	}
-	if err = options.runTasks(ctx, len(tasks), func(index int) { tasks[index]() }); err != nil {
+	if err = runTasks(ctx, options.WorkerCount, len(tasks), func(index int) { tasks[index]() }); err != nil {
 		return metrics, err
 	}
 	if metrics.Broadcast, err = computeBroadcast(ctx, g, order, options); err != nil {

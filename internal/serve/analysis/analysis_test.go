@@ -11,18 +11,19 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"gossipmap/internal/serve/finding"
 	"gossipmap/internal/serve/query"
 	"gossipmap/snapshot"
 	"gossipmap/snapshot/snapshottest"
 )
 
-func newTestAnalyzer(t testing.TB, source *snapshot.Snapshot, options Options) *Analyzer {
+func newTestAnalyzer(t testing.TB, source *snapshot.Snapshot, options finding.Options) *Analyzer {
 	analyzer, err := NewAnalyzer(query.NewIndex(source), options)
 	require.NoError(t, err)
 	return analyzer
 }
 
-func mustAnalyze(t testing.TB, source *snapshot.Snapshot, options Options) *Report {
+func mustAnalyze(t testing.TB, source *snapshot.Snapshot, options finding.Options) *finding.Report {
 	report, err := newTestAnalyzer(t, source, options).ComputeReport(t.Context())
 	require.NoError(t, err)
 	return report
@@ -35,9 +36,9 @@ func TestUnmeasuredPeersAreNotIsolated(t *testing.T) {
 	source.Peers = append(source.Peers, snapshot.Peer{ID: "alias", Status: snapshot.StatusUnknown, AliasOf: "a"})
 	source.UndecidedPairs = [][2]string{{"a", "partial"}, {"a", "isolated"}}
 	source.Coverage.EstimatedHiddenRelays, source.Quality.Grade = 2.5, snapshot.GradeDegraded
-	report := mustAnalyze(t, source, Options{})
-	assert.Equal(t, Components{Count: 2, LargestSize: 2, IsolatedPeerCount: 1}, report.Map.Components)
-	assert.Equal(t, Basis{
+	report := mustAnalyze(t, source, finding.Options{})
+	assert.Equal(t, finding.Components{Count: 2, LargestSize: 2, IsolatedPeerCount: 1}, report.Map.Components)
+	assert.Equal(t, finding.Basis{
 		Snapshot: 1, Instant: source.Window.Instant, PeerCount: 3, LinkCount: 1, ExcludedPeerCount: 2, AliasCount: 1, PartialPeerCount: 1,
 		UndecidedPairCount: 2, EstimatedHiddenRelays: 2.5, Quality: source.Quality,
 	}, report.Basis)
@@ -51,7 +52,7 @@ func TestBetweennessIsSampledOnlyForLargeGraphs(t *testing.T) {
 	assert.Equal(t, 8000, countBetweennessSources(100_000, 1_000_000, DefaultSourceCount))
 	assert.Equal(t, 100_000, countBetweennessSources(100_000, 1_000_000, 100_000))
 
-	a := newTestAnalyzer(t, snapshottest.NewRandom(400, 2000, 1), Options{})
+	a := newTestAnalyzer(t, snapshottest.NewRandom(400, 2000, 1), finding.Options{})
 	order := a.graph.shufflePeers(0, 0)
 	exact, err := computeBetweenness(t.Context(), a.graph, order, a.options)
 	require.NoError(t, err)
@@ -63,14 +64,14 @@ func TestBetweennessIsSampledOnlyForLargeGraphs(t *testing.T) {
 
 func TestReportIsIndependentOfInputOrderAndWorkerCount(t *testing.T) {
 	source := snapshottest.NewRandom(400, 900, 1)
-	expected := mustAnalyze(t, source, Options{WorkerCount: 1})
+	expected := mustAnalyze(t, source, finding.Options{WorkerCount: 1})
 	slices.Reverse(source.Peers)
 	slices.Reverse(source.Links)
 	source.Links[0].A, source.Links[0].B = source.Links[0].B, source.Links[0].A
-	actual := mustAnalyze(t, source, Options{WorkerCount: 5})
+	actual := mustAnalyze(t, source, finding.Options{WorkerCount: 5})
 	assert.Equal(t, expected.Map, actual.Map)
 	assert.Equal(t, expected.Random, actual.Random)
-	assert.NotEqual(t, expected.Random, mustAnalyze(t, source, Options{Seed: 2}).Random)
+	assert.NotEqual(t, expected.Random, mustAnalyze(t, source, finding.Options{Seed: 2}).Random)
 }
 
 func TestRandomGraphHasNoLocalStructure(t *testing.T) {
@@ -80,7 +81,7 @@ func TestRandomGraphHasNoLocalStructure(t *testing.T) {
 			ring.Links = append(ring.Links, snapshot.Link{A: peer.ID, B: ring.Peers[(index+distance)%500].ID})
 		}
 	}
-	report := mustAnalyze(t, ring, Options{})
+	report := mustAnalyze(t, ring, finding.Options{})
 	assert.InDelta(t, 0.6, report.Map.Clustering.Average, 1e-9)
 	assert.Less(t, report.Random.Clustering.Average, 0.02)
 	assert.Nil(t, report.Map.Assortativity, "all degrees are equal")
@@ -95,7 +96,7 @@ func TestSmallGraphs(t *testing.T) {
 		peerCount := rapid.IntRange(0, 12).Draw(check, "peerCount")
 		linkCount := rapid.IntRange(0, peerCount*(peerCount-1)/2).Draw(check, "linkCount")
 		source := snapshottest.NewRandom(peerCount, linkCount, rapid.Uint64().Draw(check, "seed"))
-		report := mustAnalyze(t, source, Options{})
+		report := mustAnalyze(t, source, finding.Options{})
 		_, err := json.Marshal(report)
 		require.NoError(check, err, "a value is NaN or infinite")
 
@@ -122,19 +123,19 @@ func TestSmallGraphs(t *testing.T) {
 
 func TestInvalidInputIsRejected(t *testing.T) {
 	source := snapshottest.NewRandom(10, 20, 1)
-	for _, options := range []Options{{SourceCount: -1}, {WorkerCount: -1}, {TrialCount: -1}, {TrialCount: maxTrialCount + 1}} {
+	for _, options := range []finding.Options{{SourceCount: -1}, {WorkerCount: -1}, {TrialCount: -1}, {TrialCount: maxTrialCount + 1}} {
 		_, err := NewAnalyzer(query.NewIndex(source), options)
 		require.ErrorIs(t, err, ErrInvalidOptions)
 	}
 	source.Links[3].B = "missing"
-	_, err := NewAnalyzer(query.NewIndex(source), Options{})
+	_, err := NewAnalyzer(query.NewIndex(source), finding.Options{})
 	require.ErrorContains(t, err, `"missing"`)
 }
 
 func TestCancellationReturnsNoReport(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	report, err := newTestAnalyzer(t, snapshottest.NewRandom(10, 20, 1), Options{}).ComputeReport(ctx)
+	report, err := newTestAnalyzer(t, snapshottest.NewRandom(10, 20, 1), finding.Options{}).ComputeReport(ctx)
 	require.ErrorIs(t, err, context.Canceled)
 	require.Nil(t, report)
 }
@@ -144,7 +145,7 @@ func BenchmarkFullSize(b *testing.B) {
 	for _, workerCount := range []int{1, 8} {
 		b.Run(fmt.Sprint("workers=", workerCount), func(b *testing.B) {
 			for b.Loop() {
-				mustAnalyze(b, source, Options{WorkerCount: workerCount})
+				mustAnalyze(b, source, finding.Options{WorkerCount: workerCount})
 			}
 		})
 	}
@@ -155,7 +156,7 @@ func TestBroadcastIsIndependentOfBucketWidth(t *testing.T) {
 	source := snapshottest.NewRandom(300, 1500, 1)
 	source.Links[1].Delay = snapshot.Delay{}
 	source.Links[0].Delay = snapshot.Delay{Estimate: 1e9, Lower: 1e9, Upper: 1e9}
-	actual := mustAnalyze(t, source, Options{}).Map.Broadcast
+	actual := mustAnalyze(t, source, finding.Options{}).Map.Broadcast
 	source.Links = source.Links[1:]
-	assert.Equal(t, mustAnalyze(t, source, Options{}).Map.Broadcast, actual)
+	assert.Equal(t, mustAnalyze(t, source, finding.Options{}).Map.Broadcast, actual)
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"slices"
+
+	"gossipmap/internal/serve/finding"
 )
 
 const (
@@ -22,9 +24,9 @@ func countBetweennessSources(peerCount, linkCount, minSourceCount int) int {
 }
 
 // computeBetweenness runs Brandes' algorithm from sources.
-func computeBetweenness(ctx context.Context, g *graph, sources []int32, options Options) (Betweenness, error) {
+func computeBetweenness(ctx context.Context, g *graph, sources []int32, options finding.Options) (finding.Betweenness, error) {
 	shardSums := make([][]float64, shardCount)
-	err := options.runTasks(ctx, shardCount, func(shard int) {
+	err := runTasks(ctx, options.WorkerCount, shardCount, func(shard int) {
 		shardSums[shard] = make([]float64, len(g.peers))
 		search := newPathSearch(g)
 		for index := shard; index < len(sources) && ctx.Err() == nil; index += shardCount {
@@ -33,32 +35,32 @@ func computeBetweenness(ctx context.Context, g *graph, sources []int32, options 
 		}
 	})
 	if err != nil {
-		return Betweenness{}, err
+		return finding.Betweenness{}, err
 	}
 	return summarizeBetweenness(g, sources, shardSums), nil
 }
 
 // summarizeBetweenness takes, for each shard, the total dependency of its sources on each peer.
-func summarizeBetweenness(g *graph, sources []int32, shardSums [][]float64) Betweenness {
+func summarizeBetweenness(g *graph, sources []int32, shardSums [][]float64) finding.Betweenness {
 	peerCount := len(g.peers)
 	// A source has no dependency on itself, so its own sample is smaller by one.
 	sampleSizes := slices.Repeat([]int{len(sources)}, peerCount)
 	for _, source := range sources {
 		sampleSizes[source]--
 	}
-	summary := Betweenness{Exact: len(sources) == peerCount, SourceCount: len(sources)}
-	ranking := make([]CentralPeer, peerCount)
+	summary := finding.Betweenness{Exact: len(sources) == peerCount, SourceCount: len(sources)}
+	ranking := make([]finding.CentralPeer, peerCount)
 	for index, peer := range g.peers {
 		total := 0.0
 		for _, sums := range shardSums {
 			total += sums[index]
 		}
 		value := computeRatio(total, float64(sampleSizes[index]*(peerCount-2)))
-		ranking[index] = CentralPeer{peer.ID, peer.Region, g.getDegree(int32(index)), value}
+		ranking[index] = finding.CentralPeer{peer.ID, peer.Region, g.getDegree(int32(index)), value}
 		summary.Mean += value / float64(peerCount)
 		summary.Max = max(summary.Max, value)
 	}
-	slices.SortStableFunc(ranking, func(a, b CentralPeer) int { return cmp.Compare(b.Betweenness, a.Betweenness) })
+	slices.SortStableFunc(ranking, func(a, b finding.CentralPeer) int { return cmp.Compare(b.Betweenness, a.Betweenness) })
 	summary.Top = slices.Clone(ranking[:min(topPeerCount, peerCount)])
 	return summary
 }

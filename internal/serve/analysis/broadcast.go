@@ -4,28 +4,29 @@ import (
 	"context"
 	"slices"
 
+	"gossipmap/internal/serve/finding"
 	"gossipmap/snapshot"
 )
 
 // ComputeBroadcastTimes returns Metrics.Broadcast alone, from sourceCount peers.
-func ComputeBroadcastTimes(source *snapshot.Snapshot, sourceCount int) ([]Broadcast, error) {
+func ComputeBroadcastTimes(source *snapshot.Snapshot, sourceCount int) ([]finding.Broadcast, error) {
 	g, err := buildGraph(source)
 	if err != nil {
 		return nil, err
 	}
-	return computeBroadcast(context.Background(), g, g.shufflePeers(0, 0), Options{SourceCount: sourceCount, WorkerCount: 1})
+	return computeBroadcast(context.Background(), g, g.shufflePeers(0, 0), finding.Options{SourceCount: sourceCount, WorkerCount: 1})
 }
 
 // computeBroadcast computes flooding times from the first options.SourceCount peers of
 // order that are in the largest component.
-func computeBroadcast(ctx context.Context, g *graph, order []int32, options Options) ([]Broadcast, error) {
+func computeBroadcast(ctx context.Context, g *graph, order []int32, options finding.Options) ([]finding.Broadcast, error) {
 	_, inLargestComponent := findComponents(g)
 	sources := slices.DeleteFunc(slices.Clone(order), func(peer int32) bool { return !inLargestComponent[peer] })
 	sources = sources[:min(len(sources), options.SourceCount)]
-	summary := [...]Broadcast{{ReachedPercent: 50}, {ReachedPercent: 90}, {ReachedPercent: 99}, {ReachedPercent: 100}}
+	summary := [...]finding.Broadcast{{ReachedPercent: 50}, {ReachedPercent: 90}, {ReachedPercent: 99}, {ReachedPercent: 100}}
 	times := make([][len(summary)][delayKindCount]float64, len(sources))
 	taskCount := min(len(sources), shardCount, 4*options.WorkerCount) // each task allocates the buffers once
-	err := options.runTasks(ctx, taskCount, func(task int) {
+	err := runTasks(ctx, options.WorkerCount, taskCount, func(task int) {
 		search := newFloodSearch(g)
 		for kind := range delayKindCount {
 			for index := task; index < len(sources) && ctx.Err() == nil; index += taskCount {
@@ -38,13 +39,13 @@ func computeBroadcast(ctx context.Context, g *graph, order []int32, options Opti
 	})
 	for _, sourceTimes := range times {
 		for row := range summary {
-			summary[row].addSource(sourceTimes[row], float64(len(sources)))
+			addSource(&summary[row], sourceTimes[row], float64(len(sources)))
 		}
 	}
 	return summary[:], err
 }
 
-func (b *Broadcast) addSource(times [delayKindCount]float64, sourceCount float64) {
+func addSource(b *finding.Broadcast, times [delayKindCount]float64, sourceCount float64) {
 	b.MeanMilliseconds += times[delayEstimate] / sourceCount
 	b.MeanLowerMilliseconds += times[delayLower] / sourceCount
 	b.MeanUpperMilliseconds += times[delayUpper] / sourceCount

@@ -4,45 +4,13 @@ import (
 	"fmt"
 	"math"
 
+	"gossipmap/internal/serve/finding"
 	"gossipmap/internal/serve/query"
 	"gossipmap/snapshot"
 )
 
-// LinkLosses counts the links that a later snapshot lacks, by the classes of query.Diff.
-type LinkLosses struct {
-	Gone        int `json:"gone"`
-	NotMeasured int `json:"not_measured"`
-	PeerLeft    int `json:"peer_left"`
-}
-
-// TrendStep counts the links of two consecutive snapshots, by the classes of query.Diff.
-type TrendStep struct {
-	From   uint64  `json:"from"`
-	To     uint64  `json:"to"`
-	Hours  float64 `json:"hours"`
-	Common int     `json:"common"`
-	LinkLosses
-	New           int `json:"new"`
-	NewlyMeasured int `json:"newly_measured"`
-	PeerJoined    int `json:"peer_joined"`
-	// ChurnPerHour is the constant rate of closing that leaves Common of Common+Gone links. It is nil if Common is 0.
-	ChurnPerHour *float64 `json:"churn_per_hour"`
-}
-
-// LifetimeRow is a row of the life table of the links that were new in some step. It counts
-// their states AgeSnapshots later, if they were linked until then.
-type LifetimeRow struct {
-	AgeSnapshots int `json:"age_snapshots"`
-	// AgeHours is the sum of the mean step durations of this row and the earlier ones.
-	AgeHours float64 `json:"age_hours"`
-	Linked   int     `json:"linked"`
-	LinkLosses
-	// Survival is the Kaplan-Meier estimate, in which only Gone links end. It is nil if no link of the row is decided.
-	Survival *float64 `json:"survival"`
-}
-
 // countState increments linkedCount or a field of l.
-func (l *LinkLosses) countState(state query.State, linkedCount *int) {
+func countState(l *finding.LinkLosses, state query.State, linkedCount *int) {
 	switch state {
 	case query.StateLinked:
 		*linkedCount++
@@ -60,9 +28,9 @@ type churnTracker struct {
 	latest *query.Index
 	// ages holds, for each link of latest, the number of snapshots that have had it since it was new, or 0 if its start was not observed.
 	ages  []int
-	steps []TrendStep
+	steps []finding.TrendStep
 	// lifetimes holds the sum of its links' step durations in AgeHours until fillTrend.
-	lifetimes []LifetimeRow
+	lifetimes []finding.LifetimeRow
 }
 
 func checkSuccession(previous, next *snapshot.Snapshot) error {
@@ -91,16 +59,16 @@ func (c *churnTracker) addSnapshot(next *query.Index) error {
 // addStep compares c.latest with next, and fills the ages of next.
 func (c *churnTracker) addStep(next *query.Index, ages []int) {
 	duration := next.Snapshot.Window.Instant.Time().Sub(c.latest.Snapshot.Window.Instant.Time())
-	step := TrendStep{From: c.latest.Snapshot.Number, To: next.Snapshot.Number, Hours: duration.Hours()}
+	step := finding.TrendStep{From: c.latest.Snapshot.Number, To: next.Snapshot.Number, Hours: duration.Hours()}
 	for index, match := range query.MatchLinks(c.latest, next) {
-		step.countState(match.State, &step.Common)
+		countState(&step.LinkLosses, match.State, &step.Common)
 		if age := c.ages[index]; age > 0 {
 			for len(c.lifetimes) < age {
-				c.lifetimes = append(c.lifetimes, LifetimeRow{AgeSnapshots: len(c.lifetimes) + 1})
+				c.lifetimes = append(c.lifetimes, finding.LifetimeRow{AgeSnapshots: len(c.lifetimes) + 1})
 			}
 			row := &c.lifetimes[age-1]
 			row.AgeHours += step.Hours
-			row.countState(match.State, &row.Linked)
+			countState(&row.LinkLosses, match.State, &row.Linked)
 		}
 	}
 	for index, match := range query.MatchLinks(next, c.latest) {
@@ -124,7 +92,7 @@ func (c *churnTracker) addStep(next *query.Index, ages []int) {
 	c.steps = append(c.steps, step)
 }
 
-func (c *churnTracker) fillTrend(trend *Trend) {
+func (c *churnTracker) fillTrend(trend *finding.Trend) {
 	trend.Steps, trend.Lifetimes = c.steps, c.lifetimes
 	var cumulativeHazard, hours float64
 	for _, step := range c.steps {

@@ -1,6 +1,8 @@
 package analysis
 
-func computeClustering(g *graph) Clustering {
+import "gossipmap/internal/serve/finding"
+
+func computeClustering(g *graph) finding.Clustering {
 	var cornerCount, pathCount int64
 	coefficientSum := 0.0
 	for peer, triangleCount := range countTriangles(g) {
@@ -10,7 +12,7 @@ func computeClustering(g *graph) Clustering {
 		pathCount += pairCount
 		coefficientSum += computeRatio(triangleCount, pairCount)
 	}
-	return Clustering{
+	return finding.Clustering{
 		TriangleCount: cornerCount / 3,
 		Average:       computeRatio(coefficientSum, float64(len(g.peers))),
 		Transitivity:  computeRatio(cornerCount, pathCount),

@@ -1,5 +1,7 @@
 package analysis
 
+import "gossipmap/internal/serve/finding"
+
 // subgraph tracks the components of a growing induced subgraph, by union-find.
 type subgraph struct {
 	graph   *graph
@@ -77,7 +79,7 @@ func (s *subgraph) listDisconnectedPeers(whole *subgraph) []string {
 
 // findComponents also reports which peers are in the largest component. Among
 // components of equal size it selects the one with the lowest peer ID.
-func findComponents(g *graph) (components Components, inLargest []bool) {
+func findComponents(g *graph) (components finding.Components, inLargest []bool) {
 	whole := buildSubgraph(g, make([]bool, len(g.peers)))
 	components.LargestSize = whole.largestSize
 	inLargest = make([]bool, len(g.peers))

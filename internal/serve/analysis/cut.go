@@ -3,23 +3,12 @@ package analysis
 import (
 	"context"
 	"fmt"
+
+	"gossipmap/internal/serve/finding"
 )
 
-// Cut holds one smallest set of links, and one of other peers, whose removal separates two
-// groups. Of several smallest sets, each is the nearest to the first group.
-type Cut struct {
-	Basis
-	FromPeerCount int `json:"from_peer_count"`
-	ToPeerCount   int `json:"to_peer_count"`
-	// DirectLinkCount counts the links between the groups.
-	DirectLinkCount int         `json:"direct_link_count"`
-	Links           [][2]string `json:"links"`
-	// Peers is nil if DirectLinkCount is positive: then no set of other peers separates the groups.
-	Peers []string `json:"peers"`
-}
-
 // FindCut returns the minimum cuts between two disjoint selections.
-func (a *Analyzer) FindCut(ctx context.Context, from, to Selection) (*Cut, error) {
+func (a *Analyzer) FindCut(ctx context.Context, from, to finding.Selection) (*finding.Cut, error) {
 	isFrom, fromCount, err := a.selectPeers(from)
 	if err != nil {
 		return nil, fmt.Errorf("from: %w", err)
@@ -42,7 +31,7 @@ func (a *Analyzer) FindCut(ctx context.Context, from, to Selection) (*Cut, error
 			vertices[peer] = terminalCount + peer
 		}
 	}
-	cut := &Cut{Basis: a.basis, FromPeerCount: fromCount, ToPeerCount: toCount, Links: findLinkCut(ctx, a.graph, vertices)}
+	cut := &finding.Cut{Basis: a.basis, FromPeerCount: fromCount, ToPeerCount: toCount, Links: findLinkCut(ctx, a.graph, vertices)}
 	for _, link := range a.graph.edges {
 		if isFrom[link.a] && isTo[link.b] || isTo[link.a] && isFrom[link.b] {
 			cut.DirectLinkCount++

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"gossipmap/internal/serve/finding"
+
 	"gonum.org/v1/gonum/stat"
 )
 
@@ -16,12 +18,12 @@ func listDegrees(g *graph) []int {
 }
 
 // buildHistogram sorts values in place and counts the occurrences of each.
-func buildHistogram(values []int) []Bin {
+func buildHistogram(values []int) []finding.Bin {
 	slices.Sort(values)
-	bins := []Bin{}
+	bins := []finding.Bin{}
 	for index, value := range values {
 		if index == 0 || value != values[index-1] {
-			bins = append(bins, Bin{Value: value})
+			bins = append(bins, finding.Bin{Value: value})
 		}
 		bins[len(bins)-1].PeerCount++
 	}
@@ -36,9 +38,9 @@ func computeRatio[T int | int64 | float64](numerator, denominator T) float64 {
 	return float64(numerator) / float64(denominator)
 }
 
-func summarizeDegrees(g *graph) Degrees {
+func summarizeDegrees(g *graph) finding.Degrees {
 	degrees := listDegrees(g)
-	summary := Degrees{Mean: computeRatio(2*len(g.edges), len(degrees)), Histogram: buildHistogram(degrees)}
+	summary := finding.Degrees{Mean: computeRatio(2*len(g.edges), len(degrees)), Histogram: buildHistogram(degrees)}
 	if last := len(degrees) - 1; last >= 0 {
 		summary.Min, summary.Median, summary.Max = degrees[0], degrees[last/2], degrees[last]
 	}
@@ -60,7 +62,7 @@ func computeAssortativity(g *graph) *float64 {
 }
 
 // findCores removes, for each k in ascending order, all peers of remaining degree k.
-func findCores(g *graph) Cores {
+func findCores(g *graph) finding.Cores {
 	degrees := listDegrees(g) // ends as the core numbers
 	var stack []int32
 	for k, remaining := 0, len(degrees); remaining > 0; k++ {
@@ -81,7 +83,7 @@ func findCores(g *graph) Cores {
 			}
 		}
 	}
-	cores := Cores{Histogram: buildHistogram(degrees)}
+	cores := finding.Cores{Histogram: buildHistogram(degrees)}
 	if count := len(cores.Histogram); count > 0 {
 		cores.MaxCoreNumber, cores.MaxCoreSize = cores.Histogram[count-1].Value, cores.Histogram[count-1].PeerCount
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/internal/serve/finding"
 	"gossipmap/snapshot"
 )
 
@@ -20,8 +21,8 @@ var referenceDirectory = flag.String("reference-directory", "testdata",
 	"directory with snapshot.json, and networkx.json from testdata/reference.py with --source-count 50")
 
 type reference struct {
-	Map    Metrics
-	WhatIf map[string]WhatIf `json:"what_if"`
+	Map    finding.Metrics
+	WhatIf map[string]finding.WhatIf `json:"what_if"`
 	Cuts   []struct {
 		From, To  []string
 		LinkCount int  `json:"link_count"`
@@ -38,7 +39,7 @@ func readFixture[T any](t *testing.T, name string) *T {
 }
 
 func loadReference(t *testing.T) (*Analyzer, *reference) {
-	return newTestAnalyzer(t, readFixture[snapshot.Snapshot](t, "snapshot.json"), Options{SourceCount: 50}), readFixture[reference](t, "networkx.json")
+	return newTestAnalyzer(t, readFixture[snapshot.Snapshot](t, "snapshot.json"), finding.Options{SourceCount: 50}), readFixture[reference](t, "networkx.json")
 }
 
 func assertApproximatelyEqual(t *testing.T, expected, actual any) {
@@ -60,12 +61,12 @@ func TestWhatIfAndRankingEqualNetworkX(t *testing.T) {
 	require.Len(t, ranking.Values, len(expected.WhatIf))
 	var lossCounts []int
 	for _, damage := range ranking.Values {
-		actual, err := analyzer.ComputeWhatIf(t.Context(), Selection{Attributes: []string{"region=" + damage.Value}})
+		actual, err := analyzer.ComputeWhatIf(t.Context(), finding.Selection{Attributes: []string{"region=" + damage.Value}})
 		require.NoError(t, err)
 		e := expected.WhatIf[damage.Value]
-		e.Basis, e.SourceCount, e.Before = analyzer.GetBasis(), 50, Connectivity{expected.Map.Components, expected.Map.Broadcast}
+		e.Basis, e.SourceCount, e.Before = analyzer.GetBasis(), 50, finding.Connectivity{expected.Map.Components, expected.Map.Broadcast}
 		assertApproximatelyEqual(t, e, *actual)
-		assertApproximatelyEqual(t, Damage{damage.Value, e.RemovedPeerCount, len(e.DisconnectedPeers), e.After.Components.LargestSize, e.After.Broadcast}, damage)
+		assertApproximatelyEqual(t, finding.Damage{damage.Value, e.RemovedPeerCount, len(e.DisconnectedPeers), e.After.Components.LargestSize, e.After.Broadcast}, damage)
 		lossCounts = append(lossCounts, e.RemovedPeerCount+len(e.DisconnectedPeers))
 	}
 	assert.IsNonIncreasing(t, lossCounts)
@@ -89,7 +90,7 @@ func TestCutsSeparateAndEqualNetworkXInSize(t *testing.T) {
 	analyzer, all := loadReference(t)
 	require.NotEmpty(t, all.Cuts)
 	for _, expected := range all.Cuts {
-		cut, err := analyzer.FindCut(t.Context(), Selection{Peers: expected.From}, Selection{Peers: expected.To})
+		cut, err := analyzer.FindCut(t.Context(), finding.Selection{Peers: expected.From}, finding.Selection{Peers: expected.To})
 		require.NoError(t, err)
 		assert.Len(t, cut.Links, expected.LinkCount)
 		assertSeparated(t, analyzer.graph, expected.From, expected.To, func(a, b string) bool { return slices.Contains(cut.Links, [2]string{a, b}) })

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"gossipmap/internal/serve/finding"
+
 	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/stat"
 )
@@ -15,7 +17,7 @@ const curvePointCount = 101
 
 // computeRemoval breaks ties between peers by their index in tieOrder. Its result
 // is incomplete if ctx has ended.
-func computeRemoval(ctx context.Context, g *graph, tieOrder []int32, options Options) Removal {
+func computeRemoval(ctx context.Context, g *graph, tieOrder []int32, options finding.Options) finding.Removal {
 	random := make([]float64, curvePointCount)
 	for trial := 1; trial <= options.TrialCount && ctx.Err() == nil; trial++ {
 		floats.Add(random, computeLargestShares(g, g.shufflePeers(options.Seed, trial)))
@@ -27,28 +29,28 @@ func computeRemoval(ctx context.Context, g *graph, tieOrder []int32, options Opt
 		regions[peer.Region] = append(regions[peer.Region], index)
 	}
 	compareRegions := func(a, b string) int { return cmp.Or(cmp.Compare(len(regions[b]), len(regions[a])), cmp.Compare(a, b)) }
-	computeCurve := func(compare func(a, b int32) int) RemovalCurve {
+	computeCurve := func(compare func(a, b int32) int) finding.RemovalCurve {
 		return newRemovalCurve(computeLargestShares(g, slices.SortedStableFunc(slices.Values(tieOrder), compare)))
 	}
-	removal := Removal{
+	removal := finding.Removal{
 		Random:   newRemovalCurve(random),
 		ByDegree: computeCurve(func(a, b int32) int { return cmp.Compare(g.getDegree(b), g.getDegree(a)) }),
 		ByRegion: computeCurve(func(a, b int32) int { return compareRegions(g.peers[a].Region, g.peers[b].Region) }),
-		Regions:  []RegionRemoval{},
+		Regions:  []finding.RegionRemoval{},
 	}
 	whole := buildSubgraph(g, make([]bool, len(g.peers)))
 	for _, region := range slices.SortedFunc(maps.Keys(regions), compareRegions) {
 		if ctx.Err() == nil {
 			remaining := buildSubgraph(g, g.markPeers(regions[region]))
 			removal.Regions = append(removal.Regions,
-				RegionRemoval{region, len(regions[region]), remaining.largestSize, len(remaining.listDisconnectedPeers(whole))})
+				finding.RegionRemoval{region, len(regions[region]), remaining.largestSize, len(remaining.listDisconnectedPeers(whole))})
 		}
 	}
 	return removal
 }
 
-func newRemovalCurve(shares []float64) RemovalCurve {
-	return RemovalCurve{LargestComponent: shares, Robustness: stat.Mean(shares, nil)}
+func newRemovalCurve(shares []float64) finding.RemovalCurve {
+	return finding.RemovalCurve{LargestComponent: shares, Robustness: stat.Mean(shares, nil)}
 }
 
 // computeLargestShares evaluates a removal order by adding its peers in reverse.

@@ -7,18 +7,12 @@ import (
 	"slices"
 	"strings"
 
+	"gossipmap/internal/serve/finding"
 	"gossipmap/snapshot"
 )
 
 // RegionAttribute names Peer.Region for a peer that has no attribute of this name.
 const RegionAttribute = "region"
-
-// Selection is the union of the peers with the given IDs and with the given attributes.
-type Selection struct {
-	Peers []string
-	// Attributes holds texts of the form NAME=VALUE.
-	Attributes []string
-}
 
 func getAttribute(peer *snapshot.Peer, name string) string {
 	if name == RegionAttribute {
@@ -65,7 +59,7 @@ func formatKeys[Value any](values map[string]Value) string {
 }
 
 // selectPeers fails on any term that selects no peer: a misspelling must not look like a harmless removal.
-func (a *Analyzer) selectPeers(selection Selection) (isSelected []bool, count int, _ error) {
+func (a *Analyzer) selectPeers(selection finding.Selection) (isSelected []bool, count int, _ error) {
 	var peers []int
 	for _, id := range selection.Peers {
 		neighborhood, err := a.index.GetNeighborhood(id)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/internal/serve/finding"
 	"gossipmap/internal/serve/query"
 	"gossipmap/snapshot"
 	"gossipmap/snapshot/snapshottest"
@@ -23,13 +24,13 @@ func newTimedIndex(source *snapshot.Snapshot, hour int) *query.Index {
 	return query.NewIndex(source)
 }
 
-func computeTestTrend(t *testing.T, indexes ...*query.Index) (*Trend, error) {
+func computeTestTrend(t *testing.T, indexes ...*query.Index) (*finding.Trend, error) {
 	return ComputeTrend(t.Context(), indexes, func(_ context.Context, index *query.Index) (*query.Index, error) {
 		if index == nil {
 			return nil, io.ErrUnexpectedEOF
 		}
 		return index, nil
-	}, Options{SourceCount: 2, TrialCount: 1})
+	}, finding.Options{SourceCount: 2, TrialCount: 1})
 }
 
 func TestTrendKeepsNotMeasuredApartFromGone(t *testing.T) {
@@ -54,16 +55,16 @@ func TestTrendKeepsNotMeasuredApartFromGone(t *testing.T) {
 		newIndex(8, "abcdf", "ab cd af bc", "ac"),
 	)
 	require.NoError(t, err)
-	assertApproximatelyEqual(t, []TrendStep{
+	assertApproximatelyEqual(t, []finding.TrendStep{
 		{From: 1, To: 3, Hours: 2, Common: 1, New: 4, NewlyMeasured: 1, ChurnPerHour: new(0.0)},
-		{From: 3, To: 7, Hours: 4, Common: 3, LinkLosses: LinkLosses{1, 1, 1}, PeerJoined: 1, ChurnPerHour: new(-math.Log(0.75) / 4)},
-		{From: 7, To: 8, Hours: 1, Common: 3, LinkLosses: LinkLosses{NotMeasured: 1}, NewlyMeasured: 1, ChurnPerHour: new(0.0)},
+		{From: 3, To: 7, Hours: 4, Common: 3, LinkLosses: finding.LinkLosses{1, 1, 1}, PeerJoined: 1, ChurnPerHour: new(-math.Log(0.75) / 4)},
+		{From: 7, To: 8, Hours: 1, Common: 3, LinkLosses: finding.LinkLosses{NotMeasured: 1}, NewlyMeasured: 1, ChurnPerHour: new(0.0)},
 	}, trend.Steps)
-	assert.Equal(t, []LifetimeRow{
-		{AgeSnapshots: 1, AgeHours: 4, Linked: 1, LinkLosses: LinkLosses{1, 1, 1}, Survival: new(0.5)},
-		{AgeSnapshots: 2, AgeHours: 5, LinkLosses: LinkLosses{NotMeasured: 1}},
+	assert.Equal(t, []finding.LifetimeRow{
+		{AgeSnapshots: 1, AgeHours: 4, Linked: 1, LinkLosses: finding.LinkLosses{1, 1, 1}, Survival: new(0.5)},
+		{AgeSnapshots: 2, AgeHours: 5, LinkLosses: finding.LinkLosses{NotMeasured: 1}},
 	}, trend.Lifetimes)
-	assert.Equal(t, []WithdrawnSnapshot{{4, withdrawal}}, trend.Withdrawn)
+	assert.Equal(t, []finding.WithdrawnSnapshot{{4, withdrawal}}, trend.Withdrawn)
 	var bridgeCounts []float64
 	for _, point := range trend.Points {
 		bridgeCounts = append(bridgeCounts, point.Metrics["bridge_count"])

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"gossipmap/internal/serve/finding"
 )
 
 const (
@@ -14,59 +16,20 @@ const (
 	timedValueCount = 10
 )
 
-// Connectivity describes a graph before or after a removal.
-type Connectivity struct {
-	Components Components  `json:"components"`
-	Broadcast  []Broadcast `json:"broadcast"`
-}
-
-// WhatIf is the result of removing a selection of peers.
-type WhatIf struct {
-	Basis
-	SourceCount      int `json:"source_count"`
-	RemovedPeerCount int `json:"removed_peer_count"`
-	// DisconnectedPeers are those that the removal separates from the largest remaining part of their component.
-	DisconnectedPeers []string     `json:"disconnected_peers"`
-	Before            Connectivity `json:"before"`
-	After             Connectivity `json:"after"`
-}
-
-// Ranking is the result of removing, for each value of an attribute, the peers that have it.
-type Ranking struct {
-	Basis
-	Attribute   string `json:"attribute"`
-	SourceCount int    `json:"source_count"`
-	// UnlabelledPeerCount counts the analyzed peers without the attribute.
-	UnlabelledPeerCount int          `json:"unlabelled_peer_count"`
-	Before              Connectivity `json:"before"`
-	// Values is in descending order of removed plus disconnected peers.
-	Values []Damage `json:"values"`
-}
-
-// Damage is the result of removing the peers that have Value.
-type Damage struct {
-	Value                 string `json:"value"`
-	RemovedPeerCount      int    `json:"removed_peer_count"`
-	DisconnectedPeerCount int    `json:"disconnected_peer_count"`
-	LargestSize           int    `json:"largest_size"`
-	// Broadcast is nil after the first timedValueCount values.
-	Broadcast []Broadcast `json:"broadcast,omitempty"`
-}
-
-func computeConnectivity(ctx context.Context, g *graph, options Options) (Connectivity, error) {
+func computeConnectivity(ctx context.Context, g *graph, options finding.Options) (finding.Connectivity, error) {
 	components, _ := findComponents(g)
 	broadcast, err := computeBroadcast(ctx, g, g.shufflePeers(options.Seed, 0), options)
-	return Connectivity{components, broadcast}, err
+	return finding.Connectivity{components, broadcast}, err
 }
 
 // ComputeWhatIf compares the graph with and without the peers of removed.
-func (a *Analyzer) ComputeWhatIf(ctx context.Context, removed Selection) (*WhatIf, error) {
+func (a *Analyzer) ComputeWhatIf(ctx context.Context, removed finding.Selection) (*finding.WhatIf, error) {
 	isRemoved, removedCount, err := a.selectPeers(removed)
 	if err != nil {
 		return nil, err
 	}
 	whole := buildSubgraph(a.graph, make([]bool, len(isRemoved)))
-	result := &WhatIf{
+	result := &finding.WhatIf{
 		Basis: a.basis, SourceCount: a.options.SourceCount, RemovedPeerCount: removedCount,
 		DisconnectedPeers: buildSubgraph(a.graph, isRemoved).listDisconnectedPeers(whole),
 	}
@@ -80,14 +43,14 @@ func (a *Analyzer) ComputeWhatIf(ctx context.Context, removed Selection) (*WhatI
 }
 
 // RankValues ranks the values of an attribute by the damage of removing their peers.
-func (a *Analyzer) RankValues(ctx context.Context, attribute string) (*Ranking, error) {
+func (a *Analyzer) RankValues(ctx context.Context, attribute string) (*finding.Ranking, error) {
 	g, options := a.graph, a.options
 	options.SourceCount = a.rankingSourceCount
 	groups, err := g.groupPeers(attribute)
 	if err != nil {
 		return nil, err
 	}
-	ranking := &Ranking{Basis: a.basis, Attribute: attribute, SourceCount: options.SourceCount, UnlabelledPeerCount: len(groups[""])}
+	ranking := &finding.Ranking{Basis: a.basis, Attribute: attribute, SourceCount: options.SourceCount, UnlabelledPeerCount: len(groups[""])}
 	if delete(groups, ""); len(groups) > maxRankedValueCount {
 		return nil, fmt.Errorf("%w: attribute %q has %d values, expected at most %d", ErrInvalidOptions, attribute, len(groups), maxRankedValueCount)
 	}
@@ -108,18 +71,18 @@ func (a *Analyzer) RankValues(ctx context.Context, attribute string) (*Ranking, 
 	return ranking, nil
 }
 
-func (a *Analyzer) rankGroups(ctx context.Context, attribute string, groups map[string][]int) ([]Damage, error) {
-	damages := make([]Damage, 0, len(groups))
+func (a *Analyzer) rankGroups(ctx context.Context, attribute string, groups map[string][]int) ([]finding.Damage, error) {
+	damages := make([]finding.Damage, 0, len(groups))
 	for _, peers := range groups {
-		damages = append(damages, Damage{Value: getAttribute(&a.graph.peers[peers[0]], attribute), RemovedPeerCount: len(peers)})
+		damages = append(damages, finding.Damage{Value: getAttribute(&a.graph.peers[peers[0]], attribute), RemovedPeerCount: len(peers)})
 	}
 	whole := buildSubgraph(a.graph, make([]bool, len(a.graph.peers)))
-	err := a.options.runTasks(ctx, len(damages), func(index int) {
+	err := runTasks(ctx, a.options.WorkerCount, len(damages), func(index int) {
 		damage := &damages[index]
 		remaining := buildSubgraph(a.graph, a.graph.markPeers(groups[strings.ToLower(damage.Value)]))
 		damage.LargestSize, damage.DisconnectedPeerCount = remaining.largestSize, len(remaining.listDisconnectedPeers(whole))
 	})
-	slices.SortFunc(damages, func(x, y Damage) int {
+	slices.SortFunc(damages, func(x, y finding.Damage) int {
 		return cmp.Or(
 			cmp.Compare(y.RemovedPeerCount+y.DisconnectedPeerCount, x.RemovedPeerCount+x.DisconnectedPeerCount),
 			cmp.Compare(y.DisconnectedPeerCount, x.DisconnectedPeerCount), cmp.Compare(x.Value, y.Value))

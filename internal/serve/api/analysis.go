@@ -12,6 +12,7 @@ import (
 
 	"gossipmap/internal/directory"
 	"gossipmap/internal/serve/analysis"
+	"gossipmap/internal/serve/finding"
 	"gossipmap/internal/serve/query"
 	"gossipmap/snapshot"
 )
@@ -25,38 +26,38 @@ const (
 	coresPerAnalysisWorker = 4
 )
 
-// finding is a result that an analysis.Analyzer computes from query parameters.
-type finding struct {
+// findingQuery is a result that an analysis.Analyzer computes from query parameters.
+type findingQuery struct {
 	parameterNames []string
 	compute        func(context.Context, *analysis.Analyzer, url.Values) (any, error)
 }
 
 var (
-	reportFinding = finding{[]string{"seed", "source_count", "trial_count"},
+	reportFinding = findingQuery{[]string{"seed", "source_count", "trial_count"},
 		func(ctx context.Context, a *analysis.Analyzer, _ url.Values) (any, error) {
 			return a.ComputeReport(ctx)
 		}}
-	whatIfFinding = finding{[]string{"peer", "attribute", "seed", "source_count"},
+	whatIfFinding = findingQuery{[]string{"peer", "attribute", "seed", "source_count"},
 		func(ctx context.Context, a *analysis.Analyzer, parameters url.Values) (any, error) {
 			return a.ComputeWhatIf(ctx, parseSelection(parameters, ""))
 		}}
-	rankingFinding = finding{[]string{"by", "seed", "source_count"},
+	rankingFinding = findingQuery{[]string{"by", "seed", "source_count"},
 		func(ctx context.Context, a *analysis.Analyzer, parameters url.Values) (any, error) {
 			return a.RankValues(ctx, cmp.Or(parameters.Get("by"), analysis.RegionAttribute))
 		}}
-	cutFinding = finding{[]string{"from_peer", "from_attribute", "to_peer", "to_attribute"},
+	cutFinding = findingQuery{[]string{"from_peer", "from_attribute", "to_peer", "to_attribute"},
 		func(ctx context.Context, a *analysis.Analyzer, parameters url.Values) (any, error) {
 			return a.FindCut(ctx, parseSelection(parameters, "from_"), parseSelection(parameters, "to_"))
 		}}
 )
 
-func parseSelection(parameters url.Values, prefix string) analysis.Selection {
-	return analysis.Selection{Peers: parameters[prefix+"peer"], Attributes: parameters[prefix+"attribute"]}
+func parseSelection(parameters url.Values, prefix string) finding.Selection {
+	return finding.Selection{Peers: parameters[prefix+"peer"], Attributes: parameters[prefix+"attribute"]}
 }
 
 // serveFinding returns a handler that computes f in the slot of results. The body of a POST
 // is a CSV file of attributes, and its result is not cached.
-func (s *server) serveFinding(f finding, results *cache[string, *document]) func(http.ResponseWriter, *http.Request) error {
+func (s *server) serveFinding(f findingQuery, results *cache[string, *document]) func(http.ResponseWriter, *http.Request) error {
 	return s.bindManifest(func(w http.ResponseWriter, r *http.Request, manifest snapshot.Manifest) error {
 		options, err := parseOptions(r, f.parameterNames)
 		if err != nil {
@@ -133,15 +134,15 @@ func (s *server) countAnalysisWorkers(ctx context.Context) int {
 	return max(1, runtime.GOMAXPROCS(0)-1)
 }
 
-func parseOptions(r *http.Request, parameterNames []string) (analysis.Options, error) {
+func parseOptions(r *http.Request, parameterNames []string) (finding.Options, error) {
 	if err := checkParameterNames(r, parameterNames...); err != nil {
-		return analysis.Options{}, err
+		return finding.Options{}, err
 	}
 	seed, seedErr := parseParameter(r, "seed", math.MaxUint64)
 	sourceCount, sourceErr := parseParameter(r, "source_count", maxSourceCount)
 	trialCount, trialErr := parseParameter(r, "trial_count", maxTrialCount)
 	if err := errors.Join(seedErr, sourceErr, trialErr); err != nil {
-		return analysis.Options{}, newStatusError(http.StatusBadRequest, "%w (analyze a downloaded file for larger counts)", err)
+		return finding.Options{}, newStatusError(http.StatusBadRequest, "%w (analyze a downloaded file for larger counts)", err)
 	}
-	return analysis.Options{Seed: seed, SourceCount: int(sourceCount), TrialCount: int(trialCount)}, nil
+	return finding.Options{Seed: seed, SourceCount: int(sourceCount), TrialCount: int(trialCount)}, nil
 }

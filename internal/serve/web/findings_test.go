@@ -7,7 +7,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/assert"
 
-	"gossipmap/internal/serve/analysis"
+	"gossipmap/internal/serve/finding"
 	"gossipmap/snapshot"
 )
 
@@ -51,7 +51,7 @@ func TestFindingsStateTheirUncertainty(t *testing.T) {
 	p.waitForText("snapshot-notices", "Snapshot 1 was withdrawn", "wrong directory")
 	p.waitForBasis("analysis", "withdrawn · "+labels, hiddenPeers)
 
-	editResponse(c, "/v1/snapshots/1/analysis", func(report *analysis.Report) {
+	editResponse(c, "/v1/snapshots/1/analysis", func(report *finding.Report) {
 		report.Map.Betweenness.Exact, report.Map.Betweenness.SourceCount = false, 256
 	})
 	p.runActions(chromedp.Reload())

@@ -1,9 +1,9 @@
-package analysis
+package finding
 
 // FormatVersion is the version of the report's JSON form.
 const FormatVersion = 1
 
-// Report is the result of ComputeReport.
+// Report holds the metrics of a snapshot and of a random graph.
 type Report struct {
 	FormatVersion int `json:"format_version"`
 	Basis
@@ -130,4 +130,28 @@ type RegionRemoval struct {
 	// DisconnectedPeerCount counts the peers that the removal separates from the largest
 	// remaining part of their component.
 	DisconnectedPeerCount int `json:"disconnected_peer_count"`
+}
+
+// ListScalars returns the metrics that are one number, except the highest betweenness, which a sample overstates.
+func (m *Metrics) ListScalars() map[string]float64 {
+	scalars := map[string]float64{
+		"mean_degree":              m.Degrees.Mean,
+		"max_degree":               float64(m.Degrees.Max),
+		"component_count":          float64(m.Components.Count),
+		"largest_component_size":   float64(m.Components.LargestSize),
+		"isolated_peer_count":      float64(m.Components.IsolatedPeerCount),
+		"bridge_count":             float64(len(m.Bridges)),
+		"articulation_point_count": float64(len(m.ArticulationPoints)),
+		"max_core_number":          float64(m.Cores.MaxCoreNumber),
+		"average_clustering":       m.Clustering.Average,
+		"transitivity":             m.Clustering.Transitivity,
+		"mean_betweenness":         m.Betweenness.Mean,
+		"robustness_random":        m.Removal.Random.Robustness,
+		"robustness_by_degree":     m.Removal.ByDegree.Robustness,
+		"robustness_by_region":     m.Removal.ByRegion.Robustness,
+	}
+	if m.Assortativity != nil {
+		scalars["assortativity"] = *m.Assortativity
+	}
+	return scalars
 }

@@ -1,0 +1,48 @@
+// Package finding defines the inputs and results of package analysis. It computes
+// nothing, so clients can import it without that package's dependencies.
+package finding
+
+import "gossipmap/snapshot"
+
+// Options configures an analysis. A zero field selects its default.
+type Options struct {
+	// Seed selects the sampled peers, the removal orders and the random graph.
+	Seed uint64 `json:"seed"`
+	// SourceCount is the number of peers from which broadcast time is computed, and the
+	// minimum for betweenness. A value of at least the peer count makes both exact.
+	SourceCount int `json:"source_count"`
+	// TrialCount is the number of random removal orders that are averaged.
+	TrialCount int `json:"trial_count"`
+	// WorkerCount is the largest number of goroutines that compute concurrently.
+	// The default is GOMAXPROCS. It does not affect the report.
+	WorkerCount int `json:"-"`
+}
+
+// Selection is the union of the peers with the given IDs and with the given attributes.
+type Selection struct {
+	Peers []string
+	// Attributes holds texts of the form NAME=VALUE.
+	Attributes []string
+}
+
+// Basis describes the map behind a finding, and what that map leaves uncertain.
+type Basis struct {
+	Snapshot uint64        `json:"snapshot"`
+	Instant  snapshot.Time `json:"instant"`
+	// PeerCount and LinkCount are the size of the analyzed graph.
+	PeerCount int `json:"peer_count"`
+	LinkCount int `json:"link_count"`
+	// ExcludedPeerCount counts the unknown and partial entries without a link, but no alias. They
+	// are not known to be isolated, or to exist, so they are not in the analyzed graph.
+	ExcludedPeerCount int `json:"excluded_peer_count"`
+	AliasCount        int `json:"alias_count"`
+	// PartialPeerCount counts the analyzed peers whose degree is a lower bound.
+	PartialPeerCount int `json:"partial_peer_count"`
+	// UndecidedPairCount counts the undecided pairs of analyzed peers. They are treated as unlinked.
+	UndecidedPairCount int64 `json:"undecided_pair_count"`
+	// EstimatedHiddenRelays estimates the peers that relay but are not in the graph.
+	EstimatedHiddenRelays float64             `json:"estimated_hidden_relays"`
+	Quality               snapshot.Quality    `json:"quality,omitzero"`
+	Provenance            snapshot.Provenance `json:"provenance,omitzero"`
+	Withdrawal            snapshot.Withdrawal `json:"withdrawal,omitzero"`
+}
