@@ -40,5 +40,10 @@ func (c *Client) GetCut(ctx context.Context, number uint64, from, to Selection) 
 
 // GetTrend returns the metric series, churn and link lifetimes of the snapshots from first to last.
 func (c *Client) GetTrend(ctx context.Context, first, last uint64, options AnalysisOptions) (*Trend, error) {
-	return fetchComputed[*Trend](ctx, c, first, "/trend/"+formatNumber(last)+encodeParameters(url.Values{}, options))
+	r, err := c.prepareSlowRequest(ctx, first, "/trend/"+formatNumber(last)+encodeParameters(url.Values{}, options))
+	if err != nil {
+		return nil, err
+	}
+	r.minTimeout = trendTimeout
+	return fetchJSON[*Trend](ctx, c, r)
 }

@@ -28,6 +28,8 @@ const (
 	// computationTimeout replaces Config.Timeout for a request that can be queued
 	// or computed for a long time.
 	computationTimeout = 5 * time.Minute
+	// trendTimeout allows for a year of full-size maps on a quarter of a coordinator's cores.
+	trendTimeout       = time.Hour
 	dialTimeout        = 3 * time.Second
 	maxIdleConnections = 16
 )

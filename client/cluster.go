@@ -53,5 +53,5 @@ func (c *Client) DownloadBackup(ctx context.Context, w io.Writer) error {
 	if err := c.CheckReady(ctx); err != nil {
 		return err
 	}
-	return c.send(ctx, request{path: "/v1/backup", isSlow: true, hasDigest: true}, w)
+	return c.send(ctx, request{path: "/v1/backup", minTimeout: computationTimeout, hasDigest: true}, w)
 }

@@ -49,8 +49,8 @@ func IsRetryable(err error) bool {
 type request struct {
 	method, path string
 	body         any
-	// isSlow selects computationTimeout.
-	isSlow bool
+	// minTimeout extends Config.Timeout until the response starts.
+	minTimeout time.Duration
 	// hasDigest requires a matching Repr-Digest header or trailer.
 	hasDigest bool
 }
@@ -93,10 +93,7 @@ func (c *Client) send(ctx context.Context, r request, output io.Writer) error {
 }
 
 func (c *Client) sendTo(ctx context.Context, baseURL string, r request, output *countingWriter) error {
-	timeout := c.timeout
-	if r.isSlow {
-		timeout = max(timeout, computationTimeout)
-	}
+	timeout := max(c.timeout, r.minTimeout)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no response within the timeout: %w", context.DeadlineExceeded)) })

@@ -36,7 +36,7 @@ func (c *Client) GetManifest(ctx context.Context, number uint64) (snapshot.Manif
 // slow request goes to a responsive coordinator.
 func (c *Client) prepareSlowRequest(ctx context.Context, number uint64, suffix string) (request, error) {
 	manifest, err := c.GetManifest(ctx, number)
-	return request{path: getSnapshotPath(manifest.Number) + suffix, isSlow: true, hasDigest: true}, err
+	return request{path: getSnapshotPath(manifest.Number) + suffix, minTimeout: computationTimeout, hasDigest: true}, err
 }
 
 func fetchComputed[Value any](ctx context.Context, c *Client, number uint64, suffix string) (value Value, err error) {
@@ -111,6 +111,11 @@ func (c *Client) GetNeighborhood(ctx context.Context, number uint64, id string) 
 // GetPair returns the state of two peers.
 func (c *Client) GetPair(ctx context.Context, number uint64, a, b string) (Pair, error) {
 	return fetchJSON[Pair](ctx, c, request{path: getSnapshotPath(number) + "/pairs/" + escapeSegment(a) + "/" + escapeSegment(b)})
+}
+
+// ListUndecided returns the undecided pairs of mapped peers.
+func (c *Client) ListUndecided(ctx context.Context, number uint64) (Undecided, error) {
+	return fetchComputed[Undecided](ctx, c, number, "/undecided")
 }
 
 // GetDiff returns the changes from one snapshot to another.

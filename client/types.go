@@ -48,6 +48,7 @@ type (
 	Neighbor      = query.Neighbor
 	Pair          = query.Pair
 	PairState     = query.State
+	Undecided     = query.Undecided
 	Diff          = query.Diff
 	ExportOptions = export.Options
 	Format        = export.Format
@@ -60,6 +61,9 @@ type (
 	AnalysisOptions   = finding.Options
 	Analysis          = finding.Report
 	Selection         = finding.Selection
+	Bound             = finding.Bound
+	Disconnection     = finding.Disconnection
+	ChurnRates        = finding.ChurnRates
 	Basis             = finding.Basis
 	Metrics           = finding.Metrics
 	Bin               = finding.Bin
@@ -99,6 +103,9 @@ const (
 	StateLinked        = query.StateLinked
 	StateAbsent        = query.StateAbsent
 	StateUndecided     = query.StateUndecided
+	BoundAtMost        = finding.BoundAtMost
+	BoundAtLeast       = finding.BoundAtLeast
+	BoundMapOnly       = finding.BoundMapOnly
 	FormatJSON         = export.FormatJSON
 	FormatCSV          = export.FormatCSV
 	FormatGraphML      = export.FormatGraphML

@@ -72,6 +72,7 @@ func TestClusterAndFilesGiveEqualResults(t *testing.T) {
 		"analyze SOURCE":                               `bridges among measured peers +2 +2`,
 		"snapshot show SOURCE":                         `(?s)grade +\w+.*hidden peers +0 estimated`,
 		"what-if SOURCE --peer c":                      `isolated peers +0 +1`,
+		"undecided SOURCE":                             `undecided pairs +0`,
 		"rank SOURCE":                                  `europe +4 +0 +0`,
 		"cut SOURCE --from-peer c --to-peer ..":        `link cut among measured peers +0`,
 		"analyze SOURCE --seed 3 --json":               `"seed": 3`,
@@ -86,6 +87,11 @@ func TestClusterAndFilesGiveEqualResults(t *testing.T) {
 	csvChecksum := strings.Fields(requireOutput(t, "snapshot download --format csv", "snapshot-2-links.csv"))[0]
 	requireOutput(t, "snapshot download -o map.csv", csvChecksum)
 	require.Equal(t, requireOutput(t, "trend 1 latest", `\n1 +2 +0 +1 +0 +1 +1 +0 +1 `), requireOutput(t, "trend snapshot-2.json snapshot-1.json", ""))
+	requireOutput(t, "trend --since 2000-01-01", `\n1 +2 +0 +1 `)
+	requireOutput(t, "snapshot list --until 2000-01-01 --json", `^\[\]`)
+	requireOutput(t, "sweep list --since 2100-01-01 --json", `^\[\]`)
+	requireFailure(t, "trend --since 2100-01-01", "fewer than 2 snapshots")
+	requireFailure(t, "trend snapshot-2.json snapshot-1.json --until 2000-01-01", "fewer than 2 snapshots")
 	requireFailure(t, "trend 2 latest", "fewer than 2 snapshots")
 	requireFailure(t, "trend snapshot-1.json map.csv", "map.csv: snapshot document is not a JSON object")
 	requireFailure(t, "snapshot download -o map.gexf", `the extension of --output "map.gexf"`)
@@ -108,6 +114,10 @@ func TestAttributesFileReachesFindingsAndExports(t *testing.T) {
 	requireOutput(t, "rank --by provider", `(?s)1 peers lack it.*\nx,y +2 .*\nz +1 `)
 	requireOutput(t, "snapshot export --format csv --table peers -o -", `attribute_provider\na,.*,"x,y"\nb,.*,\n`)
 	requireFailure(t, "snapshot export", "requires --format graphml or --table peers")
+
+	require.NoError(t, os.WriteFile("hosts.csv", []byte("pub_key,Provider\na,Z\u00fcrich AG\nc,zu\u0308rich  ag\n"), privateFileMode))
+	requireFailure(t, "rank --by provider", "--key-column")
+	requireOutput(t, "rank --by provider --key-column pub_key", "\nZ\u00fcrich AG +2 ")
 }
 
 func TestClientAndCommandsGiveEqualFindings(t *testing.T) {

@@ -32,6 +32,7 @@ func formatCluster(t *table, cluster status.Cluster) {
 	budget := cluster.Budget
 	t.addRow("leader", fmt.Sprintf("%s (term %d)", cluster.Leader, cluster.Term))
 	t.addRow("budget", fmt.Sprintf("%d of %d credits in use, %d layers a batch", budget.CreditsInUse, budget.Limit, budget.LayersPerBatch))
+	t.addRow("probers", fmt.Sprintf("%d usable; a sweep requires %d", countUsableProbers(cluster.Probers), cluster.MinProberCount))
 	t.addRow("sweep", describeRunningSweep(cluster.Sweep))
 	t.addRow("next sweep", describeSchedule(cluster))
 	t.addRow()
@@ -42,6 +43,10 @@ func formatCluster(t *table, cluster status.Cluster) {
 	t.addRow()
 	t.addRow("PROBER", "REGION", "STATE", "OWNED", "WITNESSED", "CONNECTIONS", "LAG")
 	for _, p := range cluster.Probers {
+		if p.State == status.ProberUnresponsive {
+			t.addRow(p.Name, p.Region, p.State, "-", "-", "-", "-")
+			continue
+		}
 		t.addRow(p.Name, p.Region, p.State, p.OwnedPeers, p.WitnessedPeers, p.Connections, fmt.Sprintf("%.1f ms", p.LagMilliseconds))
 	}
 	if len(cluster.DialErrors) > 0 {
@@ -53,10 +58,21 @@ func formatCluster(t *table, cluster status.Cluster) {
 	}
 }
 
+func countUsableProbers(probers []status.Prober) (count int) {
+	for _, p := range probers {
+		if p.State == status.ProberHealthy || p.State == status.ProberOverloaded {
+			count++
+		}
+	}
+	return count
+}
+
 func describeSchedule(cluster status.Cluster) string {
 	switch {
 	case cluster.SchedulePaused:
 		return "paused after a restore, until `gossipmap sweep start`"
+	case cluster.SchedulePending:
+		return "pending: the new leader is waiting for its probers"
 	case cluster.NextSweepAt.IsZero():
 		return "none scheduled"
 	default:

@@ -22,12 +22,12 @@ func newCutCommand() *cobra.Command {
 	command := newFindingCommand("cut", "Find the fewest peers, and the fewest links, that separate two peers or groups", &flags, compute, formatCut)
 	addSelectionFlags(command, &from, "from-", "in the first group")
 	addSelectionFlags(command, &to, "to-", "in the second group")
-	addAttributesFlag(command, &flags.attributesPath)
+	flags.attributes.addFlags(command)
 	return command
 }
 
 func formatCut(t *table, cut *finding.Cut) {
-	var peerCut any = len(cut.Peers)
+	peerCut := formatBounded(cut.Bounds["cut"], len(cut.Peers))
 	if cut.DirectLinkCount > 0 {
 		peerCut = fmt.Sprintf("none: the groups have %d direct links", cut.DirectLinkCount)
 	}
@@ -35,7 +35,7 @@ func formatCut(t *table, cut *finding.Cut) {
 	t.addRow()
 	t.addRow("group sizes", fmt.Sprintf("%d and %d", cut.FromPeerCount, cut.ToPeerCount))
 	t.addRow("peer cut among measured peers", peerCut)
-	t.addRow("link cut among measured peers", len(cut.Links))
+	t.addRow("link cut among measured peers", formatBounded(cut.Bounds["cut"], len(cut.Links)))
 	t.addRow()
 	for _, id := range cut.Peers[:min(maxListedCount, len(cut.Peers))] {
 		t.addRow("peer", id)

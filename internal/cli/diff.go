@@ -33,7 +33,7 @@ func compareSnapshots(ctx context.Context, call *invocation, from, to string) (q
 	if err != nil {
 		return query.Diff{}, err
 	}
-	return query.Compare(fromIndex, toIndex), nil
+	return query.Compare(fromIndex, toIndex)
 }
 
 func formatDiff(t *table, diff query.Diff) {

@@ -22,22 +22,25 @@ const (
 
 // analysisFlags holds the flags that the commands for findings share.
 type analysisFlags struct {
-	options        finding.Options
-	attributesPath string
+	options    finding.Options
+	attributes attributeFlags
 }
 
-func (f *analysisFlags) addSampleFlags(command *cobra.Command, defaultSourceCount int) {
+func (f *analysisFlags) addSampleFlags(command *cobra.Command) {
 	command.Flags().Uint64Var(&f.options.Seed, "seed", 0, "seed of all random choices")
-	command.Flags().IntVar(&f.options.SourceCount, "source-count", defaultSourceCount, "peers sampled as the sources of a broadcast")
+	command.Flags().IntVar(&f.options.SourceCount, "source-count", analysis.DefaultSourceCount, "peers sampled as the sources of a broadcast")
 }
 
-func (f *analysisFlags) addTrialFlag(command *cobra.Command, defaultTrialCount int) {
-	command.Flags().IntVar(&f.options.TrialCount, "trial-count", defaultTrialCount, "random removal orders to average")
+func (f *analysisFlags) addTrialFlag(command *cobra.Command) {
+	command.Flags().IntVar(&f.options.TrialCount, "trial-count", analysis.DefaultTrialCount, "random removal orders to average")
 }
 
 // loadAnalyzer downloads a snapshot of the cluster, so that no coordinator's limits apply to the computation.
 func (f *analysisFlags) loadAnalyzer(ctx context.Context, call *invocation) (*analysis.Analyzer, error) {
-	index, err := call.loadLabelledIndex(ctx, f.attributesPath)
+	index, err := call.decodeIndex(ctx, call.getOptionalArgument(), snapshot.DecodeWithoutEvidence)
+	if err == nil {
+		index, err = f.attributes.applyFile(call, index)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -76,10 +79,42 @@ func formatBasis(t *table, b finding.Basis) {
 	t.addRow("network", describeNetwork(b.Provenance))
 	t.addRow("software", cmp.Or(b.Provenance.SoftwareVersion, notRecorded))
 	t.addRow("grade", strings.Join(append([]string{formatGrade(b.Quality)}, b.Quality.Reasons...), "; "))
-	t.addRow("peers", fmt.Sprintf("%d (%d partial; excluded: %d unmeasured entries, %d aliases)",
-		b.PeerCount, b.PartialPeerCount, b.ExcludedPeerCount, b.AliasCount))
+	if b.Quality.Grade == snapshot.GradeDegraded {
+		t.addRow("weakened results", describeWeakenedResults(b.Quality.Weakens))
+	}
+	t.addRow("peers", fmt.Sprintf("%d mapped, %d analyzed (%d partial; excluded: %d unmeasured entries, %d aliases)",
+		b.MappedPeerCount, b.PeerCount, b.PartialPeerCount, b.ExcludedPeerCount, b.AliasCount))
+	if b.SkippedEntryCount+b.OptOutCount > 0 {
+		t.addRow("directory", fmt.Sprintf("%d invalid entries skipped, %d opted out", b.SkippedEntryCount, b.OptOutCount))
+	}
 	t.addRow("hidden peers", fmt.Sprintf("%.0f estimated", b.EstimatedHiddenRelays))
-	t.addRow("links", fmt.Sprintf("%d (%d pairs undecided)", b.LinkCount, b.UndecidedPairCount))
+	t.addRow("links", fmt.Sprintf("%d (%d pairs undecided, %d of them uncertain links)", b.LinkCount, b.UndecidedPairCount, b.UncertainLinkCount))
+	if len(b.Bounds) > 0 {
+		t.addRow("scope", "findings are about the mapped peers and links; the network can have more of both")
+	}
+}
+
+func describeWeakenedResults(kinds []snapshot.ResultKind) string {
+	descriptions := map[snapshot.ResultKind]string{
+		snapshot.ResultLinks:        "every finding, because a link may be false",
+		snapshot.ResultConnectivity: "degrees, components, bridges, cuts, robustness and broadcast times",
+		snapshot.ResultChurn:        "peer counts, comparisons and link lifetimes",
+		snapshot.ResultDelays:       "link delays and broadcast times",
+	}
+	texts := make([]string, len(kinds))
+	for index, kind := range kinds {
+		texts[index] = cmp.Or(descriptions[kind], string(kind))
+	}
+	return cmp.Or(strings.Join(texts, "; "), "possibly all: the map does not record which")
+}
+
+// formatBounded returns value as the statement about the network that bound allows.
+func formatBounded(bound finding.Bound, value any) string {
+	if number, isFloat := value.(float64); isFloat {
+		value = fmt.Sprintf("%.4g", number)
+	}
+	formats := map[finding.Bound]string{finding.BoundAtMost: "at most %v", finding.BoundAtLeast: "at least %v", finding.BoundMapOnly: "%v (map only)"}
+	return fmt.Sprintf(cmp.Or(formats[bound], "%v"), value)
 }
 
 func formatGrade(quality snapshot.Quality) string { return cmp.Or(string(quality.Grade), "ungraded") }
@@ -92,14 +127,17 @@ func describeNetwork(provenance snapshot.Provenance) string {
 	return name
 }
 
-func formatBroadcast(b finding.Broadcast) string {
-	return fmt.Sprintf("%.1f (%.1f to %.1f)", b.MeanMilliseconds, b.MeanLowerMilliseconds, b.MeanUpperMilliseconds)
+func formatBroadcast(bounds map[string]finding.Bound, b finding.Broadcast) string {
+	if bounds["broadcast"] == finding.BoundAtMost {
+		return fmt.Sprintf("at most %.1f (%.1f over mapped links)", b.MeanUpperMilliseconds, b.MeanMilliseconds)
+	}
+	return formatBounded(bounds["broadcast"], fmt.Sprintf("%.1f (%.1f to %.1f)", b.MeanMilliseconds, b.MeanLowerMilliseconds, b.MeanUpperMilliseconds))
 }
 
-func formatHeadlineBroadcast(times []finding.Broadcast) string {
+func formatHeadlineBroadcast(bounds map[string]finding.Bound, times []finding.Broadcast) string {
 	for _, broadcast := range times {
 		if broadcast.ReachedPercent == headlinePercent {
-			return formatBroadcast(broadcast)
+			return formatBroadcast(bounds, broadcast)
 		}
 	}
 	return "-"

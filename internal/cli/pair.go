@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/spf13/cobra"
@@ -28,13 +29,17 @@ func newPairCommand() *cobra.Command {
 func formatPair(t *table, pair query.Pair) {
 	t.addRow("snapshot", pair.Snapshot)
 	t.addRow("state", pair.State)
-	if pair.Link == nil {
+	link := cmp.Or(pair.Link, pair.UncertainLink)
+	if link == nil {
 		return
 	}
-	t.addRow("delay", formatDelay(pair.Link.Delay))
+	if pair.UncertainLink != nil {
+		t.addRow("uncertain link", "it has two proofs, but may have been closed at the instant and reopened")
+	}
+	t.addRow("delay", formatDelay(link.Delay))
 	t.addRow()
 	t.addRow("OBSERVATION", "PROOF", "LAYER", "SOURCE", "RELEASED", "OBSERVED")
-	for _, proof := range pair.Link.Evidence {
+	for _, proof := range link.Evidence {
 		t.addRow(proof.ObservationID, proof.Kind, proof.Layer, proof.Source, proof.ReleasedAt, proof.ObservedAt)
 	}
 }

@@ -27,7 +27,7 @@ func NewRootCommand(serverCommands ...*cobra.Command) *cobra.Command {
 		Version:      GetVersion(),
 		SilenceUsage: true,
 	}
-	addSection(root, "Maps:", newSweepCommand(), newSnapshotCommand(), newPeerCommand(), newPairCommand(), newDiffCommand())
+	addSection(root, "Maps:", newSweepCommand(), newSnapshotCommand(), newPeerCommand(), newPairCommand(), newUndecidedCommand(), newDiffCommand())
 	addSection(root, "Findings:", newAnalyzeCommand(), newWhatIfCommand(), newRankCommand(), newCutCommand(), newTrendCommand())
 	addSection(root, "Evidence:", newObservationCommand(), newEvidenceCommand(), newVerifyCommand())
 	addSection(root, "Administration:", newClusterCommand(), newMemberCommand(), newCertificatesCommand(), newBackupCommand(), newRestoreCommand())

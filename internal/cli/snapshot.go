@@ -14,12 +14,13 @@ import (
 
 	"gossipmap/client"
 	"gossipmap/internal/serve/export"
+	"gossipmap/internal/serve/query"
 	"gossipmap/snapshot"
 )
 
 func newSnapshotCommand() *cobra.Command {
 	command := newParentCommand("snapshot", "List, download, convert and withdraw published maps",
-		newClientCommand("list", "List every snapshot", cobra.NoArgs, runSnapshotList),
+		newPeriodCommand("list", "List the snapshots", cobra.NoArgs, runSnapshotList),
 		newClientCommand("show [NUMBER|latest|FILE]", "Show a snapshot's provenance, grade and coverage", cobra.MaximumNArgs(1), runSnapshotShow),
 		newSnapshotDownloadCommand(),
 		newSnapshotWithdrawCommand(),
@@ -28,12 +29,12 @@ func newSnapshotCommand() *cobra.Command {
 	return command
 }
 
-func runSnapshotList(ctx context.Context, call *invocation) error {
+func runSnapshotList(ctx context.Context, call *invocation, period query.Period) error {
 	manifests, err := call.client.ListSnapshots(ctx)
 	if err != nil {
 		return err
 	}
-	return printResult(call, manifests, formatManifests)
+	return printResult(call, period.SelectManifests(manifests), formatManifests)
 }
 
 func formatManifests(t *table, manifests []snapshot.Manifest) {
@@ -73,25 +74,26 @@ func newSnapshotWithdrawCommand() *cobra.Command {
 }
 
 func newSnapshotDownloadCommand() *cobra.Command {
-	var format, tableName, path, attributesPath string
+	var format, tableName, path string
+	var attributes attributeFlags
 	run := func(ctx context.Context, call *invocation) error {
 		options, err := parseExportOptions(format, tableName, path)
 		if err != nil {
 			return err
 		}
-		if attributesPath != "" && options.Format != export.FormatGraphML && options.Table != export.TablePeers {
+		if attributes.path != "" && options.Format != export.FormatGraphML && options.Table != export.TablePeers {
 			return errors.New("--attributes-file requires --format graphml or --table peers")
 		}
-		if number, isRemote := parseSnapshotNumber(call.getOptionalArgument()); isRemote && attributesPath == "" {
+		if number, isRemote := parseSnapshotNumber(call.getOptionalArgument()); isRemote && attributes.path == "" {
 			return downloadSnapshot(ctx, call, number, options, path)
 		}
-		return convertSnapshot(ctx, call, options, path, attributesPath)
+		return convertSnapshot(ctx, call, options, path, attributes)
 	}
 	command := newClientCommand("download [NUMBER|latest|FILE]", "Save a snapshot, or convert a JSON file, in any format", cobra.MaximumNArgs(1), run)
 	command.Aliases = []string{"export"}
 	command.Flags().StringVar(&format, "format", "", "json, csv, graphml or parquet (default: the extension of --output, or json)")
 	command.Flags().StringVar(&tableName, "table", "", "rows of a csv or parquet file: links (default), peers, evidence or undecided")
-	addAttributesFlag(command, &attributesPath)
+	attributes.addFlags(command)
 	addOutputFlag(command, &path, "snapshot-NUMBER[-TABLE].FORMAT")
 	return command
 }
@@ -115,8 +117,11 @@ func downloadSnapshot(ctx context.Context, call *invocation, number uint64, opti
 	})
 }
 
-func convertSnapshot(ctx context.Context, call *invocation, options export.Options, path, attributesPath string) error {
-	index, err := call.loadLabelledIndex(ctx, attributesPath)
+func convertSnapshot(ctx context.Context, call *invocation, options export.Options, path string, attributes attributeFlags) error {
+	index, err := call.loadIndex(ctx, call.getOptionalArgument())
+	if err == nil {
+		index, err = attributes.applyFile(call, index)
+	}
 	if err != nil {
 		return err
 	}

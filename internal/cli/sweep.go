@@ -12,6 +12,7 @@ import (
 
 	"gossipmap/internal/cli/progress"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/serve/query"
 	"gossipmap/internal/serve/status"
 )
 
@@ -19,7 +20,7 @@ func newSweepCommand() *cobra.Command {
 	return newParentCommand("sweep", "Start, follow, list and cancel sweeps",
 		newSweepStartCommand(),
 		newClientCommand("follow [ID|latest]", "Show a sweep's progress until it ends; fail unless it publishes", cobra.MaximumNArgs(1), runSweepFollow),
-		newClientCommand("list", "List every sweep with its outcome and reason", cobra.NoArgs, runSweepList),
+		newPeriodCommand("list", "List the sweeps with their outcomes and reasons", cobra.NoArgs, runSweepList),
 		newClientCommand("cancel ID|latest", "Cancel a running sweep", cobra.ExactArgs(1), runSweepCancel),
 	)
 }
@@ -98,12 +99,12 @@ func reportSweep(call *invocation, sweep status.Sweep) error {
 	return errors.Join(err, fmt.Errorf("sweep %d was %s: %s", sweep.ID, sweep.Outcome, sweep.Reason))
 }
 
-func runSweepList(ctx context.Context, call *invocation) error {
+func runSweepList(ctx context.Context, call *invocation, period query.Period) error {
 	records, err := call.client.ListSweeps(ctx)
 	if err != nil {
 		return err
 	}
-	return printResult(call, records, formatSweeps)
+	return printResult(call, period.SelectSweeps(records), formatSweeps)
 }
 
 func formatSweeps(t *table, records []measurement.Sweep) {

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -19,10 +20,13 @@ import (
 
 func newTrendCommand() *cobra.Command {
 	var flags analysisFlags
-	run := func(ctx context.Context, call *invocation) error {
-		references, err := listTrendReferences(ctx, call)
+	run := func(ctx context.Context, call *invocation, period query.Period) error {
+		references, err := listTrendReferences(ctx, call, period)
 		if err != nil {
 			return err
+		}
+		if len(references) < 2 {
+			return errors.New("the arguments, --since and --until select fewer than 2 snapshots")
 		}
 		trend, err := analysis.ComputeTrend(ctx, references, func(ctx context.Context, reference string) (*query.Index, error) {
 			return call.decodeIndex(ctx, reference, snapshot.DecodeWithoutEvidence)
@@ -33,36 +37,34 @@ func newTrendCommand() *cobra.Command {
 		return printResult(call, trend, formatTrend)
 	}
 	const summary = "Follow metrics, churn and link lifetimes over a range of maps; --json adds all metrics"
-	command := newClientCommand("trend {FIRST LAST | FILE FILE...}", summary, cobra.MinimumNArgs(2), run)
-	flags.addSampleFlags(command, analysis.DefaultSeriesSourceCount)
-	flags.addTrialFlag(command, analysis.DefaultSeriesTrialCount)
+	command := newPeriodCommand("trend [FIRST LAST | FILE FILE...]", summary, cobra.ArbitraryArgs, run)
+	flags.addSampleFlags(command)
+	flags.addTrialFlag(command)
 	return command
 }
 
-// listTrendReferences returns the snapshots of the arguments in chronological order.
-func listTrendReferences(ctx context.Context, call *invocation) ([]string, error) {
-	first, isFirstRemote := parseSnapshotNumber(call.arguments[0])
-	last, isLastRemote := parseSnapshotNumber(call.arguments[1])
-	if !isFirstRemote || !isLastRemote || len(call.arguments) > 2 {
-		return sortFilesByInstant(call.arguments)
+// listTrendReferences returns the snapshots of the arguments that are in period, in chronological order.
+func listTrendReferences(ctx context.Context, call *invocation, period query.Period) ([]string, error) {
+	arguments := call.arguments
+	if len(arguments) == 0 {
+		arguments = []string{"1", latestReference}
+	}
+	first, isFirstRemote := parseSnapshotNumber(arguments[0])
+	last, isLastRemote := parseSnapshotNumber(arguments[len(arguments)-1])
+	if !isFirstRemote || !isLastRemote || len(arguments) != 2 {
+		return selectFiles(arguments, period)
 	}
 	manifests, err := call.client.ListSnapshots(ctx)
-	if err != nil {
-		return nil, err
-	}
 	var references []string
-	for _, manifest := range manifests {
+	for _, manifest := range period.SelectManifests(manifests) {
 		if first != client.Latest && manifest.Number >= first && (last == client.Latest || manifest.Number <= last) {
 			references = append(references, strconv.FormatUint(manifest.Number, 10))
 		}
 	}
-	if len(references) < 2 {
-		return nil, fmt.Errorf("the range from %s to %s has fewer than 2 snapshots", call.arguments[0], call.arguments[1])
-	}
-	return references, nil
+	return references, err
 }
 
-func sortFilesByInstant(paths []string) ([]string, error) {
+func selectFiles(paths []string, period query.Period) ([]string, error) {
 	instants := map[string]snapshot.Time{}
 	for _, path := range paths {
 		if _, isRemote := parseSnapshotNumber(path); isRemote {
@@ -78,6 +80,7 @@ func sortFilesByInstant(paths []string) ([]string, error) {
 		}
 		instants[path] = window.Instant
 	}
+	paths = slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !period.Contains(instants[path].Time()) })
 	return slices.SortedFunc(slices.Values(paths), func(a, b string) int { return cmp.Compare(instants[a], instants[b]) }), nil
 }
 
@@ -88,28 +91,40 @@ func formatOptional(format string, value *float64, factor float64) string {
 	return fmt.Sprintf(format, *value*factor)
 }
 
+func formatNotMeasured(losses finding.LinkLosses) string {
+	if losses.PeerUnreachable == 0 {
+		return strconv.Itoa(losses.NotMeasured)
+	}
+	return fmt.Sprintf("%d (%d peer unreachable)", losses.NotMeasured, losses.PeerUnreachable)
+}
+
 func formatTrend(t *table, trend *finding.Trend) {
 	for _, withdrawn := range trend.Withdrawn {
 		t.addRow("WITHDRAWN", fmt.Sprintf("snapshot %d is left out: %s", withdrawn.Snapshot, withdrawn.Reason))
 	}
-	t.addRow("churn", formatOptional("%.2f%% of links an hour", trend.ChurnPerHour, 100))
-	t.addRow("mean link lifetime", formatOptional("%.2f hours", trend.MeanLifetimeHours, 1))
+	t.addRow("churn", formatOptional("%.2f%% of links an hour", trend.ChurnPerHour, 100),
+		formatOptional("%.2f%%", trend.ClosurePerHour, 100)+" without the links of departed peers")
+	t.addRow("mean link lifetime", formatOptional("%.2f hours", trend.MeanLifetimeHours, 1),
+		formatOptional("%.2f hours", trend.MaxMeanLifetimeHours, 1)+" if those peers only became hidden")
 	t.addRow()
 	t.addRow("SNAPSHOT", "INSTANT", "GRADE", "HIDDEN", "PEERS", "LINKS", "COMPONENTS", "BRIDGES AMONG MEASURED", headlineColumn, "NETWORK")
 	for _, p := range trend.Points {
-		t.addRow(p.Snapshot, formatTime(p.Instant.Time()), formatGrade(p.Quality), fmt.Sprintf("%.0f", p.EstimatedHiddenRelays), p.PeerCount, p.LinkCount,
-			p.Metrics["component_count"], p.Metrics["bridge_count"], formatHeadlineBroadcast(p.Broadcast), describeNetwork(p.Provenance))
+		formatCount := func(name string) string { return formatBounded(p.Bounds[name], int(p.Metrics[name])) }
+		t.addRow(p.Snapshot, formatTime(p.Instant.Time()), formatGrade(p.Quality), fmt.Sprintf("%.0f", p.EstimatedHiddenRelays), p.MappedPeerCount, p.LinkCount,
+			formatCount("component_count"), formatCount("bridge_count"), formatHeadlineBroadcast(p.Bounds, p.Broadcast), describeNetwork(p.Provenance))
 	}
 	t.addRow()
 	t.addRow("FROM", "TO", "COMMON", "GONE", "NOT MEASURED", "PEER LEFT", "NEW", "NEWLY MEASURED", "PEER JOINED", "CHURN AN HOUR")
 	for _, s := range trend.Steps {
-		t.addRow(s.From, s.To, s.Common, s.Gone, s.NotMeasured, s.PeerLeft, s.New, s.NewlyMeasured, s.PeerJoined, formatOptional("%.2f%%", s.ChurnPerHour, 100))
+		t.addRow(s.From, s.To, s.Common, s.Gone, formatNotMeasured(s.LinkLosses), s.PeerLeft, s.New, s.NewlyMeasured, s.PeerJoined,
+			formatOptional("%.2f%%", s.ChurnPerHour, 100))
 	}
 	if len(trend.Lifetimes) > 0 {
 		t.addRow()
 		t.addRow("AGE OF NEW LINKS", "LINKED", "GONE", "NOT MEASURED", "PEER LEFT", "SURVIVAL")
 	}
 	for _, row := range trend.Lifetimes {
-		t.addRow(fmt.Sprintf("%.2f hours", row.AgeHours), row.Linked, row.Gone, row.NotMeasured, row.PeerLeft, formatOptional("%.1f%%", row.Survival, 100))
+		t.addRow(fmt.Sprintf("%.2f hours", row.AgeHours), row.Linked, row.Gone, formatNotMeasured(row.LinkLosses), row.PeerLeft,
+			formatOptional("%.1f%%", row.Survival, 100))
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"gossipmap/internal/serve/analysis"
 	"gossipmap/internal/serve/finding"
+	"gossipmap/internal/serve/query"
 )
 
 func newWhatIfCommand() *cobra.Command {
@@ -18,24 +19,33 @@ func newWhatIfCommand() *cobra.Command {
 	}
 	command := newFindingCommand("what-if", "Compare a map with and without some peers; --json lists the disconnected ones", &flags, compute, formatWhatIf)
 	addSelectionFlags(command, &removed, "", "to remove")
-	addAttributesFlag(command, &flags.attributesPath)
-	flags.addSampleFlags(command, analysis.DefaultSourceCount)
+	flags.attributes.addFlags(command)
+	flags.addSampleFlags(command)
 	return command
 }
 
 func formatWhatIf(t *table, result *finding.WhatIf) {
-	before, after := result.Before, result.After
 	formatBasis(t, result.Basis)
 	t.addRow("removed peers", result.RemovedPeerCount)
-	t.addRow("disconnected peers", len(result.DisconnectedPeers))
+	t.addRow("disconnected peers", formatDisconnection(result.Bounds,
+		finding.Disconnection{DisconnectedPeerCount: len(result.DisconnectedPeers), PossiblyDisconnectedPeerCount: len(result.PossiblyDisconnectedPeers)}))
 	t.addRow()
 	t.addRow("AMONG MEASURED PEERS", "BEFORE", "AFTER")
-	t.addRow("components", before.Components.Count, after.Components.Count)
-	t.addRow("largest component", before.Components.LargestSize, after.Components.LargestSize)
-	t.addRow("isolated peers", before.Components.IsolatedPeerCount, after.Components.IsolatedPeerCount)
-	for index, broadcast := range before.Broadcast {
-		t.addRow(fmt.Sprintf("broadcast to %d%% (ms)", broadcast.ReachedPercent), formatBroadcast(broadcast), formatBroadcast(after.Broadcast[index]))
+	listColumn := func(c finding.Connectivity) []metric {
+		return append(listComponentMetrics(c.Components, result.Bounds), listBroadcastMetrics(c.Broadcast, result.Bounds)...)
 	}
+	after := listColumn(result.After)
+	for index, before := range listColumn(result.Before) {
+		t.addRow(before.name, before.text, after[index].text)
+	}
+}
+
+func formatDisconnection(bounds map[string]finding.Bound, d finding.Disconnection) string {
+	text := formatBounded(bounds["disconnection"], d.CountAll())
+	if d.PossiblyDisconnectedPeerCount > 0 {
+		text += fmt.Sprintf(" (undecided pairs may connect %d)", d.PossiblyDisconnectedPeerCount)
+	}
+	return text
 }
 
 func newRankCommand() *cobra.Command {
@@ -45,9 +55,9 @@ func newRankCommand() *cobra.Command {
 		return a.RankValues(ctx, attribute)
 	}
 	command := newFindingCommand("rank", "Rank an attribute's values by the damage of removing their peers", &flags, compute, formatRanking)
-	command.Flags().StringVar(&attribute, "by", analysis.RegionAttribute, "name of the attribute")
-	addAttributesFlag(command, &flags.attributesPath)
-	flags.addSampleFlags(command, analysis.DefaultSeriesSourceCount)
+	command.Flags().StringVar(&attribute, "by", query.RegionAttribute, "name of the attribute")
+	flags.attributes.addFlags(command)
+	flags.addSampleFlags(command)
 	return command
 }
 
@@ -56,8 +66,10 @@ func formatRanking(t *table, ranking *finding.Ranking) {
 	t.addRow("attribute", fmt.Sprintf("%s (%d peers lack it)", ranking.Attribute, ranking.UnlabelledPeerCount))
 	t.addRow()
 	t.addRow("VALUE", "REMOVED", "DISCONNECTED", "LARGEST COMPONENT", headlineColumn)
-	t.addRow("(no removal)", 0, 0, ranking.Before.Components.LargestSize, formatHeadlineBroadcast(ranking.Before.Broadcast))
+	bounds, before := ranking.Bounds, ranking.Before
+	t.addRow("(no removal)", 0, 0, formatBounded(bounds["largest_component_size"], before.Components.LargestSize), formatHeadlineBroadcast(bounds, before.Broadcast))
 	for _, damage := range ranking.Values {
-		t.addRow(damage.Value, damage.RemovedPeerCount, damage.DisconnectedPeerCount, damage.LargestSize, formatHeadlineBroadcast(damage.Broadcast))
+		t.addRow(damage.Value, damage.RemovedPeerCount, formatDisconnection(bounds, damage.Disconnection),
+			formatBounded(bounds["largest_component_size"], damage.LargestSize), formatHeadlineBroadcast(bounds, damage.Broadcast))
 	}
 }

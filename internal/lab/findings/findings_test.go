@@ -37,16 +37,33 @@ mapper: {probers: 8}`
 
 var runDirectory = flag.String("run-directory", "", "output directory of gossiplab run or simulate, for TestFindingsOfRun")
 
+func simulateSweeps(t *testing.T, scenarioText string, options simulator.Options) (snapshots []*snapshot.Snapshot, _ *truth.Truth) {
+	config, err := scenario.Parse([]byte(scenarioText), "")
+	require.NoError(t, err)
+	result, err := simulator.Run(t.Context(), config, options)
+	require.NoError(t, err)
+	for _, sweep := range result.Sweeps {
+		require.NotNil(t, sweep.Snapshot, sweep.Reason)
+		snapshots = append(snapshots, sweep.Snapshot)
+	}
+	return snapshots, result.Truth
+}
+
+func analyzeSnapshot(t *testing.T, source *snapshot.Snapshot) (*analysis.Analyzer, finding.Metrics) {
+	analyzer, err := analysis.NewAnalyzer(query.NewIndex(source), finding.Options{})
+	require.NoError(t, err)
+	report, err := analyzer.ComputeReport(t.Context())
+	require.NoError(t, err)
+	return analyzer, report.Map
+}
+
 func TestFindingsOfSimulatedSweep(t *testing.T) {
 	for _, model := range []string{"random", "power_law", "small_world"} {
 		t.Run(model, func(t *testing.T) {
 			t.Parallel()
-			config, err := scenario.Parse(fmt.Appendf(nil, smallScenario, model), "")
-			require.NoError(t, err)
-			result, err := simulator.Run(t.Context(), config, simulator.Options{})
-			require.NoError(t, err)
-			require.NotNil(t, result.Sweeps[0].Snapshot, result.Sweeps[0].Reason)
-			compareFindings(t, result.Sweeps[0].Snapshot, result.Truth)
+			snapshots, history := simulateSweeps(t, fmt.Sprintf(smallScenario, model), simulator.Options{})
+			compareFindings(t, snapshots[0], history)
+			checkBounds(t, snapshots[0], history)
 		})
 	}
 }
@@ -65,14 +82,8 @@ func TestFindingsOfRun(t *testing.T) {
 }
 
 func compareFindings(t *testing.T, mapped *snapshot.Snapshot, history *truth.Truth) {
-	computeMetrics := func(source *snapshot.Snapshot) finding.Metrics {
-		analyzer, err := analysis.NewAnalyzer(query.NewIndex(source), finding.Options{})
-		require.NoError(t, err)
-		report, err := analyzer.ComputeReport(t.Context())
-		require.NoError(t, err)
-		return report.Map
-	}
-	expected, actual := computeMetrics(buildTrueSnapshot(history, mapped.Window.Instant)), computeMetrics(mapped)
+	_, expected := analyzeSnapshot(t, buildTrueSnapshot(history, mapped.Window.Instant))
+	_, actual := analyzeSnapshot(t, mapped)
 	expectedFindings, actualFindings := listFindings(expected), listFindings(actual)
 	for _, name := range slices.Sorted(maps.Keys(expectedFindings)) {
 		trueValue, mappedValue := expectedFindings[name], actualFindings[name]

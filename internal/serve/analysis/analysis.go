@@ -19,14 +19,11 @@ import (
 	"gossipmap/internal/serve/query"
 )
 
-// Defaults and limits of Options.
+// Defaults and limits of finding.Options. All findings share them, so that a quantity has one value.
 const (
 	DefaultSourceCount = 256
 	DefaultTrialCount  = 20
-	// The next two apply to a ranking and a trend, which evaluate many graphs.
-	DefaultSeriesTrialCount  = 4
-	DefaultSeriesSourceCount = 64
-	maxTrialCount            = 10_000
+	maxTrialCount      = 10_000
 )
 
 // ErrInvalidOptions is wrapped by the error for an option that is out of range.
@@ -62,11 +59,10 @@ func runTasks(ctx context.Context, workerCount, taskCount int, run func(index in
 
 // Analyzer computes the findings of one snapshot. Its methods return ctx's error if ctx ends first.
 type Analyzer struct {
-	index              *query.Index
-	graph              *graph
-	basis              finding.Basis
-	options            finding.Options
-	rankingSourceCount int
+	index   *query.Index
+	graph   *graph
+	basis   finding.Basis
+	options finding.Options
 }
 
 // NewAnalyzer validates options and builds the graph of index.
@@ -75,14 +71,11 @@ func NewAnalyzer(index *query.Index, options finding.Options) (*Analyzer, error)
 	if err != nil {
 		return nil, err
 	}
-	g, err := buildGraph(index.Snapshot)
+	g, err := buildGraph(index.Peers, index.Snapshot)
 	if err != nil {
 		return nil, err
 	}
-	return &Analyzer{
-		index: index, graph: g, basis: newBasis(index, g),
-		options: resolved, rankingSourceCount: cmp.Or(options.SourceCount, DefaultSeriesSourceCount),
-	}, nil
+	return &Analyzer{index: index, graph: g, basis: newBasis(index, g), options: resolved}, nil
 }
 
 // GetBasis describes the snapshot.
@@ -91,21 +84,23 @@ func (a *Analyzer) GetBasis() finding.Basis { return a.basis }
 // ComputeReport returns the metrics of the snapshot and of a random graph with the same degrees.
 func (a *Analyzer) ComputeReport(ctx context.Context) (*finding.Report, error) {
 	report := &finding.Report{FormatVersion: finding.FormatVersion, Basis: a.basis, Options: a.options}
-	sourceCount := countBetweennessSources(len(a.graph.peers), len(a.graph.edges), a.options.SourceCount)
 	random, err := rewireGraph(ctx, a.graph, a.options.Seed)
 	if err != nil {
 		return nil, err
 	}
-	if report.Map, err = computeMetrics(ctx, a.graph, sourceCount, a.options); err != nil {
-		return nil, err
-	}
-	if report.Random, err = computeMetrics(ctx, random, sourceCount, a.options); err != nil {
-		return nil, err
+	for g, metrics := range map[*graph]*finding.Metrics{a.graph: &report.Map, random: &report.Random} {
+		if *metrics, err = computeMetrics(ctx, g, a.options); err != nil {
+			return nil, err
+		}
+		if metrics.Betweenness, err = computeBetweenness(ctx, g, selectBetweennessSources(g, a.options), a.options); err != nil {
+			return nil, err
+		}
 	}
 	return report, nil
 }
 
-func computeMetrics(ctx context.Context, g *graph, betweennessSourceCount int, options finding.Options) (metrics finding.Metrics, err error) {
+// computeMetrics returns all metrics but betweenness.
+func computeMetrics(ctx context.Context, g *graph, options finding.Options) (metrics finding.Metrics, err error) {
 	order := g.shufflePeers(options.Seed, 0)
 	tasks := []func(){
 		func() { metrics.Removal = computeRemoval(ctx, g, order, options) },
@@ -118,9 +113,6 @@ func computeMetrics(ctx context.Context, g *graph, betweennessSourceCount int, o
 	if err = runTasks(ctx, options.WorkerCount, len(tasks), func(index int) { tasks[index]() }); err != nil {
 		return metrics, err
 	}
-	if metrics.Broadcast, err = computeBroadcast(ctx, g, order, options); err != nil {
-		return metrics, err
-	}
-	metrics.Betweenness, err = computeBetweenness(ctx, g, order[:min(betweennessSourceCount, len(order))], options)
+	metrics.Broadcast, err = computeBroadcast(ctx, g, order, options)
 	return metrics, err
 }

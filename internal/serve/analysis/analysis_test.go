@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -40,7 +42,7 @@ func TestUnmeasuredPeersAreNotIsolated(t *testing.T) {
 	assert.Equal(t, finding.Components{Count: 2, LargestSize: 2, IsolatedPeerCount: 1}, report.Map.Components)
 	assert.Equal(t, finding.Basis{
 		Snapshot: 1, Instant: source.Window.Instant, PeerCount: 3, LinkCount: 1, ExcludedPeerCount: 2, AliasCount: 1, PartialPeerCount: 1,
-		UndecidedPairCount: 2, EstimatedHiddenRelays: 2.5, Quality: source.Quality,
+		MappedPeerCount: 4, UndecidedPairCount: 4, Bounds: report.Bounds, EstimatedHiddenRelays: 2.5, Quality: source.Quality,
 	}, report.Basis)
 	for _, removal := range report.Map.Removal.Regions {
 		assert.Zero(t, removal.DisconnectedPeerCount, "a peer that was isolated before is not disconnected")
@@ -100,7 +102,7 @@ func TestSmallGraphs(t *testing.T) {
 		_, err := json.Marshal(report)
 		require.NoError(check, err, "a value is NaN or infinite")
 
-		g, err := buildGraph(source)
+		g, err := buildGraph(source.Peers, source)
 		require.NoError(check, err)
 		for _, link := range g.edges {
 			expected := countComponents(g, func(other edge) bool { return other == link }) > report.Map.Components.Count
@@ -159,4 +161,75 @@ func TestBroadcastIsIndependentOfBucketWidth(t *testing.T) {
 	actual := mustAnalyze(t, source, finding.Options{}).Map.Broadcast
 	source.Links = source.Links[1:]
 	assert.Equal(t, mustAnalyze(t, source, finding.Options{}).Map.Broadcast, actual)
+}
+
+func TestBroadcastBoundsEqualSearchesOnThoseDelays(t *testing.T) {
+	source, random := snapshottest.NewRandom(300, 700, 1), rand.New(rand.NewPCG(1, 0))
+	for index := range source.Links {
+		source.Links[index].Delay.Upper *= 1 + 20*random.Float64()
+	}
+	actual := mustAnalyze(t, source, finding.Options{}).Map.Broadcast
+	for index := range source.Links {
+		source.Links[index].Delay.Estimate = source.Links[index].Delay.Upper
+	}
+	for row, expected := range mustAnalyze(t, source, finding.Options{}).Map.Broadcast {
+		assert.InEpsilon(t, expected.MeanMilliseconds, actual[row].MeanUpperMilliseconds, 1e-12)
+	}
+}
+
+func TestEverySignOfMissingLinksGivesBounds(t *testing.T) {
+	getBound := func(modify func(*snapshot.Snapshot)) finding.Bound {
+		source := snapshottest.NewRandom(5, 5, 1)
+		modify(source)
+		return newTestAnalyzer(t, source, finding.Options{}).GetBasis().Bounds["component_count"]
+	}
+	for name, modify := range map[string]func(*snapshot.Snapshot){
+		"hidden peer":    func(s *snapshot.Snapshot) { s.Coverage.EstimatedHiddenRelays = 0.4 },
+		"skipped entry":  func(s *snapshot.Snapshot) { s.Coverage.SkippedEntryCount = 1 },
+		"opt-out":        func(s *snapshot.Snapshot) { s.Coverage.OptOutCount = 1 },
+		"receipts":       func(s *snapshot.Snapshot) { s.Settings.Receipts = true },
+		"uncertain link": func(s *snapshot.Snapshot) { snapshottest.WithholdLinks(s, 1) },
+		"unknown entry": func(s *snapshot.Snapshot) {
+			s.Peers = append(s.Peers, snapshot.Peer{ID: "x", Status: snapshot.StatusUnknown})
+		},
+	} {
+		assert.Equal(t, finding.BoundAtMost, getBound(modify), name)
+	}
+	assert.Empty(t, getBound(func(*snapshot.Snapshot) {}))
+	assert.Equal(t, finding.BoundMapOnly, getBound(func(s *snapshot.Snapshot) { s.Quality.Weakens = []snapshot.ResultKind{snapshot.ResultLinks} }))
+}
+
+func TestUndecidedPairMayConnectPeer(t *testing.T) {
+	source := snapshottest.New(strings.Split("abcdefh", ""), parsePairs("ab bc ah hd de hf")...)
+	source.UndecidedPairs = parsePairs("ce")
+	removeHub := func() [][]string {
+		result, err := newTestAnalyzer(t, source, finding.Options{}).ComputeWhatIf(t.Context(), finding.Selection{Peers: []string{"h"}})
+		require.NoError(t, err)
+		return [][]string{result.DisconnectedPeers, result.PossiblyDisconnectedPeers}
+	}
+	source.Peers[6].UndecidedByDefault = true
+	assert.Equal(t, [][]string{{"f"}, {"d", "e"}}, removeHub())
+	source.Peers[1].UndecidedByDefault = true
+	assert.Equal(t, [][]string{{}, {"d", "e", "f"}}, removeHub())
+}
+
+func TestQuantityHasOneValueInAllFindings(t *testing.T) {
+	source := snapshottest.NewRandom(2*DefaultSourceCount, 1500, 1)
+	source.Peers[3].Region, source.Peers[6].Region = "Europe", " EUROPE\u00a0"
+	analyzer, report := newTestAnalyzer(t, source, finding.Options{}), mustAnalyze(t, source, finding.Options{})
+	whatIf, err := analyzer.ComputeWhatIf(t.Context(), finding.Selection{Attributes: []string{"Region = Europe"}})
+	require.NoError(t, err)
+	ranking, err := analyzer.RankValues(t.Context(), "REGION")
+	require.NoError(t, err)
+	trend, err := ComputeTrend(t.Context(), []*query.Index{analyzer.index}, loadTestIndex, finding.Options{})
+	require.NoError(t, err)
+
+	for _, actual := range [][]finding.Broadcast{whatIf.Before.Broadcast, ranking.Before.Broadcast, trend.Points[0].Broadcast} {
+		assert.Equal(t, report.Map.Broadcast, actual)
+	}
+	assertApproximatelyEqual(t, report.Map.ListScalars(), trend.Points[0].Metrics)
+	assert.Len(t, report.Map.Removal.Regions, 3)
+	require.Len(t, ranking.Values, 3)
+	europe := ranking.Values[slices.IndexFunc(ranking.Values, func(damage finding.Damage) bool { return damage.Value == "europe" })]
+	assert.Equal(t, whatIf.After.Broadcast, europe.Broadcast)
 }

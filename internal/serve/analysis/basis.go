@@ -1,6 +1,8 @@
 package analysis
 
 import (
+	"slices"
+
 	"gossipmap/internal/serve/finding"
 	"gossipmap/internal/serve/query"
 	"gossipmap/snapshot"
@@ -10,8 +12,10 @@ func newBasis(index *query.Index, g *graph) finding.Basis {
 	source := index.Snapshot
 	basis := finding.Basis{
 		Snapshot: source.Number, Instant: source.Window.Instant, PeerCount: len(g.peers), LinkCount: len(g.edges),
-		UndecidedPairCount: countUndecidedPairs(g, source.UndecidedPairs), EstimatedHiddenRelays: source.Coverage.EstimatedHiddenRelays,
-		Quality: source.Quality, Provenance: source.Provenance, Withdrawal: index.Withdrawal,
+		MappedPeerCount: source.CountMappedPeers(), UndecidedPairCount: index.ListUndecided().PairCount, UncertainLinkCount: len(source.UncertainLinks),
+		SkippedEntryCount: source.Coverage.SkippedEntryCount, OptOutCount: source.Coverage.OptOutCount,
+		EstimatedHiddenRelays: source.Coverage.EstimatedHiddenRelays,
+		Quality:               source.Quality, Provenance: source.Provenance, Withdrawal: index.Withdrawal,
 	}
 	for _, peer := range source.Peers {
 		if peer.AliasOf != "" {
@@ -24,27 +28,37 @@ func newBasis(index *query.Index, g *graph) finding.Basis {
 			basis.PartialPeerCount++
 		}
 	}
+	basis.Bounds = listBounds(&basis, source.Settings)
 	return basis
 }
 
-func countUndecidedPairs(g *graph, listedPairs [][2]string) (count int64) {
-	partnerCount := int64(len(g.peers))
-	for _, peer := range g.peers {
-		if peer.UndecidedByDefault {
-			partnerCount--
-			count += partnerCount
+// incompleteMapBounds holds for a map that is a subgraph of the network. Each quantity refers to the
+// mapped peers and links: further peers and links can only add paths between them.
+var incompleteMapBounds = map[finding.Bound][]string{
+	finding.BoundAtMost: {
+		"component_count", "isolated_peer_count", "bridge_count", "articulation_point_count", "broadcast", "disconnection",
+	},
+	finding.BoundAtLeast: {"mean_degree", "max_degree", "largest_component_size", "max_core_number", "robustness_random", "cut"},
+	// The true degrees give another removal order, and a region's hidden peers are removed with it.
+	finding.BoundMapOnly: {"average_clustering", "transitivity", "assortativity", "mean_betweenness", "robustness_by_degree", "robustness_by_region"},
+}
+
+func listBounds(basis *finding.Basis, settings snapshot.Settings) map[string]finding.Bound {
+	// A sweep that relies on receipts cannot count hidden peers.
+	isComplete := basis.EstimatedHiddenRelays == 0 && !settings.Receipts && basis.UndecidedPairCount == 0 &&
+		basis.ExcludedPeerCount+basis.SkippedEntryCount+basis.OptOutCount == 0
+	mayHaveFalseLinks := slices.Contains(basis.Quality.Weakens, snapshot.ResultLinks)
+	if isComplete && !mayHaveFalseLinks {
+		return nil
+	}
+	bounds := map[string]finding.Bound{}
+	for bound, quantities := range incompleteMapBounds {
+		if mayHaveFalseLinks {
+			bound = finding.BoundMapOnly
+		}
+		for _, quantity := range quantities {
+			bounds[quantity] = bound
 		}
 	}
-	for _, link := range g.edges {
-		if g.peers[link.a].UndecidedByDefault || g.peers[link.b].UndecidedByDefault {
-			count--
-		}
-	}
-	for _, pair := range listedPairs {
-		_, hasA := g.findPeer(pair[0])
-		if _, hasB := g.findPeer(pair[1]); hasA && hasB {
-			count++
-		}
-	}
-	return count
+	return bounds
 }

@@ -23,6 +23,10 @@ func countBetweennessSources(peerCount, linkCount, minSourceCount int) int {
 	return min(peerCount, max(minSourceCount, betweennessWorkLimit/max(1, linkCount)))
 }
 
+func selectBetweennessSources(g *graph, options finding.Options) []int32 {
+	return g.shufflePeers(options.Seed, 0)[:countBetweennessSources(len(g.peers), len(g.edges), options.SourceCount)]
+}
+
 // computeBetweenness runs Brandes' algorithm from sources.
 func computeBetweenness(ctx context.Context, g *graph, sources []int32, options finding.Options) (finding.Betweenness, error) {
 	shardSums := make([][]float64, shardCount)
@@ -56,7 +60,7 @@ func summarizeBetweenness(g *graph, sources []int32, shardSums [][]float64) find
 			total += sums[index]
 		}
 		value := computeRatio(total, float64(sampleSizes[index]*(peerCount-2)))
-		ranking[index] = finding.CentralPeer{peer.ID, peer.Region, g.getDegree(int32(index)), value}
+		ranking[index] = finding.CentralPeer{ID: peer.ID, Region: peer.Region, Degree: g.getDegree(int32(index)), Betweenness: value}
 		summary.Mean += value / float64(peerCount)
 		summary.Max = max(summary.Max, value)
 	}

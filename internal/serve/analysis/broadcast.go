@@ -10,7 +10,7 @@ import (
 
 // ComputeBroadcastTimes returns Metrics.Broadcast alone, from sourceCount peers.
 func ComputeBroadcastTimes(source *snapshot.Snapshot, sourceCount int) ([]finding.Broadcast, error) {
-	g, err := buildGraph(source)
+	g, err := buildGraph(source.Peers, source)
 	if err != nil {
 		return nil, err
 	}
@@ -27,12 +27,17 @@ func computeBroadcast(ctx context.Context, g *graph, order []int32, options find
 	times := make([][len(summary)][delayKindCount]float64, len(sources))
 	taskCount := min(len(sources), shardCount, 4*options.WorkerCount) // each task allocates the buffers once
 	err := runTasks(ctx, options.WorkerCount, taskCount, func(task int) {
-		search := newFloodSearch(g)
-		for kind := range delayKindCount {
-			for index := task; index < len(sources) && ctx.Err() == nil; index += taskCount {
-				search.computeArrivals(sources[index], kind)
+		search, ranks := newFloodSearch(g), &percentileSelector{}
+		for index := task; index < len(sources) && ctx.Err() == nil; index += taskCount {
+			for kind := range delayKindCount {
+				if kind == delayEstimate {
+					search.computeArrivals(sources[index])
+				} else {
+					search.adjustArrivals(kind)
+				}
+				ranks.setValues(search.times)
 				for row, entry := range summary {
-					times[index][row][kind] = search.selectTime(entry.ReachedPercent)
+					times[index][row][kind] = ranks.selectPercentile(entry.ReachedPercent)
 				}
 			}
 		}

@@ -3,74 +3,106 @@ package analysis
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"gossipmap/internal/serve/finding"
 	"gossipmap/internal/serve/query"
 	"gossipmap/snapshot"
 )
 
-// countState increments linkedCount or a field of l.
-func countState(l *finding.LinkLosses, state query.State, linkedCount *int) {
-	switch state {
-	case query.StateLinked:
-		*linkedCount++
-	case query.StateAbsent:
-		l.Gone++
-	case query.StateUndecided:
-		l.NotMeasured++
-	case query.StateUnlisted:
-		l.PeerLeft++
-	}
-}
-
 // churnTracker follows links through consecutive snapshots.
 type churnTracker struct {
 	latest *query.Index
-	// ages holds, for each link of latest, the number of snapshots that have had it since it was new, or 0 if its start was not observed.
+	// ages holds, for each link of latest, the number of snapshots that have had it since it started, or 0 if its start was not observed.
 	ages  []int
 	steps []finding.TrendStep
 	// lifetimes holds the sum of its links' step durations in AgeHours until fillTrend.
 	lifetimes []finding.LifetimeRow
 }
 
-func checkSuccession(previous, next *snapshot.Snapshot) error {
-	if next.Window.Instant <= previous.Window.Instant {
-		return fmt.Errorf("%w: snapshot %d at %s is not later than snapshot %d at %s",
-			ErrInvalidOptions, next.Number, next.Window.Instant, previous.Number, previous.Window.Instant)
+// countMatch increments linkedCount or fields of losses.
+func countMatch(match query.Match, linkedCount *int, losses *finding.LinkLosses) {
+	switch match.State {
+	case query.StateLinked:
+		*linkedCount++
+	case query.StateAbsent:
+		losses.Gone++
+	case query.StateUndecided:
+		losses.NotMeasured++
+	case query.StateUnlisted:
+		losses.PeerLeft++
 	}
-	if a, b := previous.Provenance.Network, next.Provenance.Network; a != b && a != "" && b != "" {
-		return fmt.Errorf("%w: snapshot %d is of the network %q, but snapshot %d is of %q", ErrInvalidOptions, previous.Number, a, next.Number, b)
+	if match.HasUnreachableEnd {
+		losses.PeerUnreachable++
 	}
-	return nil
+}
+
+func countLinks(linkedCount int, losses finding.LinkLosses) int {
+	return linkedCount + losses.Gone + losses.NotMeasured + losses.PeerLeft
+}
+
+// estimateSurvival returns the share of links that kept both peers, times the share of their decided
+// pairs that are linked. A departure is seen even if the pair is undecided, so one ratio would be biased.
+func estimateSurvival(linkedCount int, losses finding.LinkLosses) (share float64, isDefined bool) {
+	totalCount, decidedCount := countLinks(linkedCount, losses), linkedCount+losses.Gone
+	remainingCount := totalCount - losses.PeerLeft - losses.PeerUnreachable
+	return computeRatio(remainingCount, totalCount) * computeRatio(linkedCount, decidedCount), decidedCount > 0 || remainingCount == 0
+}
+
+func computeRate(survival, hours float64) *float64 {
+	if survival == 0 {
+		return nil
+	}
+	return new(math.Log(1/survival) / hours)
+}
+
+// lacksPeers reports whether the absence of a peer from a map is no sign of its departure.
+func lacksPeers(index *query.Index) bool {
+	return slices.Contains(index.Snapshot.Quality.Weakens, snapshot.ResultChurn)
 }
 
 func (c *churnTracker) addSnapshot(next *query.Index) error {
 	ages := make([]int, len(next.Snapshot.Links))
 	if c.latest != nil {
-		if err := checkSuccession(c.latest.Snapshot, next.Snapshot); err != nil {
+		if err := query.CheckSameNetwork(c.latest, next); err != nil {
 			return err
 		}
-		c.addStep(next, ages)
+		if a, b := c.latest.Snapshot, next.Snapshot; b.Window.Instant <= a.Window.Instant {
+			return fmt.Errorf("%w: snapshot %d at %s is not later than snapshot %d at %s", ErrInvalidOptions, b.Number, b.Window.Instant, a.Number, a.Window.Instant)
+		}
+		next = next.WithAliasesOf(c.latest)
+		duration := next.Snapshot.Window.Instant.Time().Sub(c.latest.Snapshot.Window.Instant.Time())
+		step := finding.TrendStep{From: c.latest.Snapshot.Number, To: next.Snapshot.Number, Hours: duration.Hours()}
+		c.countEnds(next, &step)
+		c.countStarts(next, &step, ages)
+		c.steps = append(c.steps, step)
 	}
 	c.latest, c.ages = next, ages
 	return nil
 }
 
-// addStep compares c.latest with next, and fills the ages of next.
-func (c *churnTracker) addStep(next *query.Index, ages []int) {
-	duration := next.Snapshot.Window.Instant.Time().Sub(c.latest.Snapshot.Window.Instant.Time())
-	step := finding.TrendStep{From: c.latest.Snapshot.Number, To: next.Snapshot.Number, Hours: duration.Hours()}
+// countEnds counts the links of c.latest by their state in next.
+func (c *churnTracker) countEnds(next *query.Index, step *finding.TrendStep) {
+	showsDepartures := !lacksPeers(next)
 	for index, match := range query.MatchLinks(c.latest, next) {
-		countState(&step.LinkLosses, match.State, &step.Common)
-		if age := c.ages[index]; age > 0 {
-			for len(c.lifetimes) < age {
-				c.lifetimes = append(c.lifetimes, finding.LifetimeRow{AgeSnapshots: len(c.lifetimes) + 1})
+		countMatch(match, &step.Common, &step.LinkLosses)
+		if age := c.ages[index]; age > 0 && showsDepartures {
+			if len(c.lifetimes) < age {
+				c.lifetimes = append(c.lifetimes, finding.LifetimeRow{AgeSnapshots: age})
 			}
 			row := &c.lifetimes[age-1]
 			row.AgeHours += step.Hours
-			countState(&row.LinkLosses, match.State, &row.Linked)
+			countMatch(match, &row.Linked, &row.LinkLosses)
 		}
 	}
+	step.ClosurePerHour = computeRate(computeRatio(step.Common, step.Common+step.Gone), step.Hours)
+	if survival, _ := estimateSurvival(step.Common, step.LinkLosses); showsDepartures {
+		step.ChurnPerHour = computeRate(survival, step.Hours)
+	}
+}
+
+// countStarts counts the links that only next has, and fills the ages of all its links.
+func (c *churnTracker) countStarts(next *query.Index, step *finding.TrendStep, ages []int) {
 	for index, match := range query.MatchLinks(next, c.latest) {
 		switch match.State {
 		case query.StateLinked:
@@ -83,37 +115,44 @@ func (c *churnTracker) addStep(next *query.Index, ages []int) {
 		case query.StateUndecided:
 			step.NewlyMeasured++
 		case query.StateUnlisted:
-			step.PeerJoined++
+			if step.PeerJoined++; !lacksPeers(c.latest) {
+				ages[index] = 1
+			}
 		}
 	}
-	if step.Common > 0 {
-		step.ChurnPerHour = new(math.Log1p(computeRatio(step.Gone, step.Common)) / step.Hours)
+	if lacksPeers(next) {
+		clear(ages)
 	}
-	c.steps = append(c.steps, step)
+}
+
+// averageRates returns the mean of the rates that getRate selects, weighted by duration, and its inverse.
+func averageRates(steps []finding.TrendStep, getRate func(finding.TrendStep) *float64) (mean, inverse *float64) {
+	var cumulativeHazard, hours float64
+	for _, step := range steps {
+		if rate := getRate(step); rate != nil {
+			cumulativeHazard, hours = cumulativeHazard+*rate*step.Hours, hours+step.Hours
+		}
+	}
+	if hours > 0 {
+		mean = new(cumulativeHazard / hours)
+	}
+	if cumulativeHazard > 0 {
+		inverse = new(hours / cumulativeHazard)
+	}
+	return mean, inverse
 }
 
 func (c *churnTracker) fillTrend(trend *finding.Trend) {
 	trend.Steps, trend.Lifetimes = c.steps, c.lifetimes
-	var cumulativeHazard, hours float64
-	for _, step := range c.steps {
-		if step.ChurnPerHour != nil {
-			cumulativeHazard += *step.ChurnPerHour * step.Hours
-			hours += step.Hours
-		}
-	}
-	if hours > 0 {
-		trend.ChurnPerHour = new(cumulativeHazard / hours)
-	}
-	if cumulativeHazard > 0 {
-		trend.MeanLifetimeHours = new(hours / cumulativeHazard)
-	}
+	trend.ChurnPerHour, trend.MeanLifetimeHours = averageRates(c.steps, func(step finding.TrendStep) *float64 { return step.ChurnPerHour })
+	trend.ClosurePerHour, trend.MaxMeanLifetimeHours = averageRates(c.steps, func(step finding.TrendStep) *float64 { return step.ClosurePerHour })
 	survival, ageHours := 1.0, 0.0
 	for index := range c.lifetimes {
 		row := &c.lifetimes[index]
-		ageHours += row.AgeHours / float64(row.Linked+row.Gone+row.NotMeasured+row.PeerLeft)
+		ageHours += row.AgeHours / float64(countLinks(row.Linked, row.LinkLosses))
 		row.AgeHours = ageHours
-		if row.Linked+row.Gone > 0 {
-			survival *= computeRatio(row.Linked, row.Linked+row.Gone)
+		if share, isDefined := estimateSurvival(row.Linked, row.LinkLosses); isDefined {
+			survival *= share
 			row.Survival = new(survival)
 		}
 	}

@@ -1,6 +1,10 @@
 package analysis
 
-import "gossipmap/internal/serve/finding"
+import (
+	"slices"
+
+	"gossipmap/internal/serve/finding"
+)
 
 // subgraph tracks the components of a growing induced subgraph, by union-find.
 type subgraph struct {
@@ -28,18 +32,42 @@ func (s *subgraph) addPeer(peer int32) {
 	root := peer
 	s.parents[peer], s.sizes[peer] = peer, 1
 	for _, neighbor := range s.graph.getNeighbors(peer) {
-		if s.sizes[neighbor] == 0 {
-			continue
-		}
-		if other := s.findRoot(neighbor); other != root {
-			if s.sizes[other] > s.sizes[root] {
-				root, other = other, root
-			}
-			s.parents[other] = root
-			s.sizes[root] += s.sizes[other]
+		if s.sizes[neighbor] > 0 && s.parents[neighbor] != root {
+			root = s.joinRoots(root, s.findRoot(neighbor))
 		}
 	}
 	s.largestSize = max(s.largestSize, s.sizes[root])
+}
+
+// joinRoots returns the root of the union of two components, which may be the same.
+func (s *subgraph) joinRoots(root, other int32) int32 {
+	if s.sizes[other] > s.sizes[root] {
+		root, other = other, root
+	}
+	if other != root {
+		s.parents[other] = root
+		s.sizes[root] += s.sizes[other]
+	}
+	return root
+}
+
+// joinUndecidedPairs returns a copy of s in which every undecided pair of its peers is a link.
+func (s *subgraph) joinUndecidedPairs() *subgraph {
+	joined := &subgraph{graph: s.graph, parents: slices.Clone(s.parents), sizes: slices.Clone(s.sizes)}
+	joinPair := func(a, b int32) {
+		if s.sizes[a] > 0 && s.sizes[b] > 0 {
+			joined.joinRoots(joined.findRoot(a), joined.findRoot(b))
+		}
+	}
+	for _, pair := range s.graph.undecidedPairs {
+		joinPair(pair[0], pair[1])
+	}
+	if index := slices.IndexFunc(s.graph.defaultPeers, func(peer int32) bool { return s.sizes[peer] > 0 }); index >= 0 {
+		for peer := range s.graph.getPeerCount() {
+			joinPair(s.graph.defaultPeers[index], peer)
+		}
+	}
+	return joined
 }
 
 // buildSubgraph adds all peers that are not removed. In the result, every parent is a root.
@@ -59,8 +87,9 @@ func buildSubgraph(g *graph, isRemoved []bool) *subgraph {
 }
 
 // listDisconnectedPeers returns the IDs of the peers of s outside the largest remaining part
-// of their component in whole. Both must be results of buildSubgraph.
-func (s *subgraph) listDisconnectedPeers(whole *subgraph) []string {
+// of their component in whole. Those that undecided pairs may connect to that part are in
+// possible, and the others in disconnected. s and whole must be results of buildSubgraph.
+func (s *subgraph) listDisconnectedPeers(whole *subgraph) (disconnected, possible []string) {
 	// Both are indexed by the roots of whole.
 	largestRoots, largestSizes := make([]int32, len(s.parents)), make([]int, len(s.parents))
 	for peer, root := range s.parents {
@@ -68,13 +97,23 @@ func (s *subgraph) listDisconnectedPeers(whole *subgraph) []string {
 			largestRoots[component], largestSizes[component] = root, s.sizes[root]
 		}
 	}
-	ids := []string{}
+	joined := s.joinUndecidedPairs()
+	disconnected, possible = []string{}, []string{}
 	for peer, root := range s.parents {
-		if s.sizes[peer] > 0 && root != largestRoots[whole.parents[peer]] {
-			ids = append(ids, s.graph.peers[peer].ID)
+		switch largestRoot := largestRoots[whole.parents[peer]]; {
+		case s.sizes[peer] == 0 || root == largestRoot:
+		case joined.findRoot(root) == joined.findRoot(largestRoot):
+			possible = append(possible, s.graph.peers[peer].ID)
+		default:
+			disconnected = append(disconnected, s.graph.peers[peer].ID)
 		}
 	}
-	return ids
+	return disconnected, possible
+}
+
+func (s *subgraph) countDisconnectedPeers(whole *subgraph) finding.Disconnection {
+	disconnected, possible := s.listDisconnectedPeers(whole)
+	return finding.Disconnection{DisconnectedPeerCount: len(disconnected), PossiblyDisconnectedPeerCount: len(possible)}
 }
 
 // findComponents also reports which peers are in the largest component. Among

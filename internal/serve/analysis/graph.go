@@ -32,25 +32,21 @@ type graph struct {
 	peers []snapshot.Peer
 	edges []edge
 	// The neighbors of peer p, and the delays to them, are at offsets[p]:offsets[p+1].
-	offsets   []int32
-	neighbors []int32
-	delays    [delayKindCount][]float64
-	maxDelays [delayKindCount]float64
+	offsets           []int32
+	neighbors         []int32
+	delays            [delayKindCount][]float64
+	maxEstimatedDelay float64
+	// defaultPeers are undecided by default, and undecidedPairs are the other undecided pairs. Only buildGraph sets them.
+	defaultPeers   []int32
+	undecidedPairs [][2]int32
 }
 
-// buildGraph returns the graph of the peers that are measured or have a link.
-func buildGraph(source *snapshot.Snapshot) (*graph, error) {
-	isLinked := make(map[string]bool, len(source.Peers))
-	for _, link := range source.Links {
-		isLinked[link.A], isLinked[link.B] = true, true
-	}
-	peers := slices.DeleteFunc(slices.Clone(source.Peers), func(peer snapshot.Peer) bool {
-		return peer.Status != snapshot.StatusMeasured && !isLinked[peer.ID]
-	})
-	slices.SortFunc(peers, func(a, b snapshot.Peer) int { return cmp.Compare(a.ID, b.ID) })
-	indexes := make(map[string]int32, len(peers))
-	for index, peer := range peers {
-		indexes[peer.ID] = int32(index)
+// buildGraph returns the graph of source over those of listedPeers that are measured or have a link.
+func buildGraph(listedPeers []snapshot.Peer, source *snapshot.Snapshot) (*graph, error) {
+	sorted := slices.SortedFunc(slices.Values(listedPeers), func(a, b snapshot.Peer) int { return cmp.Compare(a.ID, b.ID) })
+	indexes, isExcluded := make(map[string]int32, len(sorted)), make([]bool, len(sorted))
+	for index := range sorted {
+		indexes[sorted[index].ID], isExcluded[index] = int32(index), sorted[index].Status != snapshot.StatusMeasured
 	}
 	edges := make([]edge, len(source.Links))
 	for index, link := range source.Links {
@@ -59,10 +55,22 @@ func buildGraph(source *snapshot.Snapshot) (*graph, error) {
 		if !hasA || !hasB || a == b {
 			return nil, fmt.Errorf("links[%d] joins %q and %q: expected two different peers of the snapshot", index, link.A, link.B)
 		}
-		edges[index] = edge{min(a, b), max(a, b), link.Delay}
+		edges[index], isExcluded[a], isExcluded[b] = edge{min(a, b), max(a, b), link.Delay}, false, false
 	}
 	slices.SortFunc(edges, func(x, y edge) int { return cmp.Compare(packPair(x.a, x.b), packPair(y.a, y.b)) })
-	return newGraph(peers, edges), nil
+	g := (&graph{peers: sorted, edges: edges}).removePeers(isExcluded)
+	for peer := range g.getPeerCount() {
+		if g.peers[peer].UndecidedByDefault {
+			g.defaultPeers = append(g.defaultPeers, peer)
+		}
+	}
+	for _, pair := range source.UndecidedPairs {
+		a, hasA := g.findPeer(pair[0])
+		if b, hasB := g.findPeer(pair[1]); hasA && hasB {
+			g.undecidedPairs = append(g.undecidedPairs, [2]int32{int32(a), int32(b)})
+		}
+	}
+	return g, nil
 }
 
 // packPair returns a key that is the same for both orders of a and b.
@@ -79,6 +87,7 @@ func newGraph(peers []snapshot.Peer, edges []edge) *graph {
 	for _, link := range edges {
 		g.offsets[link.a+1]++
 		g.offsets[link.b+1]++
+		g.maxEstimatedDelay = max(g.maxEstimatedDelay, link.delay.Estimate)
 	}
 	for peer := range peers {
 		g.offsets[peer+1] += g.offsets[peer]
@@ -88,7 +97,7 @@ func newGraph(peers []snapshot.Peer, edges []edge) *graph {
 		arc := next[from]
 		g.neighbors[arc] = to
 		for kind, value := range [...]float64{delayEstimate: delay.Estimate, delayLower: delay.Lower, delayUpper: delay.Upper} {
-			g.delays[kind][arc], g.maxDelays[kind] = value, max(g.maxDelays[kind], value)
+			g.delays[kind][arc] = value
 		}
 		next[from]++
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/serve/finding"
+	"gossipmap/internal/serve/query"
 	"gossipmap/snapshot"
 )
 
@@ -56,7 +57,7 @@ func TestMetricsEqualNetworkX(t *testing.T) {
 
 func TestWhatIfAndRankingEqualNetworkX(t *testing.T) {
 	analyzer, expected := loadReference(t)
-	ranking, err := analyzer.RankValues(t.Context(), RegionAttribute)
+	ranking, err := analyzer.RankValues(t.Context(), query.RegionAttribute)
 	require.NoError(t, err)
 	require.Len(t, ranking.Values, len(expected.WhatIf))
 	var lossCounts []int
@@ -64,9 +65,13 @@ func TestWhatIfAndRankingEqualNetworkX(t *testing.T) {
 		actual, err := analyzer.ComputeWhatIf(t.Context(), finding.Selection{Attributes: []string{"region=" + damage.Value}})
 		require.NoError(t, err)
 		e := expected.WhatIf[damage.Value]
-		e.Basis, e.SourceCount, e.Before = analyzer.GetBasis(), 50, finding.Connectivity{expected.Map.Components, expected.Map.Broadcast}
+		e.Basis, e.SourceCount, e.PossiblyDisconnectedPeers = analyzer.GetBasis(), 50, []string{}
+		e.Before = finding.Connectivity{Components: expected.Map.Components, Broadcast: expected.Map.Broadcast}
 		assertApproximatelyEqual(t, e, *actual)
-		assertApproximatelyEqual(t, finding.Damage{damage.Value, e.RemovedPeerCount, len(e.DisconnectedPeers), e.After.Components.LargestSize, e.After.Broadcast}, damage)
+		assertApproximatelyEqual(t, finding.Damage{
+			Value: damage.Value, RemovedPeerCount: e.RemovedPeerCount, LargestSize: e.After.Components.LargestSize, Broadcast: e.After.Broadcast,
+			Disconnection: finding.Disconnection{DisconnectedPeerCount: len(e.DisconnectedPeers)},
+		}, damage)
 		lossCounts = append(lossCounts, e.RemovedPeerCount+len(e.DisconnectedPeers))
 	}
 	assert.IsNonIncreasing(t, lossCounts)

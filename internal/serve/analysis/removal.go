@@ -42,8 +42,9 @@ func computeRemoval(ctx context.Context, g *graph, tieOrder []int32, options fin
 	for _, region := range slices.SortedFunc(maps.Keys(regions), compareRegions) {
 		if ctx.Err() == nil {
 			remaining := buildSubgraph(g, g.markPeers(regions[region]))
-			removal.Regions = append(removal.Regions,
-				finding.RegionRemoval{region, len(regions[region]), remaining.largestSize, len(remaining.listDisconnectedPeers(whole))})
+			removal.Regions = append(removal.Regions, finding.RegionRemoval{
+				Region: region, PeerCount: len(regions[region]), LargestSize: remaining.largestSize, Disconnection: remaining.countDisconnectedPeers(whole),
+			})
 		}
 	}
 	return removal

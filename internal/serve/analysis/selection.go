@@ -7,15 +7,14 @@ import (
 	"slices"
 	"strings"
 
+	"gossipmap/internal/directory/attribute"
 	"gossipmap/internal/serve/finding"
+	"gossipmap/internal/serve/query"
 	"gossipmap/snapshot"
 )
 
-// RegionAttribute names Peer.Region for a peer that has no attribute of this name.
-const RegionAttribute = "region"
-
 func getAttribute(peer *snapshot.Peer, name string) string {
-	if name == RegionAttribute {
+	if name == query.RegionAttribute {
 		return cmp.Or(peer.Attributes[name], peer.Region)
 	}
 	return peer.Attributes[name]
@@ -33,11 +32,12 @@ func (g *graph) markPeers(peers []int) []bool {
 	return isMarked
 }
 
-// groupPeers returns the peers with each lower-case value of an attribute. Those without it have the value "".
+// groupPeers returns the peers with each value of an attribute. Those without it have the value "".
 func (g *graph) groupPeers(name string) (map[string][]int, error) {
-	groups, names := map[string][]int{}, map[string]bool{RegionAttribute: true}
+	name = attribute.Fold(name)
+	groups, names := map[string][]int{}, map[string]bool{query.RegionAttribute: true}
 	for peer := range g.peers {
-		value := strings.ToLower(getAttribute(&g.peers[peer], name))
+		value := getAttribute(&g.peers[peer], name)
 		groups[value] = append(groups[value], peer)
 		for other := range g.peers[peer].Attributes {
 			names[other] = true
@@ -81,7 +81,11 @@ func (a *Analyzer) selectPeers(selection finding.Selection) (isSelected []bool, 
 		if err != nil {
 			return nil, 0, err
 		}
-		group := groups[strings.ToLower(value)]
+		var spellings attribute.Spellings
+		for known := range groups {
+			spellings.Unify(known)
+		}
+		group := groups[spellings.Unify(value)]
 		if group == nil {
 			return nil, 0, fmt.Errorf("%w: no measured peer has the %s %q; the values are %s", ErrInvalidOptions, name, value, formatKeys(groups))
 		}

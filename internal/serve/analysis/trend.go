@@ -1,7 +1,6 @@
 package analysis
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -18,8 +17,6 @@ const maxConcurrentSnapshots = 8
 func ComputeTrend[Reference any](
 	ctx context.Context, references []Reference, load func(context.Context, Reference) (*query.Index, error), options finding.Options,
 ) (*finding.Trend, error) {
-	options.SourceCount = cmp.Or(options.SourceCount, DefaultSeriesSourceCount)
-	options.TrialCount = cmp.Or(options.TrialCount, DefaultSeriesTrialCount)
 	options, err := applyDefaults(options)
 	if err != nil {
 		return nil, err
@@ -43,7 +40,7 @@ func ComputeTrend[Reference any](
 			return nil, err
 		}
 		if point := analyzed.point; point.Withdrawal.Reason != "" {
-			trend.Withdrawn = append(trend.Withdrawn, finding.WithdrawnSnapshot{point.Snapshot, point.Withdrawal})
+			trend.Withdrawn = append(trend.Withdrawn, finding.WithdrawnSnapshot{Snapshot: point.Snapshot, Withdrawal: point.Withdrawal})
 			continue
 		}
 		trend.Points = append(trend.Points, analyzed.point)
@@ -61,10 +58,11 @@ type analyzedSnapshot struct {
 }
 
 func computeTrendPoint(ctx context.Context, index *query.Index, options finding.Options) (finding.TrendPoint, error) {
-	g, err := buildGraph(index.Snapshot)
+	g, err := buildGraph(index.Peers, index.Snapshot)
 	if err != nil {
 		return finding.TrendPoint{}, err
 	}
-	metrics, err := computeMetrics(ctx, g, options.SourceCount, options)
-	return finding.TrendPoint{newBasis(index, g), metrics.ListScalars(), metrics.Broadcast}, err
+	metrics, err := computeMetrics(ctx, g, options)
+	metrics.Betweenness.Mean = computeMeanBetweenness(g, selectBetweennessSources(g, options))
+	return finding.TrendPoint{Basis: newBasis(index, g), Metrics: metrics.ListScalars(), Broadcast: metrics.Broadcast}, err
 }

@@ -5,9 +5,12 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -24,23 +27,26 @@ func newTimedIndex(source *snapshot.Snapshot, hour int) *query.Index {
 	return query.NewIndex(source)
 }
 
+func loadTestIndex(_ context.Context, index *query.Index) (*query.Index, error) {
+	if index == nil {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return index, nil
+}
+
 func computeTestTrend(t *testing.T, indexes ...*query.Index) (*finding.Trend, error) {
-	return ComputeTrend(t.Context(), indexes, func(_ context.Context, index *query.Index) (*query.Index, error) {
-		if index == nil {
-			return nil, io.ErrUnexpectedEOF
-		}
-		return index, nil
-	}, finding.Options{SourceCount: 2, TrialCount: 1})
+	return ComputeTrend(t.Context(), indexes, loadTestIndex, finding.Options{SourceCount: 2, TrialCount: 1})
+}
+
+// parsePairs takes words of two letters, each of which is a peer ID.
+func parsePairs(text string) (pairs [][2]string) {
+	for word := range strings.FieldsSeq(text) {
+		pairs = append(pairs, [2]string{word[:1], word[1:]})
+	}
+	return pairs
 }
 
 func TestTrendKeepsNotMeasuredApartFromGone(t *testing.T) {
-	// Peers are letters, and pairs are words.
-	parsePairs := func(text string) (pairs [][2]string) {
-		for word := range strings.FieldsSeq(text) {
-			pairs = append(pairs, [2]string{word[:1], word[1:]})
-		}
-		return pairs
-	}
 	newIndex := func(hour int, peers, links, undecided string) *query.Index {
 		source := snapshottest.New(strings.Split(peers, ""), parsePairs(links)...)
 		source.UndecidedPairs = parsePairs(undecided)
@@ -55,16 +61,18 @@ func TestTrendKeepsNotMeasuredApartFromGone(t *testing.T) {
 		newIndex(8, "abcdf", "ab cd af bc", "ac"),
 	)
 	require.NoError(t, err)
+	noChurn, oneOfEach := finding.ChurnRates{ChurnPerHour: new(0.0), ClosurePerHour: new(0.0)}, finding.LinkLosses{Gone: 1, NotMeasured: 1, PeerLeft: 1}
+	churn := finding.ChurnRates{ChurnPerHour: new(-math.Log(0.75*5/6) / 4), ClosurePerHour: new(-math.Log(0.75) / 4)}
 	assertApproximatelyEqual(t, []finding.TrendStep{
-		{From: 1, To: 3, Hours: 2, Common: 1, New: 4, NewlyMeasured: 1, ChurnPerHour: new(0.0)},
-		{From: 3, To: 7, Hours: 4, Common: 3, LinkLosses: finding.LinkLosses{1, 1, 1}, PeerJoined: 1, ChurnPerHour: new(-math.Log(0.75) / 4)},
-		{From: 7, To: 8, Hours: 1, Common: 3, LinkLosses: finding.LinkLosses{NotMeasured: 1}, NewlyMeasured: 1, ChurnPerHour: new(0.0)},
+		{From: 1, To: 3, Hours: 2, Common: 1, New: 4, NewlyMeasured: 1, ChurnRates: noChurn},
+		{From: 3, To: 7, Hours: 4, Common: 3, LinkLosses: oneOfEach, PeerJoined: 1, ChurnRates: churn},
+		{From: 7, To: 8, Hours: 1, Common: 3, LinkLosses: finding.LinkLosses{NotMeasured: 1}, NewlyMeasured: 1, ChurnRates: noChurn},
 	}, trend.Steps)
-	assert.Equal(t, []finding.LifetimeRow{
-		{AgeSnapshots: 1, AgeHours: 4, Linked: 1, LinkLosses: finding.LinkLosses{1, 1, 1}, Survival: new(0.5)},
-		{AgeSnapshots: 2, AgeHours: 5, LinkLosses: finding.LinkLosses{NotMeasured: 1}},
+	assertApproximatelyEqual(t, []finding.LifetimeRow{
+		{AgeSnapshots: 1, AgeHours: 3.4, Linked: 2, LinkLosses: oneOfEach, Survival: new(0.8 * 2 / 3)},
+		{AgeSnapshots: 2, AgeHours: 4.4, LinkLosses: finding.LinkLosses{NotMeasured: 1}},
 	}, trend.Lifetimes)
-	assert.Equal(t, []finding.WithdrawnSnapshot{{4, withdrawal}}, trend.Withdrawn)
+	assert.Equal(t, []finding.WithdrawnSnapshot{{Snapshot: 4, Withdrawal: withdrawal}}, trend.Withdrawn)
 	var bridgeCounts []float64
 	for _, point := range trend.Points {
 		bridgeCounts = append(bridgeCounts, point.Metrics["bridge_count"])
@@ -111,4 +119,74 @@ func TestTrendRejectsInvalidSequence(t *testing.T) {
 	first.Snapshot.Provenance.Network, second.Snapshot.Provenance.Network = "main", "test"
 	_, err = computeTestTrend(t, first, second)
 	require.ErrorContains(t, err, `is of the network "main"`)
+}
+
+func TestOnlyDeparturesEndLinksOfMissingPeer(t *testing.T) {
+	getChurn := func(modify func(*snapshot.Snapshot)) *float64 {
+		second := snapshottest.New([]string{"a", "b", "c"}, parsePairs("ab")...)
+		second.Settings.Calibrated, second.Peers[2].Status = true, snapshot.StatusUnknown
+		modify(second)
+		trend, err := computeTestTrend(t, newTimedIndex(snapshottest.New([]string{"a", "b", "c"}, parsePairs("ab bc")...), 1), newTimedIndex(second, 2))
+		require.NoError(t, err)
+		return trend.ChurnPerHour
+	}
+	assert.Equal(t, new(math.Ln2), getChurn(func(s *snapshot.Snapshot) { s.Peers = s.Peers[:2] }), "unlisted")
+	assert.Equal(t, new(math.Ln2), getChurn(func(*snapshot.Snapshot) {}), "listed, but did not answer")
+	assert.Equal(t, new(0.0), getChurn(func(s *snapshot.Snapshot) { s.Peers[2].Rules.FloodLimit = 10 }), "answered, but was not measured")
+	assert.Nil(t, getChurn(func(s *snapshot.Snapshot) {
+		s.Peers, s.Quality.Weakens = s.Peers[:2], []snapshot.ResultKind{snapshot.ResultChurn}
+	}), "unlisted by a broken directory")
+}
+
+func TestTrendMatchesPeersByAliasesOfEarlierMaps(t *testing.T) {
+	both := snapshottest.New(strings.Split("abcA", ""), parsePairs("ab ac")...)
+	both.Peers[0].Aliases, both.Peers[3] = []string{"A"}, snapshot.Peer{ID: "A", Status: snapshot.StatusUnknown, AliasOf: "a"}
+	indexes := []*query.Index{newTimedIndex(both, 0)}
+	for _, id := range strings.Split("aaAAa", "") {
+		indexes = append(indexes, newTimedIndex(snapshottest.New([]string{id, "b", "c"}, [2]string{id, "b"}, [2]string{id, "c"}), len(indexes)))
+	}
+	trend, err := computeTestTrend(t, indexes...)
+	require.NoError(t, err)
+	require.Len(t, trend.Steps, 5)
+	for _, step := range trend.Steps {
+		assert.Equal(t, []int{2, 0, 0}, []int{step.Common, step.PeerLeft, step.PeerJoined}, step.To)
+	}
+}
+
+func TestYearOfSnapshotsIsNotRetained(t *testing.T) {
+	const snapshotCount = 1460
+	hours, loaded := make([]int, snapshotCount), make([]atomic.Pointer[weak.Pointer[snapshot.Snapshot]], snapshotCount)
+	for index := range hours {
+		hours[index] = index
+	}
+	retainedCount := 0
+	trend, err := ComputeTrend(t.Context(), hours, func(_ context.Context, hour int) (*query.Index, error) {
+		source := snapshottest.NewRandom(6, 8, uint64(hour))
+		loaded[hour].Store(new(weak.Make(source)))
+		if hour == snapshotCount-1 {
+			runtime.GC()
+			for index := range loaded {
+				if pointer := loaded[index].Load(); pointer != nil && pointer.Value() != nil {
+					retainedCount++
+				}
+			}
+		}
+		return newTimedIndex(source, hour), nil
+	}, finding.Options{})
+	require.NoError(t, err)
+	assert.Len(t, trend.Points, snapshotCount)
+	assert.Positive(t, retainedCount)
+	assert.LessOrEqual(t, retainedCount, runtime.GOMAXPROCS(0)+2)
+}
+
+func BenchmarkTrendOfTwoDocuments(b *testing.B) {
+	document, err := snapshot.Encode(snapshottest.NewRandom(snapshottest.FullPeerCount, snapshottest.FullLinkCount, 1))
+	require.NoError(b, err)
+	for b.Loop() {
+		_, err := ComputeTrend(b.Context(), []int{1, 2}, func(_ context.Context, hour int) (*query.Index, error) {
+			source, err := snapshot.DecodeWithoutEvidence(document)
+			return newTimedIndex(source, hour), err
+		}, finding.Options{})
+		require.NoError(b, err)
+	}
 }

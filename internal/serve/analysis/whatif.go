@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"gossipmap/internal/serve/finding"
 )
@@ -19,7 +18,7 @@ const (
 func computeConnectivity(ctx context.Context, g *graph, options finding.Options) (finding.Connectivity, error) {
 	components, _ := findComponents(g)
 	broadcast, err := computeBroadcast(ctx, g, g.shufflePeers(options.Seed, 0), options)
-	return finding.Connectivity{components, broadcast}, err
+	return finding.Connectivity{Components: components, Broadcast: broadcast}, err
 }
 
 // ComputeWhatIf compares the graph with and without the peers of removed.
@@ -29,10 +28,8 @@ func (a *Analyzer) ComputeWhatIf(ctx context.Context, removed finding.Selection)
 		return nil, err
 	}
 	whole := buildSubgraph(a.graph, make([]bool, len(isRemoved)))
-	result := &finding.WhatIf{
-		Basis: a.basis, SourceCount: a.options.SourceCount, RemovedPeerCount: removedCount,
-		DisconnectedPeers: buildSubgraph(a.graph, isRemoved).listDisconnectedPeers(whole),
-	}
+	result := &finding.WhatIf{Basis: a.basis, SourceCount: a.options.SourceCount, RemovedPeerCount: removedCount}
+	result.DisconnectedPeers, result.PossiblyDisconnectedPeers = buildSubgraph(a.graph, isRemoved).listDisconnectedPeers(whole)
 	if result.Before, err = computeConnectivity(ctx, a.graph, a.options); err != nil {
 		return nil, err
 	}
@@ -45,7 +42,6 @@ func (a *Analyzer) ComputeWhatIf(ctx context.Context, removed finding.Selection)
 // RankValues ranks the values of an attribute by the damage of removing their peers.
 func (a *Analyzer) RankValues(ctx context.Context, attribute string) (*finding.Ranking, error) {
 	g, options := a.graph, a.options
-	options.SourceCount = a.rankingSourceCount
 	groups, err := g.groupPeers(attribute)
 	if err != nil {
 		return nil, err
@@ -54,7 +50,7 @@ func (a *Analyzer) RankValues(ctx context.Context, attribute string) (*finding.R
 	if delete(groups, ""); len(groups) > maxRankedValueCount {
 		return nil, fmt.Errorf("%w: attribute %q has %d values, expected at most %d", ErrInvalidOptions, attribute, len(groups), maxRankedValueCount)
 	}
-	if ranking.Values, err = a.rankGroups(ctx, attribute, groups); err != nil {
+	if ranking.Values, err = a.rankGroups(ctx, groups); err != nil {
 		return nil, err
 	}
 	if ranking.Before, err = computeConnectivity(ctx, g, options); err != nil {
@@ -62,7 +58,7 @@ func (a *Analyzer) RankValues(ctx context.Context, attribute string) (*finding.R
 	}
 	for index := range min(timedValueCount, len(groups)) {
 		damage := &ranking.Values[index]
-		after, err := computeConnectivity(ctx, g.removePeers(g.markPeers(groups[strings.ToLower(damage.Value)])), options)
+		after, err := computeConnectivity(ctx, g.removePeers(g.markPeers(groups[damage.Value])), options)
 		if err != nil {
 			return nil, err
 		}
@@ -71,21 +67,21 @@ func (a *Analyzer) RankValues(ctx context.Context, attribute string) (*finding.R
 	return ranking, nil
 }
 
-func (a *Analyzer) rankGroups(ctx context.Context, attribute string, groups map[string][]int) ([]finding.Damage, error) {
+func (a *Analyzer) rankGroups(ctx context.Context, groups map[string][]int) ([]finding.Damage, error) {
 	damages := make([]finding.Damage, 0, len(groups))
-	for _, peers := range groups {
-		damages = append(damages, finding.Damage{Value: getAttribute(&a.graph.peers[peers[0]], attribute), RemovedPeerCount: len(peers)})
+	for value, peers := range groups {
+		damages = append(damages, finding.Damage{Value: value, RemovedPeerCount: len(peers)})
 	}
 	whole := buildSubgraph(a.graph, make([]bool, len(a.graph.peers)))
 	err := runTasks(ctx, a.options.WorkerCount, len(damages), func(index int) {
 		damage := &damages[index]
-		remaining := buildSubgraph(a.graph, a.graph.markPeers(groups[strings.ToLower(damage.Value)]))
-		damage.LargestSize, damage.DisconnectedPeerCount = remaining.largestSize, len(remaining.listDisconnectedPeers(whole))
+		remaining := buildSubgraph(a.graph, a.graph.markPeers(groups[damage.Value]))
+		damage.LargestSize, damage.Disconnection = remaining.largestSize, remaining.countDisconnectedPeers(whole)
 	})
 	slices.SortFunc(damages, func(x, y finding.Damage) int {
 		return cmp.Or(
-			cmp.Compare(y.RemovedPeerCount+y.DisconnectedPeerCount, x.RemovedPeerCount+x.DisconnectedPeerCount),
-			cmp.Compare(y.DisconnectedPeerCount, x.DisconnectedPeerCount), cmp.Compare(x.Value, y.Value))
+			cmp.Compare(y.RemovedPeerCount+y.CountAll(), x.RemovedPeerCount+x.CountAll()),
+			cmp.Compare(y.CountAll(), x.CountAll()), cmp.Compare(x.Value, y.Value))
 	})
 	return damages, err
 }

@@ -21,45 +21,40 @@ import (
 const (
 	maxSourceCount = 1024
 	maxTrialCount  = 100
-	maxTrendLength = 500
+	// maxTrendLength exceeds a year of the default schedule.
+	maxTrendLength = 2000
 	// coresPerAnalysisWorker leaves three quarters of the leader's cores to a running sweep.
 	coresPerAnalysisWorker = 4
 )
 
-// findingQuery is a result that an analysis.Analyzer computes from query parameters.
-type findingQuery struct {
-	parameterNames []string
-	compute        func(context.Context, *analysis.Analyzer, url.Values) (any, error)
+// findingQuery computes a finding from query parameters.
+type findingQuery func(context.Context, *analysis.Analyzer, url.Values) (any, error)
+
+func computeReport(ctx context.Context, a *analysis.Analyzer, _ url.Values) (any, error) {
+	return a.ComputeReport(ctx)
 }
 
-var (
-	reportFinding = findingQuery{[]string{"seed", "source_count", "trial_count"},
-		func(ctx context.Context, a *analysis.Analyzer, _ url.Values) (any, error) {
-			return a.ComputeReport(ctx)
-		}}
-	whatIfFinding = findingQuery{[]string{"peer", "attribute", "seed", "source_count"},
-		func(ctx context.Context, a *analysis.Analyzer, parameters url.Values) (any, error) {
-			return a.ComputeWhatIf(ctx, parseSelection(parameters, ""))
-		}}
-	rankingFinding = findingQuery{[]string{"by", "seed", "source_count"},
-		func(ctx context.Context, a *analysis.Analyzer, parameters url.Values) (any, error) {
-			return a.RankValues(ctx, cmp.Or(parameters.Get("by"), analysis.RegionAttribute))
-		}}
-	cutFinding = findingQuery{[]string{"from_peer", "from_attribute", "to_peer", "to_attribute"},
-		func(ctx context.Context, a *analysis.Analyzer, parameters url.Values) (any, error) {
-			return a.FindCut(ctx, parseSelection(parameters, "from_"), parseSelection(parameters, "to_"))
-		}}
-)
+func computeWhatIf(ctx context.Context, a *analysis.Analyzer, parameters url.Values) (any, error) {
+	return a.ComputeWhatIf(ctx, parseSelection(parameters, ""))
+}
+
+func computeRanking(ctx context.Context, a *analysis.Analyzer, parameters url.Values) (any, error) {
+	return a.RankValues(ctx, cmp.Or(parameters.Get("by"), query.RegionAttribute))
+}
+
+func computeCut(ctx context.Context, a *analysis.Analyzer, parameters url.Values) (any, error) {
+	return a.FindCut(ctx, parseSelection(parameters, "from_"), parseSelection(parameters, "to_"))
+}
 
 func parseSelection(parameters url.Values, prefix string) finding.Selection {
 	return finding.Selection{Peers: parameters[prefix+"peer"], Attributes: parameters[prefix+"attribute"]}
 }
 
-// serveFinding returns a handler that computes f in the slot of results. The body of a POST
+// serveFinding returns a handler that runs compute in the slot of results. The body of a POST
 // is a CSV file of attributes, and its result is not cached.
-func (s *server) serveFinding(f findingQuery, results *cache[string, *document]) func(http.ResponseWriter, *http.Request) error {
+func (s *server) serveFinding(compute findingQuery, results *cache[string, *document]) func(http.ResponseWriter, *http.Request) error {
 	return s.bindManifest(func(w http.ResponseWriter, r *http.Request, manifest snapshot.Manifest) error {
-		options, err := parseOptions(r, f.parameterNames)
+		options, err := parseOptions(r)
 		if err != nil {
 			return err
 		}
@@ -69,7 +64,7 @@ func (s *server) serveFinding(f findingQuery, results *cache[string, *document])
 			if err != nil {
 				return nil, err
 			}
-			return f.compute(r.Context(), analyzer, r.URL.Query())
+			return compute(r.Context(), analyzer, r.URL.Query())
 		}
 		if r.Method == http.MethodPost {
 			return s.uploads.run(r.Context(), func() error { return s.serveWithAttributes(w, r, manifest, results.computations, evaluate) })
@@ -81,7 +76,7 @@ func (s *server) serveFinding(f findingQuery, results *cache[string, *document])
 }
 
 func (s *server) serveWithAttributes(w http.ResponseWriter, r *http.Request, manifest snapshot.Manifest, computations limiter, evaluate indexQuery) error {
-	attributes, err := directory.ReadAttributes(r.Body)
+	attributes, err := directory.ReadAttributeFile(r.Body, r.URL.Query().Get("key_column"))
 	if err != nil {
 		return newStatusError(http.StatusBadRequest, "invalid attributes in the request body: %w", err)
 	}
@@ -98,7 +93,7 @@ func (s *server) serveWithAttributes(w http.ResponseWriter, r *http.Request, man
 }
 
 func (s *server) getTrend(w http.ResponseWriter, r *http.Request, first snapshot.Manifest) error {
-	options, err := parseOptions(r, reportFinding.parameterNames)
+	options, err := parseOptions(r)
 	if err != nil {
 		return err
 	}
@@ -106,14 +101,14 @@ func (s *server) getTrend(w http.ResponseWriter, r *http.Request, first snapshot
 	if err != nil {
 		return err
 	}
-	manifests, err := s.Archive.ListManifests(r.Context())
+	manifests, err := s.selectManifests(r)
 	if err != nil {
 		return err
 	}
 	manifests = slices.DeleteFunc(manifests, func(m snapshot.Manifest) bool { return m.Number < first.Number || m.Number > last.Number })
 	if len(manifests) == 0 || len(manifests) > maxTrendLength {
 		return newStatusError(http.StatusBadRequest,
-			"the range from %d to %d has %d snapshots, expected 1 to %d", first.Number, last.Number, len(manifests), maxTrendLength)
+			"the range from %d to %d has %d snapshots between since and until, expected 1 to %d", first.Number, last.Number, len(manifests), maxTrendLength)
 	}
 	return serveCached(w, r, s.trends, manifests, func() (*document, error) {
 		options.WorkerCount = s.countAnalysisWorkers(r.Context())
@@ -134,10 +129,7 @@ func (s *server) countAnalysisWorkers(ctx context.Context) int {
 	return max(1, runtime.GOMAXPROCS(0)-1)
 }
 
-func parseOptions(r *http.Request, parameterNames []string) (finding.Options, error) {
-	if err := checkParameterNames(r, parameterNames...); err != nil {
-		return finding.Options{}, err
-	}
+func parseOptions(r *http.Request) (finding.Options, error) {
 	seed, seedErr := parseParameter(r, "seed", math.MaxUint64)
 	sourceCount, sourceErr := parseParameter(r, "source_count", maxSourceCount)
 	trialCount, trialErr := parseParameter(r, "trial_count", maxTrialCount)

@@ -44,6 +44,10 @@ func TestReadRoutes(t *testing.T) {
 		"/v1/snapshots/1?format=graphml":         `<edge source="a" target="b">`,
 		"/v1/snapshots/1?format=parquet":         "PAR1",
 		"/v1/snapshots/1/manifest":               `"link_count":2`,
+		"/v1/snapshots?since=2000-01-01":         `"number":2`,
+		"/v1/snapshots?since=2100-01-01":         `{"snapshots":[]}`,
+		"/v1/sweeps?until=2000-01-01T00:00:00Z":  `{"sweeps":[]}`,
+		"/v1/snapshots/1/undecided":              `"default_peers":[]`,
 		"/v1/snapshots/1/graph":                  `"a":[0,2],"b":[1,3]`,
 		"/v1/snapshots/1/peers/a":                `"neighbors":[{"id":"b"`,
 		"/v1/snapshots/latest/pairs/b/a":         `"state":"absent"`,
@@ -62,6 +66,7 @@ func TestReadRoutes(t *testing.T) {
 	s.requireResponse("POST /v1/snapshots/1/cut?from_peer=a&to_attribute=host=x", "id,host\nc,x", 200, `"links":[],"peers":[]`)
 	s.requireResponse("POST /v1/snapshots/1/ranking?by=host", "id,host\nc,x", 200, `"unlabelled_peer_count":3`)
 	s.requireResponse("POST /v1/snapshots/1/ranking?by=host", "id,host\nc,x\nd,y", 200, `"unlabelled_peer_count":2`)
+	s.requireResponse("POST /v1/snapshots/1/ranking?by=host&key_column=key", "key,Host\nc,x", 200, `"unlabelled_peer_count":3`)
 	s.requireResponse("GET /v1/snapshots/1/ranking?by=host", "", 400, "no measured peer has the attribute")
 }
 
@@ -76,6 +81,12 @@ func TestInvalidRequests(t *testing.T) {
 	s.requireResponse("GET /v1/snapshots/1?format=csv&table=nodes", "", 400, "nodes")
 	s.requireResponse("GET /v1/snapshots/1?compression=gzip", "", 400, "not none or zstd")
 	s.requireResponse("GET /v1/snapshots/1?type=csv", "", 400, "not one of format")
+	s.requireResponse("GET /v1/snapshots?after=2027-01-01", "", 400, "not one of since, until")
+	s.requireResponse("GET /v1/snapshots?since=monday", "", 400, "not a date")
+	s.requireResponse("GET /v1/snapshots/latest/graph?since=2027-01-01", "", 400, "has none")
+	s.requireResponse("GET /v1/snapshots/1/trend/1?since=2100-01-01", "", 400, "has 0 snapshots")
+	s.requireResponse("GET /v1/snapshots/1/ranking?by=a&by=b", "", 400, "has 2 values")
+	s.requireResponse("POST /v1/sweeps?budget=3", "", 400, "has none")
 	s.requireResponse("GET /v1/snapshots/1?table=peers", "", 400, "requires format csv or parquet")
 	s.requireResponse("GET /v1/snapshots/1?format=graphml", "", 422, "XML excludes")
 	s.requireResponse("GET /v1/snapshots/1/peers/x", "", 404, "unknown peer")

@@ -40,7 +40,7 @@ func getStatusCode(err error) int {
 	}
 	switch {
 	case isAny(status.ErrInvalidRequest, export.ErrInvalidOptions, query.ErrSamePeer, analysis.ErrInvalidOptions, replica.ErrInvalidMember,
-		query.ErrNoMatchingID, archive.ErrInvalidReason):
+		query.ErrNoMatchingID, query.ErrDifferentNetworks, archive.ErrInvalidReason):
 		return http.StatusBadRequest
 	case isAny(security.ErrUnauthenticated):
 		return http.StatusUnauthorized

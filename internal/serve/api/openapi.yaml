@@ -107,6 +107,7 @@ paths:
       operationId: listSweeps
       summary: Every sweep with its outcome and reason, oldest first.
       x-permission: read
+      parameters: [{$ref: "#/components/parameters/Since"}, {$ref: "#/components/parameters/Until"}]
       responses:
         "200":
           description: The history.
@@ -167,6 +168,7 @@ paths:
       operationId: listSnapshots
       summary: The manifest of every snapshot, oldest first.
       x-permission: read
+      parameters: [{$ref: "#/components/parameters/Since"}, {$ref: "#/components/parameters/Until"}]
       responses:
         "200":
           description: The manifests.
@@ -248,6 +250,15 @@ paths:
       responses:
         "200": {description: The pair., content: {application/json: {schema: {$ref: "#/components/schemas/Pair"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots/{number}/undecided:
+    get:
+      operationId: getUndecided
+      summary: The undecided pairs of mapped peers.
+      x-permission: read
+      parameters: [{$ref: "#/components/parameters/Number"}]
+      responses:
+        "200": {description: The pairs., content: {application/json: {schema: {$ref: "#/components/schemas/Undecided"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/snapshots/{number}/diff/{other}:
     get:
       operationId: getDiff
@@ -290,6 +301,7 @@ paths:
       operationId: computeWhatIf
       summary: The same, with further peer attributes.
       x-permission: read
+      parameters: [{$ref: "#/components/parameters/KeyColumn"}]
       requestBody: {$ref: "#/components/requestBodies/Attributes"}
       responses:
         "200": {description: The result., content: {application/json: {schema: {$ref: "#/components/schemas/WhatIf"}}}}
@@ -311,6 +323,7 @@ paths:
       operationId: computeRanking
       summary: The same, with further peer attributes.
       x-permission: read
+      parameters: [{$ref: "#/components/parameters/KeyColumn"}]
       requestBody: {$ref: "#/components/requestBodies/Attributes"}
       responses:
         "200": {description: The result., content: {application/json: {schema: {$ref: "#/components/schemas/Ranking"}}}}
@@ -333,6 +346,7 @@ paths:
       operationId: computeCut
       summary: The same, with further peer attributes.
       x-permission: read
+      parameters: [{$ref: "#/components/parameters/KeyColumn"}]
       requestBody: {$ref: "#/components/requestBodies/Attributes"}
       responses:
         "200": {description: The result., content: {application/json: {schema: {$ref: "#/components/schemas/Cut"}}}}
@@ -345,6 +359,8 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/Number"}
         - {name: other, in: path, required: true, schema: {$ref: "#/components/schemas/SnapshotReference"}}
+        - {$ref: "#/components/parameters/Since"}
+        - {$ref: "#/components/parameters/Until"}
         - {$ref: "#/components/parameters/Seed"}
         - {$ref: "#/components/parameters/SourceCount"}
         - {$ref: "#/components/parameters/TrialCount"}
@@ -396,15 +412,14 @@ components:
     Number: {name: number, in: path, required: true, schema: {$ref: "#/components/schemas/SnapshotReference"}}
     SweepID: {name: id, in: path, required: true, schema: {type: integer, minimum: 1}}
     Seed: {name: seed, in: query, schema: {type: integer, minimum: 0, default: 0}}
-    SourceCount:
-      name: source_count
-      in: query
-      description: The default is 256, or 64 for a ranking or a trend.
-      schema: {type: integer, minimum: 0, maximum: 1024}
-    TrialCount: {name: trial_count, in: query, description: "The default is 20, or 4 for a trend.", schema: {type: integer, minimum: 0, maximum: 100}}
+    SourceCount: {name: source_count, in: query, schema: {type: integer, minimum: 0, maximum: 1024, default: 256}}
+    TrialCount: {name: trial_count, in: query, schema: {type: integer, minimum: 0, maximum: 100, default: 20}}
+    Since: {name: since, in: query, description: "The earliest instant of a snapshot, or start of a sweep: an RFC 3339 time or a date in UTC.", schema: {type: string}}
+    Until: {name: until, in: query, description: The latest one. A date is included as a whole., schema: {type: string}}
+    KeyColumn: {name: key_column, in: query, description: The column of the body that holds peer IDs., schema: {type: string, default: id}}
   requestBodies:
     Attributes:
-      description: A CSV file of up to 32 MiB with the column id and one column for each attribute. It is not stored.
+      description: A CSV file of up to 32 MiB with a column of IDs and one column for each attribute. It is not stored.
       required: true
       content: {text/csv: {}}
   responses:
@@ -699,6 +714,17 @@ components:
         b: {type: string}
         state: {type: string, enum: [linked, absent, undecided]}
         link: {$ref: "#/components/schemas/Link"}
+        uncertain_link: {$ref: "#/components/schemas/Link"}
+    Undecided:
+      type: object
+      description: All unlinked pairs of default_peers are undecided, and pairs lists the others. uncertain_links are of either kind.
+      properties:
+        snapshot: {type: integer}
+        withdrawal: {$ref: "#/components/schemas/Withdrawal"}
+        pair_count: {type: integer, format: int64}
+        default_peers: {$ref: "#/components/schemas/Strings"}
+        pairs: {$ref: "#/components/schemas/Pairs"}
+        uncertain_links: {$ref: "#/components/schemas/Pairs"}
     Diff:
       type: object
       description: >-
@@ -740,6 +766,14 @@ components:
         instant: {$ref: "#/components/schemas/Time"}
         peer_count: {type: integer}
         link_count: {type: integer}
+        mapped_peer_count: {type: integer}
+        uncertain_link_count: {type: integer}
+        skipped_entry_count: {type: integer}
+        opt_out_count: {type: integer}
+        bounds:
+          type: object
+          description: What each quantity implies for the network. It is absent if the map shows no sign of a missing peer or link.
+          additionalProperties: {type: string, enum: [at_most, at_least, map_only]}
         excluded_peer_count: {type: integer}
         alias_count: {type: integer}
         partial_peer_count: {type: integer}
@@ -802,6 +836,7 @@ components:
         source_count: {type: integer}
         removed_peer_count: {type: integer}
         disconnected_peers: {$ref: "#/components/schemas/Strings"}
+        possibly_disconnected_peers: {$ref: "#/components/schemas/Strings"}
         before: {$ref: "#/components/schemas/Connectivity"}
         after: {$ref: "#/components/schemas/Connectivity"}
     Ranking:
@@ -819,6 +854,7 @@ components:
         value: {type: string}
         removed_peer_count: {type: integer}
         disconnected_peer_count: {type: integer}
+        possibly_disconnected_peer_count: {type: integer}
         largest_size: {type: integer}
         broadcast: {type: array, items: {$ref: "#/components/schemas/Broadcast"}}
     Cut:
@@ -837,6 +873,8 @@ components:
         points: {type: array, items: {$ref: "#/components/schemas/TrendPoint"}}
         steps: {type: array, items: {$ref: "#/components/schemas/TrendStep"}}
         churn_per_hour: {type: number, nullable: true}
+        closure_per_hour: {type: number, nullable: true}
+        max_mean_lifetime_hours: {type: number, nullable: true}
         mean_lifetime_hours: {type: number, nullable: true}
         lifetimes: {type: array, items: {$ref: "#/components/schemas/LifetimeRow"}}
         withdrawn:
@@ -859,10 +897,12 @@ components:
         gone: {type: integer}
         not_measured: {type: integer}
         peer_left: {type: integer}
+        peer_unreachable: {type: integer}
         new: {type: integer}
         newly_measured: {type: integer}
         peer_joined: {type: integer}
         churn_per_hour: {type: number, nullable: true}
+        closure_per_hour: {type: number, nullable: true}
     LifetimeRow:
       type: object
       properties:
@@ -872,4 +912,5 @@ components:
         gone: {type: integer}
         not_measured: {type: integer}
         peer_left: {type: integer}
+        peer_unreachable: {type: integer}
         survival: {type: number, nullable: true}

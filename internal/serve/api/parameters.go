@@ -9,20 +9,38 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"gossipmap/internal/serve/query"
 )
 
-// checkParameterNames keeps a misspelled or malformed query parameter from selecting a default.
+// repeatableParameters form a selection. No other query parameter may occur twice.
+var repeatableParameters = []string{"peer", "attribute", "from_peer", "from_attribute", "to_peer", "to_attribute"}
+
+// checkParameterNames keeps a misspelled, malformed or repeated query parameter from being ignored.
 func checkParameterNames(r *http.Request, knownNames ...string) error {
 	parameters, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		return newStatusError(http.StatusBadRequest, "invalid query: %w; percent-encode each value", err)
 	}
 	for _, name := range slices.Sorted(maps.Keys(parameters)) {
-		if !slices.Contains(knownNames, name) {
+		switch {
+		case len(knownNames) == 0:
+			return newStatusError(http.StatusBadRequest, "query parameter %q is unknown: this operation has none", name)
+		case !slices.Contains(knownNames, name):
 			return newStatusError(http.StatusBadRequest, "query parameter %q is not one of %s", name, strings.Join(knownNames, ", "))
+		case len(parameters[name]) > 1 && !slices.Contains(repeatableParameters, name):
+			return newStatusError(http.StatusBadRequest, "query parameter %q has %d values, expected 1", name, len(parameters[name]))
 		}
 	}
 	return nil
+}
+
+func parsePeriod(r *http.Request) (query.Period, error) {
+	period, err := query.ParsePeriod(r.URL.Query().Get("since"), r.URL.Query().Get("until"))
+	if err != nil {
+		return period, &statusError{err, http.StatusBadRequest}
+	}
+	return period, nil
 }
 
 // parseParameter returns 0 for an absent query parameter.

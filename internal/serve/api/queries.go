@@ -68,6 +68,24 @@ func serveCached(w http.ResponseWriter, r *http.Request, results *cache[string, 
 	return err
 }
 
+// selectManifests returns the manifests in the period of the query parameters.
+func (s *server) selectManifests(r *http.Request) ([]snapshot.Manifest, error) {
+	period, err := parsePeriod(r)
+	if err != nil {
+		return nil, err
+	}
+	manifests, err := s.Archive.ListManifests(r.Context())
+	return period.SelectManifests(manifests), err
+}
+
+func (s *server) listManifests(w http.ResponseWriter, r *http.Request) error {
+	manifests, err := s.selectManifests(r)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, map[string]any{"snapshots": manifests})
+}
+
 func (s *server) getPeer(w http.ResponseWriter, r *http.Request, manifest snapshot.Manifest) error {
 	return s.serveLookup(w, r, manifest, func(index *query.Index) (any, error) {
 		return index.GetNeighborhood(r.PathValue("id"))
@@ -86,6 +104,10 @@ func (s *server) getGraph(w http.ResponseWriter, r *http.Request, manifest snaps
 	})
 }
 
+func (s *server) getUndecided(w http.ResponseWriter, r *http.Request, manifest snapshot.Manifest) error {
+	return s.serveLookup(w, r, manifest, func(index *query.Index) (any, error) { return index.ListUndecided(), nil })
+}
+
 func (s *server) getDiff(w http.ResponseWriter, r *http.Request, manifest snapshot.Manifest) error {
 	other, err := s.findManifest(w, r, "other")
 	if err != nil {
@@ -96,7 +118,7 @@ func (s *server) getDiff(w http.ResponseWriter, r *http.Request, manifest snapsh
 		if err != nil {
 			return nil, err
 		}
-		return query.Compare(from, to), nil
+		return query.Compare(from, to)
 	}
 	return serveCached(w, r, s.reports, []snapshot.Manifest{manifest, other}, func() (*document, error) {
 		return s.evaluateQuery(r.Context(), manifest, compare)

@@ -17,6 +17,21 @@ type route struct {
 	handle       func(http.ResponseWriter, *http.Request) error
 }
 
+// queryParameters holds the query parameters of each operation below /v1/ that has any.
+var queryParameters = map[string][]string{
+	"GET /v1/sweeps":                           {"since", "until"},
+	"GET /v1/snapshots":                        {"since", "until"},
+	"GET /v1/snapshots/{number}":               {"format", "table", "compression"},
+	"GET /v1/snapshots/{number}/analysis":      {"seed", "source_count", "trial_count"},
+	"GET /v1/snapshots/{number}/what-if":       {"peer", "attribute", "seed", "source_count"},
+	"POST /v1/snapshots/{number}/what-if":      {"peer", "attribute", "seed", "source_count", "key_column"},
+	"GET /v1/snapshots/{number}/ranking":       {"by", "seed", "source_count"},
+	"POST /v1/snapshots/{number}/ranking":      {"by", "seed", "source_count", "key_column"},
+	"GET /v1/snapshots/{number}/cut":           {"from_peer", "from_attribute", "to_peer", "to_attribute"},
+	"POST /v1/snapshots/{number}/cut":          {"from_peer", "from_attribute", "to_peer", "to_attribute", "key_column"},
+	"GET /v1/snapshots/{number}/trend/{other}": {"since", "until", "seed", "source_count", "trial_count"},
+}
+
 func (s *server) listRoutes() []route {
 	const none, read, admin = security.PermissionNone, security.PermissionRead, security.PermissionAdmin
 	return []route{
@@ -38,20 +53,21 @@ func (s *server) listRoutes() []route {
 		{http.MethodPost, "/v1/sweeps/{id}/cancel", admin, s.runOnLeader(s.cancelSweep)},
 		{http.MethodGet, "/v1/observations/{id}", read, s.getObservation},
 
-		{http.MethodGet, "/v1/snapshots", read, s.listSnapshots},
+		{http.MethodGet, "/v1/snapshots", read, s.listManifests},
 		{http.MethodGet, "/v1/snapshots/{number}", read, s.bindManifest(s.getSnapshot)},
 		{http.MethodGet, "/v1/snapshots/{number}/manifest", read, s.bindManifest(getManifest)},
 		{http.MethodGet, "/v1/snapshots/{number}/graph", read, s.bindManifest(s.getGraph)},
 		{http.MethodGet, "/v1/snapshots/{number}/peers/{id}", read, s.bindManifest(s.getPeer)},
 		{http.MethodGet, "/v1/snapshots/{number}/pairs/{a}/{b}", read, s.bindManifest(s.getPair)},
+		{http.MethodGet, "/v1/snapshots/{number}/undecided", read, s.bindManifest(s.getUndecided)},
 		{http.MethodGet, "/v1/snapshots/{number}/diff/{other}", read, s.bindManifest(s.getDiff)},
-		{http.MethodGet, "/v1/snapshots/{number}/analysis", read, s.serveFinding(reportFinding, s.reports)},
-		{http.MethodGet, "/v1/snapshots/{number}/what-if", read, s.serveFinding(whatIfFinding, s.removals)},
-		{http.MethodPost, "/v1/snapshots/{number}/what-if", read, s.serveFinding(whatIfFinding, s.removals)},
-		{http.MethodGet, "/v1/snapshots/{number}/ranking", read, s.serveFinding(rankingFinding, s.removals)},
-		{http.MethodPost, "/v1/snapshots/{number}/ranking", read, s.serveFinding(rankingFinding, s.removals)},
-		{http.MethodGet, "/v1/snapshots/{number}/cut", read, s.serveFinding(cutFinding, s.removals)},
-		{http.MethodPost, "/v1/snapshots/{number}/cut", read, s.serveFinding(cutFinding, s.removals)},
+		{http.MethodGet, "/v1/snapshots/{number}/analysis", read, s.serveFinding(computeReport, s.reports)},
+		{http.MethodGet, "/v1/snapshots/{number}/what-if", read, s.serveFinding(computeWhatIf, s.removals)},
+		{http.MethodPost, "/v1/snapshots/{number}/what-if", read, s.serveFinding(computeWhatIf, s.removals)},
+		{http.MethodGet, "/v1/snapshots/{number}/ranking", read, s.serveFinding(computeRanking, s.removals)},
+		{http.MethodPost, "/v1/snapshots/{number}/ranking", read, s.serveFinding(computeRanking, s.removals)},
+		{http.MethodGet, "/v1/snapshots/{number}/cut", read, s.serveFinding(computeCut, s.removals)},
+		{http.MethodPost, "/v1/snapshots/{number}/cut", read, s.serveFinding(computeCut, s.removals)},
 		{http.MethodGet, "/v1/snapshots/{number}/trend/{other}", read, s.bindManifest(s.getTrend)},
 		{http.MethodPut, "/v1/snapshots/{number}/withdrawal", admin, s.runOnLeader(s.withdrawSnapshot)},
 		{http.MethodGet, "/v1/snapshots/{number}/evidence", read, s.bindManifest(s.getEvidence)},
@@ -103,6 +119,9 @@ func (s *server) serveRoute(w http.ResponseWriter, r *http.Request, matched rout
 	w.Header().Set("Cache-Control", "private, no-cache")
 	writer := &deadlineWriter{ResponseWriter: w}
 	err := s.Access.Authorize(r, matched.permission)
+	if err == nil && strings.HasPrefix(matched.path, "/v1/") {
+		err = checkParameterNames(r, queryParameters[matched.method+" "+matched.path]...)
+	}
 	if err == nil {
 		err = matched.handle(writer, r)
 		if matched.permission == security.PermissionAdmin {

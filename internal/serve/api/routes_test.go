@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"github.com/getkin/kin-openapi/openapi3"
@@ -22,6 +23,13 @@ func TestOpenAPIMatchesRoutes(t *testing.T) {
 	for path, item := range specification.Paths.Map() {
 		for method, operation := range item.Operations() {
 			documented[method+" "+path] = operation.Extensions["x-permission"]
+			var names []string
+			for _, parameter := range slices.Concat(item.Parameters, operation.Parameters) {
+				if parameter.Value.In == openapi3.ParameterInQuery {
+					names = append(names, parameter.Value.Name)
+				}
+			}
+			require.ElementsMatch(t, names, queryParameters[method+" "+path], "%s %s", method, path)
 		}
 	}
 	names := map[security.Permission]string{security.PermissionNone: "none", security.PermissionRead: "read", security.PermissionAdmin: "admin"}

@@ -43,11 +43,15 @@ func (s *server) cancelSweep(r *http.Request, _ []byte) (any, error) {
 }
 
 func (s *server) listSweeps(w http.ResponseWriter, r *http.Request) error {
+	period, err := parsePeriod(r)
+	if err != nil {
+		return err
+	}
 	records, err := s.Archive.ListSweeps(r.Context())
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusOK, map[string]any{"sweeps": append([]measurement.Sweep{}, records...)})
+	return writeJSON(w, http.StatusOK, map[string]any{"sweeps": period.SelectSweeps(records)})
 }
 
 // getSweep omits the progress of a running sweep if the leader does not supply it.

@@ -27,6 +27,9 @@ type snapshotColumns struct {
 	SoftwareVersion       string        `parquet:"software_version,dict"`
 	Simulated             bool          `parquet:"simulated"`
 	withdrawalColumn
+	UncertainLinkCount int64 `parquet:"uncertain_link_count"`
+	SkippedEntryCount  int64 `parquet:"skipped_entry_count"`
+	OptOutCount        int64 `parquet:"opt_out_count"`
 }
 
 // withdrawalColumn is in every table. It is empty unless the snapshot is withdrawn.
@@ -50,6 +53,9 @@ func newSnapshotColumns(s *snapshot.Snapshot, withdrawal snapshot.Withdrawal) sn
 		SoftwareVersion:       s.Provenance.SoftwareVersion,
 		Simulated:             s.Provenance.Simulated,
 		withdrawalColumn:      withdrawalColumn{withdrawal.Reason},
+		UncertainLinkCount:    int64(len(s.UncertainLinks)),
+		SkippedEntryCount:     int64(s.Coverage.SkippedEntryCount),
+		OptOutCount:           int64(s.Coverage.OptOutCount),
 	}
 }
 
@@ -136,6 +142,7 @@ type undecidedRow struct {
 	pairColumns
 	Snapshot int64 `parquet:"snapshot"`
 	withdrawalColumn
+	IsUncertainLink bool `parquet:"uncertain_link"`
 }
 
 type evidenceRow struct {
@@ -168,10 +175,25 @@ func iterateLinkRows(s *snapshot.Snapshot, common snapshotColumns) iter.Seq[link
 	})
 }
 
+// iterateUndecidedRows ends with the uncertain links that s.UndecidedPairs omits, because an end is undecided by default.
 func iterateUndecidedRows(s *snapshot.Snapshot, common snapshotColumns) iter.Seq[undecidedRow] {
-	return mapRows(s.UndecidedPairs, func(pair [2]string) undecidedRow {
-		return undecidedRow{pairColumns{pair[0], pair[1]}, common.Snapshot, common.withdrawalColumn}
-	})
+	var rows []undecidedRow
+	rowIndexes := map[pairColumns]int{}
+	addRow := func(a, b string) *undecidedRow {
+		key := pairColumns{min(a, b), max(a, b)}
+		if _, exists := rowIndexes[key]; !exists {
+			rowIndexes[key] = len(rows)
+			rows = append(rows, undecidedRow{pairColumns{a, b}, common.Snapshot, common.withdrawalColumn, false})
+		}
+		return &rows[rowIndexes[key]]
+	}
+	for _, pair := range s.UndecidedPairs {
+		addRow(pair[0], pair[1])
+	}
+	for _, link := range s.UncertainLinks {
+		addRow(link.A, link.B).IsUncertainLink = true
+	}
+	return slices.Values(rows)
 }
 
 func iterateEvidenceRows(s *snapshot.Snapshot, common snapshotColumns) iter.Seq[evidenceRow] {

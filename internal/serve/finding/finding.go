@@ -29,6 +29,8 @@ type Selection struct {
 type Basis struct {
 	Snapshot uint64        `json:"snapshot"`
 	Instant  snapshot.Time `json:"instant"`
+	// MappedPeerCount counts the measured and partial peers, as a manifest does.
+	MappedPeerCount int `json:"mapped_peer_count"`
 	// PeerCount and LinkCount are the size of the analyzed graph.
 	PeerCount int `json:"peer_count"`
 	LinkCount int `json:"link_count"`
@@ -38,11 +40,29 @@ type Basis struct {
 	AliasCount        int `json:"alias_count"`
 	// PartialPeerCount counts the analyzed peers whose degree is a lower bound.
 	PartialPeerCount int `json:"partial_peer_count"`
-	// UndecidedPairCount counts the undecided pairs of analyzed peers. They are treated as unlinked.
+	// UndecidedPairCount counts the undecided pairs of mapped peers, which include the uncertain links.
 	UndecidedPairCount int64 `json:"undecided_pair_count"`
+	UncertainLinkCount int   `json:"uncertain_link_count"`
+	// SkippedEntryCount and OptOutCount are those of snapshot.Coverage.
+	SkippedEntryCount int `json:"skipped_entry_count"`
+	OptOutCount       int `json:"opt_out_count"`
+	// Bounds states, by quantity, what a value computed on the map implies for the network. It
+	// is empty if the map shows no sign of a missing peer or link.
+	Bounds map[string]Bound `json:"bounds,omitempty"`
 	// EstimatedHiddenRelays estimates the peers that relay but are not in the graph.
 	EstimatedHiddenRelays float64             `json:"estimated_hidden_relays"`
 	Quality               snapshot.Quality    `json:"quality,omitzero"`
 	Provenance            snapshot.Provenance `json:"provenance,omitzero"`
 	Withdrawal            snapshot.Withdrawal `json:"withdrawal,omitzero"`
 }
+
+// Bound relates the true value of a quantity to the one computed on an incomplete map.
+type Bound string
+
+// The bounds.
+const (
+	BoundAtMost  Bound = "at_most"
+	BoundAtLeast Bound = "at_least"
+	// BoundMapOnly: the true value can be higher or lower.
+	BoundMapOnly Bound = "map_only"
+)

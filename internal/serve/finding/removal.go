@@ -11,10 +11,12 @@ type WhatIf struct {
 	Basis
 	SourceCount      int `json:"source_count"`
 	RemovedPeerCount int `json:"removed_peer_count"`
-	// DisconnectedPeers are those that the removal separates from the largest remaining part of their component.
-	DisconnectedPeers []string     `json:"disconnected_peers"`
-	Before            Connectivity `json:"before"`
-	After             Connectivity `json:"after"`
+	// The next two are the peers whose mapped links no longer reach the largest remaining part of
+	// their component. Undecided pairs may still connect those of the second list.
+	DisconnectedPeers         []string     `json:"disconnected_peers"`
+	PossiblyDisconnectedPeers []string     `json:"possibly_disconnected_peers"`
+	Before                    Connectivity `json:"before"`
+	After                     Connectivity `json:"after"`
 }
 
 // Ranking is the result of removing, for each value of an attribute, the peers that have it.
@@ -25,16 +27,27 @@ type Ranking struct {
 	// UnlabelledPeerCount counts the analyzed peers without the attribute.
 	UnlabelledPeerCount int          `json:"unlabelled_peer_count"`
 	Before              Connectivity `json:"before"`
-	// Values is in descending order of removed plus disconnected peers.
+	// Values is in descending order of RemovedPeerCount plus CountAll.
 	Values []Damage `json:"values"`
+}
+
+// Disconnection holds the lengths of the two lists of a WhatIf.
+type Disconnection struct {
+	DisconnectedPeerCount         int `json:"disconnected_peer_count"`
+	PossiblyDisconnectedPeerCount int `json:"possibly_disconnected_peer_count"`
+}
+
+// CountAll returns the highest number of mapped peers that the removal can disconnect.
+func (d Disconnection) CountAll() int {
+	return d.DisconnectedPeerCount + d.PossiblyDisconnectedPeerCount
 }
 
 // Damage is the result of removing the peers that have Value.
 type Damage struct {
-	Value                 string `json:"value"`
-	RemovedPeerCount      int    `json:"removed_peer_count"`
-	DisconnectedPeerCount int    `json:"disconnected_peer_count"`
-	LargestSize           int    `json:"largest_size"`
+	Value            string `json:"value"`
+	RemovedPeerCount int    `json:"removed_peer_count"`
+	Disconnection
+	LargestSize int `json:"largest_size"`
 	// Broadcast is nil after the first timedValueCount values.
 	Broadcast []Broadcast `json:"broadcast,omitempty"`
 }

@@ -127,9 +127,7 @@ type RegionRemoval struct {
 	Region      string `json:"region"`
 	PeerCount   int    `json:"peer_count"`
 	LargestSize int    `json:"largest_size"`
-	// DisconnectedPeerCount counts the peers that the removal separates from the largest
-	// remaining part of their component.
-	DisconnectedPeerCount int `json:"disconnected_peer_count"`
+	Disconnection
 }
 
 // ListScalars returns the metrics that are one number, except the highest betweenness, which a sample overstates.

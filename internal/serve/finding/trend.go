@@ -8,12 +8,22 @@ type Trend struct {
 	Points      []TrendPoint `json:"points"`
 	// Steps[i] compares Points[i] with Points[i+1].
 	Steps []TrendStep `json:"steps"`
-	// ChurnPerHour is the mean of the steps' rates, weighted by duration. MeanLifetimeHours is its inverse.
-	ChurnPerHour      *float64      `json:"churn_per_hour"`
-	MeanLifetimeHours *float64      `json:"mean_lifetime_hours"`
-	Lifetimes         []LifetimeRow `json:"lifetimes"`
+	// ChurnRates are the means of the steps' rates, weighted by duration.
+	ChurnRates
+	// MeanLifetimeHours is the inverse of ChurnPerHour, and MaxMeanLifetimeHours that of ClosurePerHour.
+	MeanLifetimeHours    *float64      `json:"mean_lifetime_hours"`
+	MaxMeanLifetimeHours *float64      `json:"max_mean_lifetime_hours"`
+	Lifetimes            []LifetimeRow `json:"lifetimes"`
 	// Withdrawn lists the snapshots that were left out.
 	Withdrawn []WithdrawnSnapshot `json:"withdrawn"`
+}
+
+// ChurnRates are constant rates at which links end. Each is nil without a link to estimate it from.
+type ChurnRates struct {
+	// ChurnPerHour counts the links that closed, and those of peers that left the directory or stopped answering.
+	ChurnPerHour *float64 `json:"churn_per_hour"`
+	// ClosurePerHour counts only the former. It is the true rate if those peers became hidden and kept their links.
+	ClosurePerHour *float64 `json:"closure_per_hour"`
 }
 
 // TrendPoint holds the scalar metrics of one snapshot.
@@ -34,6 +44,8 @@ type LinkLosses struct {
 	Gone        int `json:"gone"`
 	NotMeasured int `json:"not_measured"`
 	PeerLeft    int `json:"peer_left"`
+	// PeerUnreachable is the part of NotMeasured with an end that is still listed, but no longer answers.
+	PeerUnreachable int `json:"peer_unreachable"`
 }
 
 // TrendStep counts the links of two consecutive snapshots, by the classes of query.Diff.
@@ -46,11 +58,10 @@ type TrendStep struct {
 	New           int `json:"new"`
 	NewlyMeasured int `json:"newly_measured"`
 	PeerJoined    int `json:"peer_joined"`
-	// ChurnPerHour is the constant rate of closing that leaves Common of Common+Gone links. It is nil if Common is 0.
-	ChurnPerHour *float64 `json:"churn_per_hour"`
+	ChurnRates
 }
 
-// LifetimeRow is a row of the life table of the links that were new in some step. It counts
+// LifetimeRow is a row of the life table of the links that started in some step. It counts
 // their states AgeSnapshots later, if they were linked until then.
 type LifetimeRow struct {
 	AgeSnapshots int `json:"age_snapshots"`
@@ -58,6 +69,6 @@ type LifetimeRow struct {
 	AgeHours float64 `json:"age_hours"`
 	Linked   int     `json:"linked"`
 	LinkLosses
-	// Survival is the Kaplan-Meier estimate, in which only Gone links end. It is nil if no link of the row is decided.
+	// Survival is the Kaplan-Meier estimate, with the ends of ChurnPerHour. It is nil if no link of the row is decided.
 	Survival *float64 `json:"survival"`
 }

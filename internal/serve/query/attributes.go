@@ -1,11 +1,18 @@
 package query
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+
+	"gossipmap/internal/directory/attribute"
+	"gossipmap/snapshot"
 )
+
+// RegionAttribute names Peer.Region for a peer that has no attribute of this name.
+const RegionAttribute = "region"
 
 // ErrNoMatchingID means that a table of attributes describes no peer of the snapshot.
 var ErrNoMatchingID = errors.New("no id of the attributes is a peer")
@@ -24,14 +31,38 @@ func (x *Index) WithAttributes(attributesByID map[string]map[string]string) (_ *
 		return nil, nil, fmt.Errorf("%w of snapshot %d: the first ids are %q", ErrNoMatchingID, x.Snapshot.Number, unlistedIDs[:min(3, len(unlistedIDs))])
 	}
 	labelled, content := *x, *x.Snapshot
-	labelled.Snapshot, content.Peers = &content, slices.Clone(content.Peers)
-	for index, peer := range content.Peers {
-		merged := map[string]string{}
-		maps.Copy(merged, peer.Attributes)
-		for _, id := range append(slices.Clone(peer.Aliases), peer.ID) {
-			maps.Copy(merged, attributesByID[id])
-		}
-		content.Peers[index].Attributes = merged
-	}
+	content.Peers = normalizePeers(x.Peers, attributesByID)
+	labelled.Snapshot, labelled.Peers = &content, content.Peers
 	return &labelled, unlistedIDs, nil
+}
+
+// normalizePeers returns peers with attributesByID added, with folded attribute names, and
+// with the first spelling of each value.
+func normalizePeers(peers []snapshot.Peer, attributesByID map[string]map[string]string) []snapshot.Peer {
+	regions := &attribute.Spellings{}
+	foldedNames, spellingsByName := map[string]string{}, map[string]*attribute.Spellings{RegionAttribute: regions}
+	addAttributes := func(peer *snapshot.Peer, added map[string]string) {
+		if peer.Attributes == nil && len(added) > 0 {
+			peer.Attributes = make(map[string]string, len(added))
+		}
+		for _, name := range slices.Sorted(maps.Keys(added)) {
+			folded, isKnown := foldedNames[name]
+			if !isKnown {
+				folded = attribute.Fold(name)
+				foldedNames[name], spellingsByName[folded] = folded, cmp.Or(spellingsByName[folded], &attribute.Spellings{})
+			}
+			peer.Attributes[folded] = spellingsByName[folded].Unify(added[name])
+		}
+	}
+	normalized := slices.Clone(peers)
+	for index, original := range peers {
+		peer := &normalized[index]
+		peer.Region, peer.Attributes = regions.Unify(peer.Region), nil
+		addAttributes(peer, original.Attributes)
+		for _, alias := range peer.Aliases {
+			addAttributes(peer, attributesByID[alias])
+		}
+		addAttributes(peer, attributesByID[peer.ID])
+	}
+	return normalized
 }

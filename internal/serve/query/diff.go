@@ -1,6 +1,16 @@
 package query
 
-import "gossipmap/snapshot"
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"gossipmap/snapshot"
+)
+
+// ErrDifferentNetworks is wrapped by the error for two snapshots whose difference is not churn.
+var ErrDifferentNetworks = errors.New("the snapshots are of different networks")
 
 // unlistedIndex is the index of a peer that a snapshot does not list.
 const unlistedIndex = -1
@@ -37,21 +47,39 @@ type Diff struct {
 	ToWithdrawal   snapshot.Withdrawal `json:"to_withdrawal,omitzero"`
 }
 
-// Compare returns the changes from one snapshot to another.
-func Compare(from, to *Index) Diff {
+// CheckSameNetwork fails if two snapshots name different networks, or have no mapped peer in common.
+func CheckSameNetwork(from, to *Index) error {
+	a, b := from.Snapshot, to.Snapshot
+	if nameA, nameB := a.Provenance.Network, b.Provenance.Network; nameA != nameB && nameA != "" && nameB != "" {
+		return fmt.Errorf("%w: snapshot %d is of the network %q, but snapshot %d is of %q", ErrDifferentNetworks, a.Number, nameA, b.Number, nameB)
+	}
+	unlisted, unknown := subtractPeers(from, to)
+	if count := a.CountMappedPeers(); count > 0 && len(unlisted)+len(unknown) == count && b.CountMappedPeers() > 0 {
+		return fmt.Errorf("%w: snapshot %d maps none of the %d peers of snapshot %d", ErrDifferentNetworks, b.Number, count, a.Number)
+	}
+	return nil
+}
+
+// Compare returns the changes from one snapshot to another, or the error of CheckSameNetwork.
+func Compare(from, to *Index) (Diff, error) {
+	if err := CheckSameNetwork(from, to); err != nil {
+		return Diff{}, err
+	}
 	diff := Diff{From: from.Snapshot.Number, To: to.Snapshot.Number, FromWithdrawal: from.Withdrawal, ToWithdrawal: to.Withdrawal}
 	diff.Gone, diff.NotMeasured, diff.PeerLeft = subtractLinks(from, to)
 	diff.New, diff.NewlyMeasured, diff.PeerJoined = subtractLinks(to, from)
 	diff.CommonLinkCount = len(from.Snapshot.Links) - len(diff.Gone) - len(diff.NotMeasured) - len(diff.PeerLeft)
 	diff.LeftPeers, diff.NotMeasuredPeers = subtractPeers(from, to)
 	diff.JoinedPeers, diff.NewlyMeasuredPeers = subtractPeers(to, from)
-	return diff
+	return diff, nil
 }
 
 // Match is the state of a pair. LinkIndex is valid if State is StateLinked.
 type Match struct {
 	State     State
 	LinkIndex int32
+	// HasUnreachableEnd is true for an undecided pair with an end that is listed, but did not answer.
+	HasUnreachableEnd bool
 }
 
 // MatchLinks returns the state in other of each link of x.
@@ -65,18 +93,39 @@ func MatchLinks(x, other *Index) []Match {
 
 // matchPeers returns the index in other of each peer of x. Two sweeps can map a peer under different IDs.
 func matchPeers(x, other *Index) []int32 {
-	counterparts := make([]int32, len(x.Snapshot.Peers))
-	for i, peer := range x.Snapshot.Peers {
+	counterparts := make([]int32, len(x.Peers))
+	for i, peer := range x.Peers {
 		counterparts[i] = unlistedIndex
 		for _, id := range append([]string{peer.ID}, peer.Aliases...) {
 			if index, isListed := other.peerIndexes[id]; isListed {
-				if counterparts[i] = index; other.Snapshot.Peers[index].Status != snapshot.StatusUnknown {
+				if counterparts[i] = index; other.Peers[index].Status != snapshot.StatusUnknown {
 					break
 				}
 			}
 		}
 	}
 	return counterparts
+}
+
+// WithAliasesOf returns a copy of x whose peers also have the IDs that they have in other. Applied
+// along a series, it matches a peer in two snapshots that each list only one of its IDs.
+func (x *Index) WithAliasesOf(other *Index) *Index {
+	extended := *x
+	extended.Peers, extended.peerIndexes = slices.Clone(x.Peers), maps.Clone(x.peerIndexes)
+	for i, counterpart := range matchPeers(other, x) {
+		known := &other.Peers[i]
+		if counterpart == unlistedIndex || len(known.Aliases) == 0 {
+			continue
+		}
+		peer := &extended.Peers[counterpart]
+		for _, id := range append([]string{known.ID}, known.Aliases...) {
+			if index, isListed := x.peerIndexes[id]; !isListed || index != counterpart && !x.isMapped(index) {
+				peer.Aliases = append(slices.Clip(peer.Aliases), id)
+			}
+		}
+	}
+	extended.indexUnlistedAliases()
+	return &extended
 }
 
 // subtractLinks groups the links of x that other lacks by their state in other.
@@ -94,11 +143,11 @@ func subtractLinks(x, other *Index) (absent, undecided, unlisted [][2]string) {
 func subtractPeers(x, other *Index) (unlisted, unknown []string) {
 	unlisted, unknown = []string{}, []string{}
 	for index, counterpart := range matchPeers(x, other) {
-		switch peer := &x.Snapshot.Peers[index]; {
+		switch peer := &x.Peers[index]; {
 		case peer.Status == snapshot.StatusUnknown:
 		case counterpart == unlistedIndex:
 			unlisted = append(unlisted, peer.ID)
-		case other.Snapshot.Peers[counterpart].Status == snapshot.StatusUnknown:
+		case other.Peers[counterpart].Status == snapshot.StatusUnknown:
 			unknown = append(unknown, peer.ID)
 		}
 	}

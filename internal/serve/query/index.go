@@ -46,12 +46,14 @@ type Neighbor struct {
 
 // Pair is the state of two peers. Link is nil unless State is StateLinked.
 type Pair struct {
-	Snapshot   uint64              `json:"snapshot"`
-	A          string              `json:"a"`
-	B          string              `json:"b"`
-	State      State               `json:"state"`
-	Link       *snapshot.Link      `json:"link,omitempty"`
-	Withdrawal snapshot.Withdrawal `json:"withdrawal,omitzero"`
+	Snapshot uint64         `json:"snapshot"`
+	A        string         `json:"a"`
+	B        string         `json:"b"`
+	State    State          `json:"state"`
+	Link     *snapshot.Link `json:"link,omitempty"`
+	// UncertainLink is set for an undecided pair in Snapshot.UncertainLinks.
+	UncertainLink *snapshot.Link      `json:"uncertain_link,omitempty"`
+	Withdrawal    snapshot.Withdrawal `json:"withdrawal,omitzero"`
 }
 
 // Graph is a snapshot without evidence and alias entries. Link i joins Peers[A[i]] and Peers[B[i]].
@@ -72,6 +74,8 @@ func newPairKey(a, b int32) pairKey { return pairKey{min(a, b), max(a, b)} }
 // Index is a snapshot with lookup tables. It is immutable and safe for concurrent use.
 type Index struct {
 	Snapshot *snapshot.Snapshot
+	// Peers is Snapshot.Peers with one spelling of each region, attribute name and attribute value.
+	Peers []snapshot.Peer
 	// Withdrawal is zero unless WithWithdrawal has set it: the document does not contain it.
 	Withdrawal snapshot.Withdrawal
 
@@ -79,17 +83,19 @@ type Index struct {
 	peerIndexes   map[string]int32
 	linkIndexes   map[pairKey]int32
 	incidentLinks [][]int32
-	undecided     map[pairKey]bool
+	// undecided holds each listed undecided pair, with its uncertain link or nil.
+	undecided map[pairKey]*snapshot.Link
 }
 
 // NewIndex indexes s, which must be valid and must not change afterwards.
 func NewIndex(s *snapshot.Snapshot) *Index {
 	x := &Index{
 		Snapshot:      s,
+		Peers:         normalizePeers(s.Peers, nil),
 		peerIndexes:   make(map[string]int32, len(s.Peers)),
 		linkIndexes:   make(map[pairKey]int32, len(s.Links)),
 		incidentLinks: make([][]int32, len(s.Peers)),
-		undecided:     make(map[pairKey]bool, len(s.UndecidedPairs)),
+		undecided:     make(map[pairKey]*snapshot.Link, len(s.UndecidedPairs)),
 	}
 	for i, peer := range s.Peers {
 		x.peerIndexes[peer.ID] = int32(i)
@@ -99,6 +105,7 @@ func NewIndex(s *snapshot.Snapshot) *Index {
 			x.peerIndexes[peer.ID] = index
 		}
 	}
+	x.indexUnlistedAliases()
 	for i, link := range s.Links {
 		key := newPairKey(x.peerIndexes[link.A], x.peerIndexes[link.B])
 		x.linkIndexes[key] = int32(i)
@@ -107,9 +114,23 @@ func NewIndex(s *snapshot.Snapshot) *Index {
 		}
 	}
 	for _, pair := range s.UndecidedPairs {
-		x.undecided[newPairKey(x.peerIndexes[pair[0]], x.peerIndexes[pair[1]])] = true
+		x.undecided[newPairKey(x.peerIndexes[pair[0]], x.peerIndexes[pair[1]])] = nil
+	}
+	for i, link := range s.UncertainLinks {
+		x.undecided[newPairKey(x.peerIndexes[link.A], x.peerIndexes[link.B])] = &s.UncertainLinks[i]
 	}
 	return x
+}
+
+// indexUnlistedAliases adds the aliases without an entry of their own to x.peerIndexes.
+func (x *Index) indexUnlistedAliases() {
+	for i := range x.Peers {
+		for _, alias := range x.Peers[i].Aliases {
+			if _, isListed := x.peerIndexes[alias]; !isListed {
+				x.peerIndexes[alias] = int32(i)
+			}
+		}
+	}
 }
 
 // WithWithdrawal returns a copy of x whose results state withdrawal.
@@ -140,9 +161,9 @@ func (x *Index) GetNeighborhood(id string) (Neighborhood, error) {
 		if x.peerIndexes[other] == index {
 			other = link.B
 		}
-		neighbors = append(neighbors, Neighbor{ID: other, Region: x.Snapshot.Peers[x.peerIndexes[other]].Region, Delay: link.Delay})
+		neighbors = append(neighbors, Neighbor{ID: other, Region: x.Peers[x.peerIndexes[other]].Region, Delay: link.Delay})
 	}
-	return Neighborhood{Snapshot: x.Snapshot.Number, Peer: x.Snapshot.Peers[index], Neighbors: neighbors, Withdrawal: x.Withdrawal}, nil
+	return Neighborhood{Snapshot: x.Snapshot.Number, Peer: x.Peers[index], Neighbors: neighbors, Withdrawal: x.Withdrawal}, nil
 }
 
 // GetPair returns the state of the peers with IDs a and b, in either order.
@@ -155,7 +176,7 @@ func (x *Index) GetPair(a, b string) (Pair, error) {
 	if err != nil {
 		return Pair{}, err
 	}
-	a, b = x.Snapshot.Peers[indexA].ID, x.Snapshot.Peers[indexB].ID
+	a, b = x.Peers[indexA].ID, x.Peers[indexB].ID
 	if a == b {
 		return Pair{}, fmt.Errorf("%w, but both are %q", ErrSamePeer, a)
 	}
@@ -164,27 +185,36 @@ func (x *Index) GetPair(a, b string) (Pair, error) {
 	if match.State == StateLinked {
 		pair.Link = &x.Snapshot.Links[match.LinkIndex]
 	}
+	pair.UncertainLink = x.undecided[newPairKey(indexA, indexB)]
 	return pair, nil
 }
 
 // matchPair calls a pair of equal indexes undecided: the link of two entries that are one peer cannot be probed.
 func (x *Index) matchPair(a, b int32) Match {
 	key := newPairKey(a, b)
+	_, isListedUndecided := x.undecided[key]
 	switch linkIndex, isLinked := x.linkIndexes[key]; {
 	case isLinked:
-		return Match{StateLinked, linkIndex}
+		return Match{State: StateLinked, LinkIndex: linkIndex}
 	case a == unlistedIndex || b == unlistedIndex:
 		return Match{State: StateUnlisted}
-	case a == b || x.undecided[key] || x.isUndecidedByDefault(a) || x.isUndecidedByDefault(b):
-		return Match{State: StateUndecided}
+	case a == b || isListedUndecided || x.isUndecidedByDefault(a) || x.isUndecidedByDefault(b):
+		return Match{State: StateUndecided, HasUnreachableEnd: x.isUnreachable(a) || x.isUnreachable(b)}
 	default:
 		return Match{State: StateAbsent}
 	}
 }
 
 func (x *Index) isUndecidedByDefault(index int32) bool {
-	peer := &x.Snapshot.Peers[index]
+	peer := &x.Peers[index]
 	return peer.UndecidedByDefault || peer.Status == snapshot.StatusUnknown
+}
+
+// isUnreachable reports whether an entry answered no test of a calibrated sweep. That is how
+// a departed peer appears while the directory still lists it.
+func (x *Index) isUnreachable(index int32) bool {
+	peer := &x.Peers[index]
+	return x.Snapshot.Settings.Calibrated && peer.Status == snapshot.StatusUnknown && peer.Rules == snapshot.PeerRules{}
 }
 
 // BuildGraph returns the compact form of the snapshot.
@@ -194,8 +224,8 @@ func (x *Index) BuildGraph() Graph {
 		Snapshot: x.Snapshot.Number, Peers: []snapshot.Peer{}, Withdrawal: x.Withdrawal,
 		A: make([]int32, count), B: make([]int32, count), Delays: make([]float64, count),
 	}
-	graphIndexes := make([]int32, len(x.Snapshot.Peers))
-	for i, peer := range x.Snapshot.Peers {
+	graphIndexes := make([]int32, len(x.Peers))
+	for i, peer := range x.Peers {
 		if peer.AliasOf == "" {
 			graphIndexes[i], graph.Peers = int32(len(graph.Peers)), append(graph.Peers, peer)
 		}

@@ -3,6 +3,7 @@ package query
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -62,7 +63,7 @@ func TestCompareSeparatesGoneFromNotMeasured(t *testing.T) {
 		Gone: [][2]string{{"a", "c"}}, NotMeasured: [][2]string{{"a", "d"}}, PeerLeft: [][2]string{{"a", "left"}},
 		New: [][2]string{{"b", "c"}}, NewlyMeasured: [][2]string{{"b", "d"}}, PeerJoined: [][2]string{{"b", "joined"}},
 		LeftPeers: []string{"left"}, JoinedPeers: []string{"joined"}, NotMeasuredPeers: []string{}, NewlyMeasuredPeers: []string{},
-	}, Compare(NewIndex(from), NewIndex(to)))
+	}, mustCompare(t, from, to))
 }
 
 func addAlias(s *snapshot.Snapshot, peerIndex int, alias string) {
@@ -100,8 +101,68 @@ func TestCompareIgnoresAliasesAndDeadEntries(t *testing.T) {
 	from.Peers[3].Status, to.Peers[2].Status, to.Peers[3].Status = snapshot.StatusUnknown, snapshot.StatusUnknown, snapshot.StatusUnknown
 	addAlias(from, 0, "a2")
 	addAlias(to, 1, "b2")
-	diff := Compare(NewIndex(from), NewIndex(to))
+	diff := mustCompare(t, from, to)
 	require.Equal(t, []any{1, [][2]string{{"b", "silent"}}, []string{"silent"}}, []any{diff.CommonLinkCount, diff.NotMeasured, diff.NotMeasuredPeers})
 	require.Empty(t, slices.Concat(diff.Gone, diff.PeerLeft, diff.New, diff.NewlyMeasured, diff.PeerJoined))
 	require.Empty(t, slices.Concat(diff.LeftPeers, diff.JoinedPeers, diff.NewlyMeasuredPeers))
+}
+
+func mustCompare(t *testing.T, from, to *snapshot.Snapshot) Diff {
+	t.Helper()
+	diff, err := Compare(NewIndex(from), NewIndex(to))
+	require.NoError(t, err)
+	return diff
+}
+
+func TestDifferentNetworksAreNotCompared(t *testing.T) {
+	from, to := snapshottest.New([]string{"a", "b"}), snapshottest.New([]string{"b", "c"})
+	from.Provenance.Network = "main"
+	mustCompare(t, from, to)
+	to.Provenance.Network = "test"
+	_, err := Compare(NewIndex(from), NewIndex(to))
+	require.ErrorIs(t, err, ErrDifferentNetworks)
+	to.Provenance.Network, to.Peers[0].Status = "main", snapshot.StatusUnknown
+	_, err = Compare(NewIndex(from), NewIndex(to))
+	require.ErrorContains(t, err, "maps none of the 2 peers")
+}
+
+func TestUndecidedPairsEqualPairQueries(t *testing.T) {
+	source := snapshottest.NewRandom(12, 30, 1)
+	snapshottest.WithholdLinks(source, 8)
+	source.Peers[0].UndecidedByDefault, source.Peers[1].UndecidedByDefault = true, true
+	mapped := source.Peers
+	source.Peers = append(source.Peers, snapshot.Peer{ID: "dead", Status: snapshot.StatusUnknown, UndecidedByDefault: true})
+	index, undecidedCount, uncertainCount := NewIndex(source), int64(0), 0
+	for i, a := range mapped {
+		for _, b := range mapped[:i] {
+			pair, err := index.GetPair(a.ID, b.ID)
+			require.NoError(t, err)
+			if pair.State == StateUndecided {
+				undecidedCount++
+			}
+			if pair.UncertainLink != nil {
+				uncertainCount++
+				require.Equal(t, StateUndecided, pair.State)
+			}
+		}
+	}
+	undecided := index.ListUndecided()
+	require.Equal(t, undecidedCount, undecided.PairCount)
+	require.Equal(t, []int{8, 8, 2}, []int{uncertainCount, len(undecided.UncertainLinks), len(undecided.DefaultPeers)})
+}
+
+func TestPeriodIncludesBothEnds(t *testing.T) {
+	instant := time.Date(2027, 1, 31, 18, 0, 0, 500_000_000, time.UTC)
+	for ends, expected := range map[[2]string]bool{
+		{"", ""}: true, {"2027-01-31", "2027-01-31"}: true, {"2027-02-01", ""}: false, {"", "2027-01-30"}: false,
+		{"2027-01-31T18:00:00Z", "2027-01-31T18:00:00Z"}: true, {"", "2027-01-31T18:30:00+01:00"}: false,
+	} {
+		period, err := ParsePeriod(ends[0], ends[1])
+		require.NoError(t, err)
+		require.Equal(t, expected, period.Contains(instant), ends)
+	}
+	for _, ends := range [][2]string{{"yesterday", ""}, {"", "31.01.2027"}, {"2027-02-01", "2027-01-31"}} {
+		_, err := ParsePeriod(ends[0], ends[1])
+		require.Error(t, err, ends)
+	}
 }

@@ -1,0 +1,57 @@
+package findings
+
+import (
+	"context"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/lab/simulator"
+	"gossipmap/internal/serve/analysis"
+	"gossipmap/internal/serve/finding"
+	"gossipmap/internal/serve/query"
+	"gossipmap/snapshot"
+)
+
+// In churningScenario, departures end about half of the links that end.
+const churningScenario = `
+network:
+  peers: 150
+  links: 600
+  unreachable_fraction: 0.1
+  churn: {links_per_hour: 0.5, peers_per_hour: 0.25}
+  directory: {dead_fraction: 0.2, alias_fraction: 0.2}
+mapper: {probers: 3, sweeps: 5}`
+
+func TestLifetimesEqualTruth(t *testing.T) {
+	t.Parallel()
+	snapshots, history := simulateSweeps(t, churningScenario, simulator.Options{Gap: 15 * time.Minute})
+	trend, err := analysis.ComputeTrend(t.Context(), snapshots, func(_ context.Context, s *snapshot.Snapshot) (*query.Index, error) {
+		return query.NewIndex(s), nil
+	}, finding.Options{})
+	require.NoError(t, err)
+
+	start, end := snapshots[0].Window.Instant, snapshots[len(snapshots)-1].Window.Instant
+	var exposureHours, endCount float64
+	for _, link := range history.Links {
+		down := end
+		if !link.Down.IsZero() {
+			down = min(end, snapshot.NewTime(link.Down))
+		}
+		exposureHours += max(0, down.Time().Sub(max(start, snapshot.NewTime(link.Up)).Time()).Hours())
+		if start < down && down < end {
+			endCount++
+		}
+	}
+	expectedHours := exposureHours / endCount
+	t.Logf("mean lifetime: truth %.3f h, trend %.3f h, without departures %.3f h", expectedHours, *trend.MeanLifetimeHours, *trend.MaxMeanLifetimeHours)
+	assert.InEpsilon(t, expectedHours, *trend.MeanLifetimeHours, 0.1)
+	assert.Greater(t, *trend.MaxMeanLifetimeHours, 1.4*expectedHours)
+	require.Len(t, trend.Lifetimes, 3)
+	for _, row := range trend.Lifetimes {
+		assert.InDelta(t, math.Exp(-row.AgeHours/expectedHours), *row.Survival, 0.1, row.AgeSnapshots)
+	}
+}
