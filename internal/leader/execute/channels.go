@@ -35,12 +35,12 @@ func (e *Executor) stepChannels(now time.Time) {
 }
 
 // recordChannelRelease runs once, before the release of b is saved.
-func (e *Executor) recordChannelRelease(b *batch, now time.Time) {
+func (r *releaser) recordChannelRelease(b *batch, now time.Time) {
 	var lapsed bitset.BitSet
 	for index, progress := range b.peers {
 		lapsed.SetTo(uint(index), !progress.isStaged && progress.delivered == b.getAllLayers())
 	}
-	e.pool.RecordLapses(b.Slot.Channel, &lapsed, now)
+	r.pool.RecordLapses(b.Slot.Channel, &lapsed, now)
 }
 
 // addChannel gives the pool the channel of b, once no write can make a peer store a message of it.
