@@ -101,6 +101,8 @@ const (
 	UpdateAnswered
 	// UpdateFailed: the peers' writes were not sent, or can no longer arrive.
 	UpdateFailed
+	// UpdateSeedEchoed: the peers echoed a frame that starts with the release of a batch without layers.
+	UpdateSeedEchoed
 )
 
 // Update reports events of one kind in one batch, or 0, between FirstAt and At. The times of
@@ -116,6 +118,8 @@ type Update struct {
 	Answers     []Answer
 	Hits        []Hit
 	FirstAt, At time.Duration
+	// EchoLength is the length of the shortest frame of an UpdateSeedEchoed.
+	EchoLength int
 }
 
 // Answer is the result of an exchange. Bit i of Held is version i of the query.

@@ -113,6 +113,7 @@ func (s *Stream) HandleEcho(messages []gossip.Message, received Timestamp) {
 	if !s.isCurrent() {
 		return
 	}
+	s.recordSeedEcho(messages, received)
 	p := s.peer.prober
 	for index := range messages {
 		message := &messages[index]

@@ -34,6 +34,10 @@ const (
 type batchRecord struct {
 	Batch measurement.Batch
 	Slot  measurement.Slot
+	// SeedCount, unless 0, makes the release one frame with the releases of that many consecutive channels.
+	SeedCount int `cbor:",omitempty"`
+	// IsTruncationTest is true if that frame is as long as the budget at its release.
+	IsTruncationTest bool `cbor:",omitempty"`
 	// Unstaged lists the peers that had not confirmed staging at the release, or the
 	// previous release on the channel. The release is never injected at them.
 	Unstaged  []measurement.PeerIndex
