@@ -85,6 +85,8 @@ type batch struct {
 	// earlyHits holds those that the planner has not got.
 	earlyHits    []measurement.Probe
 	observations []*measurement.Observation
+
+	markers markerQueue
 }
 
 // peerProgress is the state of one peer in one batch.

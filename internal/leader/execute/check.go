@@ -31,7 +31,7 @@ func (c checker) startChecks(now time.Time) {
 	if c.sweep.Settings.Receipts {
 		hitTime = c.sweep.Settings.MaxLinkDelay
 	}
-	overdue := now.Sub(b.spreadEndAt) - hitTime - c.fleet.GetEchoUncertainty() - timing.HeartbeatInterval
+	overdue := min(now.Sub(b.spreadEndAt), now.Sub(b.markers.endAt)) - hitTime - c.fleet.GetEchoUncertainty() - timing.HeartbeatInterval
 	if overdue > timing.MaxCheckDelay || overdue >= 0 && !c.isNearWave(now) {
 		c.startCheck(b, now)
 	}

@@ -239,6 +239,10 @@ func (e *Executor) restoreGrant(record grant.Record, now time.Time) {
 		e.issuer.Restore(record, func(grant.Result) {}, now)
 		return
 	}
+	if record.Markers != nil {
+		b.markers.restoreGrant(e.issuer, record, now)
+		return
+	}
 	restored := e.issuer.Restore(record, b.applyWriteResult, now)
 	for _, write := range record.Writes {
 		b.recordWrite(restored, write)
