@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bits-and-blooms/bitset"
-
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/budget"
 	"gossipmap/internal/leader/channel"
@@ -113,14 +111,12 @@ func (r *releaser) excludeLaggingPeers(b *batch) {
 }
 
 func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time) {
-	var lapsed bitset.BitSet
 	for index, progress := range b.peers {
 		if !progress.isStaged {
 			b.Unstaged = append(b.Unstaged, measurement.PeerIndex(index))
-			lapsed.SetTo(uint(index), progress.delivered == b.getAllLayers())
 		}
 	}
-	r.pool.RecordLapses(b.Slot.Channel, &lapsed, now)
+	r.recordChannelRelease(b, now)
 	origins := b.Batch.Origins
 	b.Batch.Origins, b.Batch.PeerCount, b.Batch.ReleasedAt = nil, len(b.peers), r.anchor.Convert(now)
 	r.startSpreading(b, release, now)
