@@ -47,7 +47,7 @@ func TestProberReusesOnlyItsOwnCredits(t *testing.T) {
 }
 
 func newGuard(releases ...*Release) *Guard {
-	return &Guard{Limit: 10, Spacing: time.Second, HitReserve: 3 * time.Second, MeasuredReserve: 3 * time.Second, Releases: releases}
+	return &Guard{Limit: 10, Spacing: time.Second, HitReserve: 3 * time.Second, Rates: &HitRates{}, Releases: releases}
 }
 
 func TestGuardSpacesBurstsFromTheLastEcho(t *testing.T) {
@@ -60,28 +60,36 @@ func TestGuardSpacesBurstsFromTheLastEcho(t *testing.T) {
 
 func TestGuardCountsReplacementsUntilTheyAreSeenOrSettled(t *testing.T) {
 	guard := newGuard(&Release{
-		Load: Load{Replacements: []uint8{1, 1, 0}, UnlistedReplacements: 1}, LastEchoAt: getTime(0), HasSpread: true, Hits: []Hit{{0, getTime(1)}},
+		Load: Load{LayerCount: 1, Replacements: []uint8{1, 1, 0}, UnlistedReplacements: 1}, LastEchoAt: getTime(0), HasSpread: true, Hits: []Hit{{0, getTime(1)}},
 	})
 	for expectedTime, load := range map[float64]Load{
-		1: {8, []uint8{0, 0, 1}, 0}, 2: {8, []uint8{1, 0, 0}, 0}, 4: {8, []uint8{0, 1, 0}, 0}, 4.01: {8, []uint8{0, 0, 0}, 1},
+		1: {8, []uint8{0, 0, 1}, 0, 0}, 2: {8, []uint8{1, 0, 0}, 0, 0}, 4: {8, []uint8{0, 1, 0}, 0, 0}, 4.01: {8, []uint8{0, 0, 0}, 1, 0},
 	} {
 		require.False(t, guard.CanRelease(&load, getTime(expectedTime-0.1)), load)
 		require.True(t, guard.CanRelease(&load, getTime(expectedTime+0.1)), load)
 	}
-	require.False(t, guard.CanRelease(&Load{8, []uint8{2}, 0}, getTime(60)))
+	require.False(t, guard.CanRelease(&Load{8, []uint8{2}, 0, 0}, getTime(60)))
 }
 
-func TestGuardCountsOneBatchBeyondTheMeasuredTail(t *testing.T) {
+func TestGuardCountsMoreOldBatchesAsLateHitsBecomeCommon(t *testing.T) {
 	guard := newGuard()
 	guard.HitReserve = 10 * time.Second
 	for index, count := range []int{1, 3, 2, 1} {
-		guard.Releases = append(guard.Releases, &Release{Load: Load{UnlistedReplacements: count}, LastEchoAt: getTime(float64(2 * index)), HasSpread: true})
+		load := Load{LayerCount: 3, UnlistedReplacements: count}
+		guard.Releases = append(guard.Releases, &Release{Load: load, LastEchoAt: getTime(float64(2 * index)), HasSpread: true})
 	}
-	require.Equal(t, Backlog{3 + 1}, guard.CountBacklog(0, getTime(9)))
+	guard.Rates.RecordBatch(1_000_000)
+	require.Equal(t, Backlog{3}, guard.CountBacklog(0, getTime(9)), "one batch is always counted")
+	guard.Rates.RecordHits(100_000, 0)
+	require.Equal(t, Backlog{3 + 2}, guard.CountBacklog(0, getTime(9), Load{LayerCount: 3, UnlistedReplacements: 2}))
+	guard.Rates.RecordHits(100, 9*time.Second)
+	require.Equal(t, Backlog{3 + 2}, guard.CountBacklog(0, getTime(9)))
+	guard.Rates.RecordHits(100_000, 9*time.Second)
+	require.Equal(t, Backlog{1 + 3 + 2 + 1}, guard.CountBacklog(0, getTime(9)))
 }
 
 func TestGuardWaitsForMarkerThatASinkRelays(t *testing.T) {
-	release := &Release{Load: Load{Replacements: []uint8{1, 1}}, LastEchoAt: getTime(0), HasSpread: true}
+	release := &Release{Load: Load{LayerCount: 1, Replacements: []uint8{1, 1}}, LastEchoAt: getTime(0), HasSpread: true}
 	guard := newGuard(release)
 	guard.Lateness = 2 * time.Second
 	require.Equal(t, Backlog{0, 0, 0}, guard.CountBacklog(2, getTime(4.9)))
@@ -106,8 +114,7 @@ func TestReserveFollowsTheMeasuredTail(t *testing.T) {
 	var tail Tail
 	settings := &measurement.Settings{AbsenceHorizon: 10 * time.Second, MaxLinkDelay: 3 * time.Second}
 	getReserve := func(seconds float64) time.Duration {
-		reserve, _ := tail.GetReserve(settings, 10, 100, getTime(seconds))
-		return reserve
+		return tail.GetHitReserve(settings, 100, getTime(seconds))
 	}
 	require.Equal(t, settings.AbsenceHorizon, getReserve(0))
 	tail.AgedBatchCount = 1

@@ -15,6 +15,8 @@ type Load struct {
 	// Replacements is indexed by peer. UnlistedReplacements applies to all other peers.
 	Replacements         []uint8
 	UnlistedReplacements int
+	// ExtraReleaseCount further releases lengthen the burst.
+	ExtraReleaseCount int
 }
 
 // Release is the guard's record of a released batch. Its owner keeps it current.
@@ -53,57 +55,12 @@ type Guard struct {
 	// Spacing separates two events that must not share a flood window.
 	Spacing time.Duration
 	// HitReserve is how long after the last echo of a release a marker can still arrive.
-	// Beyond MeasuredReserve no such marker has been seen, and each peer gets those of one batch in a
-	// window: a link delivers one burst in it.
 	HitReserve, MeasuredReserve time.Duration
+	Rates                       *HitRates
 	// Lateness is how long after a hit its marker can arrive at a further sink.
 	Lateness time.Duration
 	// Releases is in release order. The owner removes those that have settled.
 	Releases []*Release
-}
-
-// Backlog holds the replacements that each peer can still relay. Its last element stands
-// for the peers outside the roster.
-type Backlog []int
-
-// AddLoad adds the replacements of load.
-func (b Backlog) AddLoad(load *Load) {
-	for peer := range b {
-		if peer < len(load.Replacements) {
-			b[peer] += int(load.Replacements[peer])
-		} else {
-			b[peer] += load.UnlistedReplacements
-		}
-	}
-}
-
-// CountBacklog returns the replacements that can share a flood window with a burst at startAt or later.
-func (g *Guard) CountBacklog(peerCount int, startAt time.Time) Backlog {
-	backlog, late, buffer := make(Backlog, peerCount+1), make(Backlog, peerCount+1), make(Backlog, peerCount+1)
-	windowStart := startAt.Add(-g.Spacing)
-	for _, release := range g.Releases {
-		if !release.HasSpread || windowStart.Sub(release.GetReserveStart()) <= g.MeasuredReserve || windowStart.Sub(release.LastHitAt) < g.Lateness {
-			backlog.addRelease(release, windowStart)
-		} else if !g.IsSettled(release, startAt) {
-			buffer.addRelease(release, windowStart)
-			for peer, count := range buffer {
-				late[peer], buffer[peer] = max(late[peer], count), 0
-			}
-		}
-	}
-	for peer, count := range late {
-		backlog[peer] += count
-	}
-	return backlog
-}
-
-func (b Backlog) addRelease(release *Release, windowStart time.Time) {
-	b.AddLoad(&release.Load)
-	for _, hit := range release.Hits {
-		if hit.At.Before(windowStart) {
-			b[hit.Peer]--
-		}
-	}
 }
 
 // GetBurstTime returns the earliest start of the next burst, or false while a release is spreading.
@@ -121,7 +78,7 @@ func (g *Guard) CanRelease(load *Load, startAt time.Time) bool {
 	}
 	backlog := g.CountBacklog(len(load.Replacements), startAt)
 	backlog.AddLoad(load)
-	return 1+load.LayerCount+slices.Max(backlog) <= g.Limit
+	return 1+load.ExtraReleaseCount+load.LayerCount+slices.Max(backlog) <= g.Limit
 }
 
 // CanExtendRelease reports whether extended may be injected at further peers now. Peers

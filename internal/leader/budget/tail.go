@@ -14,9 +14,6 @@ const outlierLifetime = 45 * time.Second
 // sufficientRoleCount roles without a late hit show that hardly any peer has a slow link.
 const sufficientRoleCount = 1000
 
-// Up to tightBudget most windows are full, so a single unexpected hit would exceed the limit.
-const tightBudget = 5
-
 // Tail measures the lateness of hits: how long after the last echo of a release a marker can arrive.
 type Tail struct {
 	// Repeated is the highest lateness that two batches have shown, and Outlier the highest of OutlierBatch.
@@ -24,6 +21,7 @@ type Tail struct {
 	OutlierBatch      measurement.BatchID
 	// AgedBatchCount batches have reached the horizon, with AgedRoleCount sink roles that were not hit.
 	AgedBatchCount, AgedRoleCount int
+	Rates                         HitRates
 	outlierAt                     time.Time
 }
 
@@ -52,15 +50,21 @@ func (t *Tail) GetLateness(now time.Time) time.Duration {
 	return t.Outlier
 }
 
-// GetReserve returns Guard.HitReserve and MeasuredReserve. A slow link shows only at a sink that no faster marker
-// hits, so the measurement replaces the operator's assumption after enough such roles.
-func (t *Tail) GetReserve(settings *measurement.Settings, budget, peerCount int, now time.Time) (reserve, measured time.Duration) {
-	measured = min(max(timing.MinHitReserve, t.GetLateness(now)*3/2), 2*settings.AbsenceHorizon)
+// GetHitReserve returns the time within which all hits are expected. A slow link shows only at a sink that
+// no faster marker hits, so the measurement replaces the operator's assumption after enough such roles.
+func (t *Tail) GetHitReserve(settings *measurement.Settings, peerCount int, now time.Time) (reserve time.Duration) {
+	measured := min(max(timing.MinHitReserve, t.GetLateness(now)*3/2), 2*settings.AbsenceHorizon)
 	switch {
 	case t.AgedBatchCount == 0:
 		reserve = settings.AbsenceHorizon
-	case t.AgedRoleCount < min(peerCount, sufficientRoleCount), budget <= tightBudget:
+	case t.AgedRoleCount < min(peerCount, sufficientRoleCount):
 		reserve = settings.MaxLinkDelay
 	}
-	return max(reserve, measured), measured
+	return max(reserve, measured)
+}
+
+// GetReserve returns GetHitReserve twice.
+func (t *Tail) GetReserve(settings *measurement.Settings, _, peerCount int, now time.Time) (reserve, measured time.Duration) {
+	reserve = t.GetHitReserve(settings, peerCount, now)
+	return reserve, reserve
 }

@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"bytes"
 	"log/slog"
 	"slices"
 	"time"
@@ -25,6 +26,7 @@ type releaseSchedule struct {
 	fleet  *fleet.Fleet
 	// channels is batchQueue.pool.
 	channels *channel.Pool
+	chains   openChains
 }
 
 // releaser injects each release when the guard allows it, and follows its spread.
@@ -48,6 +50,7 @@ type releaser struct {
 	origins     pacing.Origins
 	nextGuardAt time.Time
 	clockTest   clockTest
+	frame       frameSpread
 }
 
 // A clock test that has found more than toleratedClockError is repeated, at most
@@ -85,6 +88,10 @@ func (r *releaser) releaseIfDue(b *batch, now time.Time) {
 	if !isKnown || startAt.Before(earliest) || now.Before(r.nextGuardAt) || b.channel != nil && r.pool.GetWait(b.channel, now) > 0 {
 		return
 	}
+	if b.SeedCount = r.getFrameLength(b); b.SeedCount > 0 && len(r.chooseFrameOrigins(b, now)) == 0 {
+		r.nextGuardAt = now.Add(backlogInterval)
+		return
+	}
 	r.excludeLaggingPeers(b)
 	load := b.measureLoad(len(r.rules.bumps))
 	switch {
@@ -103,7 +110,8 @@ func (r *releaser) excludeLaggingPeers(b *batch) {
 	for _, previous := range slices.Backward(r.batches) {
 		if previous.release != nil && previous.Slot.Channel == b.Slot.Channel {
 			for peer := range measurement.PeerIndex(len(b.peers)) {
-				b.peers[peer].isStaged = b.peers[peer].isStaged && previous.hasPeer(peer) && previous.peers[peer].isReleased
+				b.peers[peer].isStaged = b.peers[peer].isStaged && previous.hasPeer(peer) && previous.peers[peer].isReleased &&
+					(previous.peers[peer].isStaged || b.Batch.Members != nil) // a joiner can hold a release behind a gap
 			}
 			return
 		}
@@ -131,7 +139,20 @@ func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time
 			r.injectRelease(b, group, origin)
 		}
 	}
+	if b.SeedCount > 0 {
+		r.frame = frameSpread{region: r.frame.region}
+		r.startFrame(b, now)
+	} else if !b.isSeed() {
+		r.recordRoles(b)
+	}
 	r.saveBatch(b)
+}
+
+func (r *releaser) recordRoles(b *batch) {
+	r.calibrator.RecordLayers(r.anchor.Convert(b.release.GetReserveStart()))
+	if !b.Batch.IsTiming() { // its markers come from probers, so it shows few slow links
+		r.record.Tail.Rates.RecordBatch(len(b.roles.sinkCounts) - bytes.Count(b.roles.sinkCounts, []byte{0}))
+	}
 }
 
 func (r *releaser) startSpreading(b *batch, release *budget.Release, now time.Time) {
@@ -148,6 +169,8 @@ func (r *releaser) startSpreading(b *batch, release *budget.Release, now time.Ti
 
 func (r *releaser) chooseOrigins(b *batch) []measurement.PeerIndex {
 	switch test := &r.clockTest; {
+	case b.SeedCount > 0:
+		return nil
 	case b.isSeed():
 	case test.epoch != r.fleet.PathEpoch:
 		*test = clockTest{batch: b.Batch.ID, epoch: r.fleet.PathEpoch}
@@ -167,6 +190,9 @@ func (r *releaser) injectRelease(b *batch, group *grant.Group, peer measurement.
 		b.peers[peer].isReleased = b.peers[peer].isQueried
 		return false
 	}
+	if b.SeedCount > 0 {
+		return r.injectFrame(b, group, peer)
+	}
 	senders := r.placement.ListSenders(peer)
 	write := control.Write{Peer: peer, Release: true, Allowance: 1}
 	isGranted := r.placement.CountWitnessCredits(peer) > 0 && b.grantWrite(group, senders[1:], write)
@@ -180,7 +206,7 @@ func (r *releaser) injectRelease(b *batch, group *grant.Group, peer measurement.
 }
 
 func (r *releaser) recordHits(b *batch, prober *fleet.Prober, update fleet.Update, now time.Time) {
-	at, isTimely := prober.EstimateTime(update.At), false
+	at, timelyCount := prober.EstimateTime(update.At), 0
 	for _, hit := range update.Hits {
 		sink := hit.Probe.Sink
 		if !b.hasPeer(sink) || !b.hasPeer(hit.Probe.Source) || b.peers[sink].hit.Contains(int(hit.Layer)) {
@@ -189,13 +215,21 @@ func (r *releaser) recordHits(b *batch, prober *fleet.Prober, update fleet.Updat
 		if b.peers[sink].hit |= 1 << hit.Layer; b.peers[sink].hit.Count() <= int(b.release.Replacements[sink]) {
 			b.release.AddHit(budget.Hit{Peer: sink, At: at})
 		}
-		if isTimely = isTimely || !hit.WasStalled && b.peers[sink].isReleased && b.peers[hit.Probe.Source].isReleased; b.state < batchSaving {
+		if !hit.WasStalled && b.peers[sink].isReleased && b.peers[hit.Probe.Source].isReleased {
+			timelyCount++
+		}
+		if b.state < batchSaving {
 			b.earlyHits = append(b.earlyHits, hit.Probe)
 		}
 	}
-	lateness := at.Sub(b.release.LastEchoAt)
-	if isTimely && lateness < r.sweep.Settings.AbsenceHorizon*3/2 && b.state > batchSpreading && prober.OutageEndAt.Before(b.release.StartAt) &&
-		r.record.Tail.RecordHit(b.Batch.ID, lateness, now) {
+	lateness := at.Sub(b.release.GetReserveStart())
+	if timelyCount == 0 || lateness >= r.sweep.Settings.AbsenceHorizon*3/2 || !prober.OutageEndAt.Before(b.release.StartAt) {
+		return
+	}
+	if !b.isRestored || b.state > batchSpreading { // otherwise later echoes can still be reported
+		r.record.Tail.Rates.RecordHits(timelyCount, lateness)
+	}
+	if b.state > batchSpreading && r.record.Tail.RecordHit(b.Batch.ID, lateness, now) {
 		r.changes[state.SweepKey] = &r.record
 		r.logger.Debug("late hit", "batch", b.Batch.ID, "lateness", lateness)
 	}

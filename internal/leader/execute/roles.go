@@ -72,5 +72,7 @@ func (b *batch) measureLoad(peerCount int) budget.Load {
 			copiers = append(copiers, int(peer))
 		}
 	}
-	return b.roles.buildLoad(peerCount, copiers)
+	load := b.roles.buildLoad(peerCount, copiers)
+	load.ExtraReleaseCount = max(0, b.SeedCount-1)
+	return load
 }

@@ -140,7 +140,7 @@ func (c *Calibrator) Step(now time.Time) (*measurement.Calibration, *measurement
 	c.events.waitTime += min(elapsed-c.now, time.Second) // a pause of the caller is no wait
 	c.now = elapsed
 	var event *measurement.Calibration
-	if c.refusal == nil {
+	if c.checkRelayLimit(); c.refusal == nil {
 		c.addEntries()
 		for _, e := range c.entries {
 			c.stepEntry(e)
@@ -151,11 +151,15 @@ func (c *Calibrator) Step(now time.Time) (*measurement.Calibration, *measurement
 		c.updateExpiry()
 		event = c.takeEvent()
 	}
+	c.saveState()
+	return event, c.refusal
+}
+
+func (c *Calibrator) saveState() {
 	if c.state != c.savedState {
 		c.savedState = c.state
 		c.host.SaveState(c.state)
 	}
-	return event, c.refusal
 }
 
 func (c *Calibrator) stepEntry(e *entry) {

@@ -1,6 +1,7 @@
 package calibrate
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 
@@ -43,13 +44,9 @@ func (c *Calibrator) getFloodFrame(e *entry, layout frameLayout) []gossip.Messag
 	return c.flood.frames[layout]
 }
 
-// GetBudget returns the number of messages that every tested peer accepts in one window.
+// GetBudget returns the number of messages that every tested or relaying peer accepts in one window.
 func (c *Calibrator) GetBudget() int {
-	budget := min(c.config.Sweep.Settings.Budget, maxBudget)
-	if c.state.LowestLimit > 0 {
-		return min(budget, c.state.LowestLimit)
-	}
-	return budget
+	return min(c.config.Sweep.Settings.Budget, cmp.Or(c.state.LowestLimit, maxBudget), cmp.Or(c.state.Truncation.RelayLimit, maxBudget))
 }
 
 func (c *Calibrator) stepFlood(e *entry) {

@@ -25,6 +25,7 @@ type State struct {
 	// LowestLimit is the lowest flood limit that a drop has shown, or 0. DropAt is the latest drop.
 	LowestLimit int
 	DropAt      time.Time
+	Truncation  TruncationState
 }
 
 // continueWith returns the state with which a new leader, or a new sweep, starts.
@@ -33,7 +34,7 @@ func (s State) continueWith(sweep measurement.SweepID, now time.Time) State {
 		s.Epoch++
 		return s
 	}
-	next := State{Sweep: sweep, Epoch: 1}
+	next := State{Sweep: sweep, Epoch: 1, Truncation: s.Truncation.startSweep(now)}
 	// The limit bounds the wait if the wall clocks have stepped back.
 	remaining := clock.GetLater(s.CooldownUntil, s.FloodIntentAt.Add(floodCooldown)).Sub(now)
 	if remaining > 0 {

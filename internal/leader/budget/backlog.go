@@ -1,0 +1,85 @@
+package budget
+
+import (
+	"slices"
+	"time"
+)
+
+// maxExcessProbability bounds the chance that a peer relays hits of more batches in one flood
+// window than its backlog counts.
+const maxExcessProbability = 1e-9
+
+// Backlog holds the replacements of earlier batches that each peer can relay in one flood window.
+// Its last element stands for the peers outside the roster.
+type Backlog []int
+
+// AddLoad adds the replacements of load.
+func (b Backlog) AddLoad(load *Load) {
+	for peer := range b {
+		if peer < len(load.Replacements) {
+			b[peer] += int(load.Replacements[peer])
+		} else {
+			b[peer] += load.UnlistedReplacements
+		}
+	}
+}
+
+// CountBacklog returns the replacements that can share a flood window with a burst at startAt or
+// later. The queued batches are assumed to be released before it, as late as possible.
+//
+// A link delivers one burst in a window, so hits of different batches come over different links,
+// whose delays are independent. For each age, the measured rates therefore bound how many of the
+// batches from that age on hit one peer together. A peer counts its fullest batches within those bounds.
+func (g *Guard) CountBacklog(peerCount int, startAt time.Time, queued ...Load) Backlog {
+	windowStart, releases := startAt.Add(-g.Spacing), slices.Clone(g.Releases)
+	for index, load := range queued {
+		releases = append(releases, &Release{Load: load, LastEchoAt: windowStart.Add(-time.Duration(len(queued)-1-index) * g.Spacing)})
+	}
+	// excessProbabilities[n] is the chance that more than n of the batches so far hit a peer.
+	// fullest[n] holds, for each peer, the replacements of its counted batch of rank n.
+	var excessProbabilities []float64
+	var fullest []Backlog
+	open := make(Backlog, peerCount+1)
+	for _, release := range releases {
+		if g.IsSettled(release, startAt) || release.LayerCount == 0 {
+			continue
+		}
+		excessProbabilities = addEvent(excessProbabilities, g.Rates.estimateProbability(windowStart.Sub(release.GetReserveStart())))
+		if excessProbabilities[len(fullest)] > maxExcessProbability {
+			fullest = append(fullest, make(Backlog, len(open)))
+		}
+		open.setOpenRoles(release, windowStart)
+		for _, counted := range fullest {
+			for peer, count := range open {
+				counted[peer], open[peer] = max(counted[peer], count), min(counted[peer], count)
+			}
+		}
+	}
+	backlog := make(Backlog, len(open))
+	for _, counted := range fullest {
+		for peer, count := range counted {
+			backlog[peer] += count
+		}
+	}
+	return backlog
+}
+
+// addEvent adds an independent event to those of which more than n occur with excessProbabilities[n].
+func addEvent(excessProbabilities []float64, probability float64) []float64 {
+	excessProbabilities, previous := append(excessProbabilities, 0), 1.0
+	for count, current := range excessProbabilities {
+		excessProbabilities[count], previous = current+probability*(previous-current), current
+	}
+	return excessProbabilities
+}
+
+// setOpenRoles sets b to the replacements of release that were not seen before windowStart.
+func (b Backlog) setOpenRoles(release *Release, windowStart time.Time) {
+	clear(b)
+	b.AddLoad(&release.Load)
+	for _, hit := range release.Hits {
+		if hit.At.Before(windowStart) {
+			b[hit.Peer]--
+		}
+	}
+}

@@ -1,0 +1,52 @@
+package execute
+
+import (
+	"slices"
+	"time"
+
+	"gossipmap/internal/platform/clock"
+	"gossipmap/internal/timing"
+)
+
+// openChains lets consecutive open batches share channels.
+//
+// A peer that joins while a release spreads gets it from its last neighbors only, and possibly
+// late, but the next release on time. It would relay both bursts in one flood window. It cannot
+// relay a batch that continues an older channel, so new channels start a link delay apart.
+type openChains struct {
+	// tails holds the latest batch of each of at most two channels, the older channel first.
+	tails []*batch
+	// startedAt and usedAt are the predicted releases of the newer channel's first batch, and of the latest batch.
+	startedAt, usedAt time.Time
+}
+
+func (c *openChains) startChain(b *batch, startAt time.Time) {
+	c.tails, c.startedAt, c.usedAt = append(c.tails[max(0, len(c.tails)-1):], b), startAt, startAt
+}
+
+func (e *Executor) predictRelease(now time.Time) time.Time {
+	return clock.GetLater(e.estimateNextStart(e.listUnreleased(), now), now.Add(timing.StagingTime))
+}
+
+// assignOpenSlot sets the slot of an open batch that is not queued yet, and reports whether
+// b is the last open batch on its channel.
+func (e *Executor) assignOpenSlot(b *batch, now time.Time) (isLast bool) {
+	c, startAt := &e.chains, e.predictRelease(now)
+	interval := min(max(e.sweep.Settings.MaxLinkDelay, e.guard.Lateness+e.guard.Spacing), timing.AbsenceHorizon, e.rules.expiry.Shortest/3)
+	c.tails = slices.DeleteFunc(c.tails, func(tail *batch) bool { return tail.IsVoid || tail.state == batchFinished && tail.release == nil })
+	switch age := startAt.Sub(c.startedAt); {
+	case b.isSeed() || e.sweep.Settings.Receipts || startAt.Sub(c.usedAt) > interval:
+		b.Slot.Channel, c.tails, isLast = e.allocateChannel(), nil, true
+	case len(c.tails) == 0 || len(c.tails) == 1 && age >= interval:
+		b.Slot.Channel = e.allocateChannel()
+		c.startChain(b, startAt)
+	default:
+		b.Slot = c.tails[0].Slot
+		b.Slot.ReleaseSequence += 1 + uint32(len(c.tails[0].Batch.Layers))
+		if c.tails[0], isLast = b, len(c.tails) == 2 && age+e.guard.Spacing >= interval; isLast {
+			c.tails = c.tails[1:]
+		}
+	}
+	c.usedAt = startAt
+	return isLast
+}

@@ -1,0 +1,162 @@
+package execute
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"gossipmap/internal/control"
+	"gossipmap/internal/leader/fleet"
+	"gossipmap/internal/leader/grant"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/timing"
+)
+
+const (
+	// A frame of several releases starts at one peer, plus one for each frameOriginInverse. A hidden
+	// peer shows only if it is the first to deliver the frame to some peer.
+	frameOriginInverse = 300
+	// maxFrameStartCount limits the sets of origins that get a frame while it reaches few peers.
+	maxFrameStartCount = 4
+)
+
+// frameSpread follows the latest released frame of several releases.
+type frameSpread struct {
+	payload *control.Payload
+	// region is that of the latest origins, which got the frame at startedAt.
+	region     string
+	startedAt  time.Time
+	startCount int
+	echoed     bitset.BitSet
+}
+
+// needsTruncationTest reports whether a frame of the test is neither released nor queued.
+func (e *Executor) needsTruncationTest() bool {
+	queued := slices.DeleteFunc(e.listUnreleased(), func(b *batch) bool { return !b.IsTruncationTest })
+	return e.calibrator.CountMissingFrames() > len(queued)
+}
+
+func (e *Executor) queueTruncationTest(now time.Time) {
+	if e.calibrator.CanReleaseFrame() && !e.needsSeed() && e.needsTruncationTest() && len(e.listUnreleased()) == 0 {
+		startAt := e.predictRelease(now)
+		b := e.queueSeed(e.rules.budget, now)
+		b.IsTruncationTest = true
+		e.chains.startChain(b, startAt)
+	}
+}
+
+// queueSeed queues a batch without layers that releases seedCount new channels in one frame.
+func (e *Executor) queueSeed(seedCount int, now time.Time) *batch {
+	e.counters.LastBatch++
+	b := &batch{enteredAt: now}
+	b.Batch, b.Slot.Channel, b.SeedCount = measurement.Batch{ID: e.counters.LastBatch, Sweep: e.sweep.ID}, e.allocateChannel(), seedCount
+	e.counters.LastChannel += uint32(seedCount - 1)
+	e.batches = append(e.batches, b)
+	e.saveBatch(b)
+	return b
+}
+
+// chooseFrameOrigins returns a few tested peers that lack the frame of b and have the credits
+// for it. They are in one region and, if possible, in another than the previous origins.
+func (r *releaser) chooseFrameOrigins(b *batch, now time.Time) []measurement.PeerIndex {
+	regions, candidateCount := map[string][]measurement.PeerIndex{}, 0
+	for index := range r.placement.Available.Intersection(&r.rules.tested).EachSet() {
+		peer := measurement.PeerIndex(index)
+		if b.hasPeer(peer) && b.peers[peer].isStaged && !b.peers[peer].isReleased && r.issuer.Ledger.GetAllowance(peer, 0, now) >= r.getFrameLength(b) {
+			region := r.placement.Roster.Peers[peer].Region
+			regions[region], candidateCount = append(regions[region], peer), candidateCount+1
+		}
+	}
+	if len(regions[r.frame.region]) < candidateCount {
+		delete(regions, r.frame.region)
+	}
+	var origins []measurement.PeerIndex
+	for _, peers := range regions {
+		if cmp.Or(len(peers)-len(origins), slices.Compare(peers, origins)) > 0 {
+			origins = peers
+		}
+	}
+	rand.New(rand.NewPCG(b.Slot.Channel, uint64(r.frame.startCount))).Shuffle(len(origins), func(i, j int) { origins[i], origins[j] = origins[j], origins[i] })
+	return origins[:min(len(origins), 1+int(r.rules.tested.Count())/frameOriginInverse)]
+}
+
+// getFrameLength is below b.SeedCount if the budget has fallen since the release.
+func (r *releaser) getFrameLength(b *batch) int { return min(b.SeedCount, r.rules.budget) }
+
+// newReleaseGroup returns a group for injectRelease.
+func (r *releaser) newReleaseGroup(b *batch, now time.Time) *grant.Group {
+	if b.SeedCount == 0 {
+		return r.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now)
+	}
+	if b.IsTruncationTest { // the rounding spares most steps a save
+		r.calibrator.RecordFrame(b.Batch.ID, r.anchor.Convert(now).Truncate(time.Second).Add(time.Second))
+	}
+	return r.issuer.NewGroup(0, b.applyWriteResult, now)
+}
+
+// startFrame injects the frame of b at new origins.
+func (r *releaser) startFrame(b *batch, now time.Time) {
+	group := r.newReleaseGroup(b, now)
+	group.NotBefore = b.release.StartAt
+	for _, origin := range r.chooseFrameOrigins(b, now) {
+		if r.injectRelease(b, group, origin) {
+			r.frame.region = r.placement.Roster.Peers[origin].Region
+		}
+	}
+	r.frame.startedAt, r.frame.startCount = now, r.frame.startCount+1
+}
+
+// restartFrame reports whether the frame of b must still spread by gossip, because most peers
+// lack it. Its origins may be silent or isolated, or a fault may have lost their writes.
+func (r *releaser) restartFrame(b *batch, now time.Time) bool {
+	lackingCount := len(slices.DeleteFunc(slices.Clone(b.waiting), func(peer measurement.PeerIndex) bool { return !r.placement.IsAvailable(peer) }))
+	switch {
+	case b.SeedCount == 0 || !b.spreadEndAt.IsZero() || 2*lackingCount <= int(r.placement.Available.Count()):
+		return false
+	case now.Sub(r.frame.startedAt) < 2*timing.MinSpreadTime:
+		return true
+	case r.frame.startCount >= maxFrameStartCount:
+		return false
+	}
+	r.startFrame(b, now)
+	return true
+}
+
+// injectFrame grants the frame of b as an exchange. The owner sends it, and the witness receives its echo.
+func (r *releaser) injectFrame(b *batch, group *grant.Group, peer measurement.PeerIndex) bool {
+	senders, pending, length := r.placement.ListSenders(peer), b.peers[peer].pending, r.getFrameLength(b)
+	if len(senders) == 0 || pending != nil && !pending.IsStalled {
+		return false
+	}
+	if payload := r.frame.payload; payload == nil || payload.Messages[0] != b.Slot.NewRelease() || len(payload.Messages) != length {
+		r.frame.payload = &control.Payload{}
+		for offset := range uint64(length) {
+			r.frame.payload.Messages = append(r.frame.payload.Messages, measurement.Slot{Channel: b.Slot.Channel + offset}.NewRelease())
+		}
+	}
+	write := control.Write{Peer: peer, Release: true, FrameSize: length, Allowance: r.guard.Limit}
+	granted := group.AddExchange(senders[0], write, r.frame.payload)
+	if granted != nil {
+		b.recordWrite(granted, write)
+	}
+	return granted != nil
+}
+
+func (r *releaser) recordSeedEchoes(b *batch, update fleet.Update) {
+	if !b.IsTruncationTest {
+		return
+	}
+	for _, peer := range update.Peers {
+		if b.hasPeer(peer) {
+			r.frame.echoed.Set(uint(peer))
+		}
+	}
+	if update.EchoLength > 0 && update.EchoLength < r.getFrameLength(b) {
+		r.logger.Warn("a hidden peer has a lower flood limit; lowering the budget", "sweep", r.sweep.ID, "budget", update.EchoLength)
+		r.calibrator.RecordTruncation(update.EchoLength)
+		r.rules.budget = r.calibrator.GetBudget()
+	}
+}
