@@ -7,50 +7,55 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"gossipmap/internal/leader/channel"
-	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/platform/clock"
 )
 
 // restoreChannels takes over the saved channels if areUsable, and otherwise discards them.
 func (e *Executor) restoreChannels(config Config, areUsable bool) error {
-	var records []channel.Record
-	if areUsable {
-		if err := state.DecodeValue(config.State, state.ChannelsKey, &records); err != nil {
-			return err
-		}
-	}
-	e.changes[state.ChannelsKey] = records
-	e.pool.Start(records, config.PredecessorStoppedAt)
-	return nil
+	e.pool.Anchor = &e.anchor
+	return e.pool.Start(config.State, areUsable, config.PredecessorStoppedAt)
 }
 
 func (e *Executor) stepChannels(now time.Time) {
+	var relays []channel.Relay
 	for _, b := range e.batches {
-		if b.release != nil && b.release.HasSpread {
-			e.releaser.addChannel(b, now)
+		if b.IsVoid { // the next batch on its channel would lack the history of this one
+			e.abandonBatch(b, now)
+		} else if b.release != nil {
+			relays = append(relays, b.describeRelay())
 		}
 	}
+	e.pool.EchoUncertainty = e.fleet.GetEchoUncertainty()
+	e.pool.RecordRelays(relays, now)
 	e.pool.Step(now)
+}
+
+func (b *batch) describeRelay() channel.Relay {
+	hasOpenWrites := false
+	for peer := 0; peer < len(b.peers) && b.openWriteCount > 0 && !hasOpenWrites; peer++ {
+		hasOpenWrites = b.peers[peer].openWriteCount > 0 && !b.hasConfirmed(measurement.PeerIndex(peer)) // otherwise it has only duplicates
+	}
+	return channel.Relay{Slot: b.Slot, SpreadEndedAt: b.spreadEndAt, HasSpread: b.HasSpread, WritesEndedAt: b.lastWriteEndAt, HasOpenWrites: hasOpenWrites}
 }
 
 // recordChannelRelease runs once, before the release of b is saved.
 func (r *releaser) recordChannelRelease(b *batch, now time.Time) {
-	var lapsed bitset.BitSet
-	for index, progress := range b.peers {
-		lapsed.SetTo(uint(index), !progress.isStaged && progress.delivered == b.getAllLayers())
+	if b.Batch.Channel = (&measurement.ChannelHistory{Slot: b.Slot}); b.providesChannel {
+		r.pool.AddChannel(measurement.Slot{Channel: b.Slot.Channel, ReleaseSequence: 1 + uint32(len(b.Batch.Layers))}, now)
+		b.providesChannel = false
 	}
-	r.pool.RecordLapses(b.Slot.Channel, &lapsed, now)
-}
-
-// addChannel gives the pool the channel of b, once no write can make a peer store a message of it.
-func (r *releaser) addChannel(b *batch, now time.Time) {
-	if !b.providesChannel || b.openWriteCount > 0 && slices.ContainsFunc(b.peers, func(progress peerProgress) bool {
-		return progress.openWriteCount > 0 && (!progress.isStaged || !progress.isReleased)
-	}) {
+	if b.channel == nil {
 		return
 	}
-	nextSlot := measurement.Slot{Channel: b.Slot.Channel, ReleaseSequence: 1 + uint32(len(b.Batch.Layers))}
-	r.pool.AddChannel(nextSlot, b.stagingStartAt, clock.GetLater(b.release.LastEchoAt.Add(r.fleet.GetEchoUncertainty()), b.lastWriteEndAt), now)
-	b.providesChannel = false
+	var written, lapsed bitset.BitSet
+	for index, progress := range b.peers {
+		written.SetTo(uint(index), progress.stagingCount > 0)
+		lapsed.SetTo(uint(index), !progress.isStaged && progress.delivered == b.getAllLayers())
+	}
+	history := r.pool.RecordRelease(b.channel, &lapsed, now)
+	history.Slot, history.Renewals = b.Slot, append(history.Renewals, measurement.Renewal{
+		StartedAt: r.anchor.Convert(b.stagingStartAt), EndedAt: r.anchor.Convert(now), Peers: *channel.NewMembership(&written, len(b.peers)),
+	})
+	slices.SortStableFunc(history.Renewals, func(a, b measurement.Renewal) int { return a.StartedAt.Compare(b.StartedAt) })
+	b.Batch.Channel = &history
 }

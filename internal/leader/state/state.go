@@ -18,10 +18,13 @@ const (
 	PreparationKey = "leader/v1/preparation"
 	CalibrationKey = "calibrate/v1/state"
 	SweepKey       = "execute/v2/sweep"
-	ChannelsKey    = "execute/v2/channels"
+	PoolKey        = "execute/v3/pool"
+	ChannelPrefix  = "execute/v3/channel/"
 	BatchPrefix    = "execute/v2/batch/"
 	PlanPrefix     = "execute/v2/plan/"
 	GrantPrefix    = "execute/v2/grant/"
+	// ObsoleteChannelsKey held all channels in one value. A sweep that continues after an upgrade starts new ones.
+	ObsoleteChannelsKey = "execute/v2/channels"
 )
 
 // MakeKey returns a key that sorts by id.

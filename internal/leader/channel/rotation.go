@@ -1,0 +1,118 @@
+package channel
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+)
+
+// A member that has vanished may still relay, and voids the proofs near it until the channel has
+// expired there. The channels of the pool are therefore idle for a whole expiry in turn, and each
+// is renewed just before its expiry. One of them has always just lost the vanished members.
+
+const (
+	// The pool keeps minChannelCount channels, because an abandoned batch ends one and its
+	// replacement takes a whole expiry. Once a peer has vanished, it keeps up to maxChannelCount.
+	minChannelCount = 4
+	maxChannelCount = 24
+	// unobservedWeight makes a member that can void the proofs of others worse than a missing one.
+	unobservedWeight = 16
+	// minUnknownWait is the least estimate of the wait for a channel while the expiry is not measured.
+	minUnknownWait = 5 * time.Second
+)
+
+// Choice is a channel with the members that its next batch would have.
+type Choice struct {
+	Channel *Channel
+	// Usable holds the members that are expected to relay.
+	Members, Usable *bitset.BitSet
+	// mismatchCount weighs the members that would relay unobserved, and the missing peers other than joiners.
+	mismatchCount uint
+}
+
+// ChooseChannel returns the channel that suits a batch in leadTime best. Without one, it
+// returns an estimate of the further wait.
+func (p *Pool) ChooseChannel(leadTime time.Duration, now time.Time) (best *Choice, wait time.Duration) {
+	wait, relaying, releaseAt := p.getLongestExpiry(), p.ListRelaying(), p.readClock(now)+leadTime
+	for _, c := range p.channels {
+		members := c.listHolders(releaseAt, p.getLifetime())
+		if members == nil || p.Expiry.Longest == 0 {
+			if !c.IsRelaying {
+				wait = min(wait, c.RelayedUntil+p.getLifetime()-releaseAt)
+			}
+			continue
+		}
+		if c.unreleasedCount > 0 { // that batch will reach all of its members
+			members = c.Members
+		}
+		choice := &Choice{Channel: c, Members: members, Usable: c.listUsable(members)}
+		if 2*choice.Usable.Count() < relaying.Count() { // its renewal is overdue
+			continue
+		}
+		choice.mismatchCount = unobservedWeight*members.DifferenceCardinality(relaying) + p.countMissingPeers(choice.Usable, relaying)
+		// A tie goes to the channel in use, so that the others stay idle.
+		if best == nil {
+			best = choice
+		} else if order := cmp.Or(cmp.Compare(choice.mismatchCount, best.mismatchCount), cmp.Compare(best.Usable.Count(), choice.Usable.Count())); order < 0 || order == 0 && c == p.current {
+			best = choice
+		}
+	}
+	switch {
+	case best != nil:
+		return best, 0
+	case p.Expiry.Longest == 0:
+		return nil, max(wait, minUnknownWait)
+	}
+	return nil, wait
+}
+
+// countMissingPeers leaves out joiners, which only the newest channels have.
+func (p *Pool) countMissingPeers(usable, relaying *bitset.BitSet) uint {
+	return relaying.Difference(usable).OnesBetween(0, min(p.record.InitialPeerCount, relaying.Len()))
+}
+
+// getRotationInterval returns the least time between the starts of two channels. Where expiries
+// differ, a vanished member stays for their difference anyway.
+func (p *Pool) getRotationInterval() time.Duration {
+	return max(p.getLongestExpiry()/maxChannelCount, (p.getLongestExpiry()-p.Expiry.Shortest)/minChannelCount)
+}
+
+func (p *Pool) hasVanishedPeers() bool { return !p.Placement.Available.IsSuperSet(p.Tested) }
+
+// NeedsChannel reports whether the pool should get the channel of another open batch,
+// besides pendingCount that it will get.
+func (p *Pool) NeedsChannel(pendingCount int, now time.Time) bool {
+	freshCount := pendingCount
+	for _, c := range p.channels {
+		if c.RenewalCount < maxRenewalCount*2/3 && c.NextSlot.ReleaseSequence < maxSequenceCount*2/3 {
+			freshCount++
+		}
+	}
+	interval, age := p.getRotationInterval(), p.readClock(now)-p.record.ReservedAt
+	if freshCount < minChannelCount || freshCount >= maxChannelCount || age < interval {
+		return freshCount < minChannelCount
+	}
+	best, _ := p.ChooseChannel(interval, now)
+	// A renewed channel is used about two intervals later, and for one interval. The turn after that is vacant.
+	hasVacantTurn := p.hasVanishedPeers() && age > 2*interval && p.readClock(now)-p.record.RenewedAt > 4*interval
+	return best == nil || hasVacantTurn || age > p.getLongestExpiry() && !best.Usable.IsSuperSet(p.ListRelaying())
+}
+
+// ReserveChannel records that an open batch that will provide a channel has been planned.
+func (p *Pool) ReserveChannel(now time.Time) { p.record.ReservedAt = p.readClock(now) }
+
+// isRedundant reports whether a channel that is due is not worth its renewal.
+func (p *Pool) isRedundant(due *Channel, now time.Time) bool {
+	relaying := p.ListRelaying()
+	countMissing := func(c *Channel) uint {
+		return p.countMissingPeers(c.listUsable(cmp.Or(c.listHolders(p.readClock(now), p.getLifetime()), relaying.Difference(c.Lacking))), relaying)
+	}
+	missingCount := countMissing(due)
+	alternatives := slices.DeleteFunc(slices.Clone(p.channels), func(c *Channel) bool {
+		return c == due || c.RenewalCount < max(1, due.RenewalCount) || countMissing(c) > missingCount
+	})
+	isTurnNeeded := p.hasVanishedPeers() || p.Tested.Len() > p.record.InitialPeerCount || p.readClock(now)-p.record.RenewedAt > p.Expiry.Shortest/minChannelCount
+	return len(alternatives) >= minChannelCount && (!isTurnNeeded || int(missingCount) > p.Placement.GetToleratedCount())
+}
