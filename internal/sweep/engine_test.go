@@ -70,7 +70,7 @@ func TestSilentPeerIsUnknownAndIsolatedPeerIsMeasured(t *testing.T) {
 
 func TestSweepWaitsForBrieflyDisconnectedPeers(t *testing.T) {
 	runSeeds(t, 6, func(t *testing.T, seed uint64) {
-		network, start := sweeptest.NewRandomNetwork(60, 240, seed), time.Duration(seed)*10*time.Second
+		network, start := sweeptest.NewRandomNetwork(60, 240, seed), time.Second+time.Duration(seed)*10*time.Second
 		for position := range 10 {
 			network.Peers[position].Disconnected = sweeptest.Interval{Start: start, End: start + 55*time.Second}
 		}
@@ -160,17 +160,17 @@ func TestPreviousMapIsNeverEvidence(t *testing.T) {
 
 func TestSweepWithoutMeasurementsIsRefused(t *testing.T) {
 	t.Parallel()
-	disconnectPeers := func(count int) *sweeptest.Network {
+	disconnectPeers := func(count int, start time.Duration) *sweeptest.Network {
 		network := sweeptest.NewRandomNetwork(20, 40, 1)
 		for position := range count {
-			network.Peers[position].Disconnected = sweeptest.Interval{End: sweeptest.Forever}
+			network.Peers[position].Disconnected = sweeptest.Interval{Start: start, End: sweeptest.Forever}
 		}
 		return network
 	}
 	for reason, network := range map[string]*sweeptest.Network{
 		"none of the 0 listed peers echoed":          {},
-		"none of the 20 listed peers echoed":         disconnectPeers(20),
-		"12 of the 20 listed peers answer no prober": disconnectPeers(12),
+		"none of the 20 listed peers echoed":         disconnectPeers(20, 0),
+		"12 of the 20 listed peers answer no prober": disconnectPeers(12, time.Second),
 	} {
 		_, err := startRun(t, network, 1).FinishSweep()
 		assert.ErrorContains(t, err, reason)

@@ -1,50 +1,144 @@
 package sweep
 
-const (
-	// trendBatchCount is the number of results over which discovery's pace is measured.
-	trendBatchCount = 3
-	// linkDensityMargin allows for links being denser among the last undecided pairs.
-	linkDensityMargin = 2
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"gossipmap/internal/sweep/infer"
 )
 
-// discoveryTrend holds the latest surveys of different batch counts, oldest first.
-type discoveryTrend []trendSample
+const (
+	// forecastLifetime is the probing time after which the churn is measured again.
+	forecastLifetime = 10 * time.Second
+	// highRisk is the expected number of reopened links above which the instant waits for a refresh.
+	highRisk = 0.025
+	// churnSampleCount is the number of links that a batch may probe again whatever the risk. A
+	// sweep sees links close in no other way before the instant.
+	churnSampleCount = 400
+	// passDelayShare is the mean time from the instant to a risky link's second proof, as a share of the pass.
+	passDelayShare = 0.5
+)
 
-type trendSample struct {
-	batchCount, linkCount int
-	undecidedPairCount    int64
+// riskForecast predicts the reopened links of a map whose instant is now, and orders the proofs
+// by that risk. The zero value measures the churn when it is first used.
+type riskForecast struct {
+	expiresAt time.Duration
+	rates     churnRates
+	// returnRates is parallel to links, which holds the candidates.
+	links       []*infer.History
+	returnRates []float64
+	// meanExposure is the mean of return rate times age of the latest proof, at exposureTime.
+	meanExposure float64
+	exposureTime time.Time
 }
 
-func (t *discoveryTrend) recordWork(current *work, batchCount int) {
-	if count := len(*t); count > 0 && (*t)[count-1].batchCount == batchCount {
-		*t = (*t)[:count-1]
+func (f *riskForecast) update(s *sequencer) {
+	if f.expiresAt <= s.pace.probingTime {
+		*f = riskForecast{expiresAt: s.pace.probingTime + forecastLifetime, rates: estimateChurnRates(&s.state), links: listCandidates(&s.state)}
+		f.returnRates = f.rates.listReturnRates(f.links)
 	}
-	*t = append((*t)[max(0, len(*t)-trendBatchCount):], trendSample{batchCount, current.linkCount, current.undecidedPairCount})
+	if now := s.state.GetTime(); !now.Equal(f.exposureTime) {
+		f.exposureTime, f.meanExposure = now, 0
+		for index := range f.links {
+			f.meanExposure += f.getExposure(index) / float64(len(f.links))
+		}
+	}
 }
 
-// estimateMissedLinks estimates the links among the undecided pairs. meanDensity is the
-// linked share of all pairs.
-func (t *discoveryTrend) estimateMissedLinks(meanDensity float64) float64 {
-	oldest, latest := (*t)[0], (*t)[len(*t)-1]
-	undecidedCount, decidedCount := float64(latest.undecidedPairCount), float64(oldest.undecidedPairCount-latest.undecidedPairCount)
-	if decidedCount <= 0 {
-		return undecidedCount
+func (f *riskForecast) getAge(link *infer.History) time.Duration {
+	if !link.IsOpen() {
+		return 0
 	}
-	recentDensity := float64(latest.linkCount-oldest.linkCount) / decidedCount
-	return undecidedCount * min(1, max(meanDensity, linkDensityMargin*recentDensity))
+	return max(0, f.exposureTime.Sub(link.GetLatestTrialTime()))
 }
 
-// hasFirstProofs reports whether fewer than leftoverShare of the links probably lack a first
-// proof. The last absences can as well be shown after the instant.
-func (e *Engine) hasFirstProofs() bool {
-	if !e.hasProbed && e.state.GetPeerCount() > 0 {
-		return false // no peer is awaited before its calibration
+func (f *riskForecast) getExposure(index int) float64 {
+	return f.returnRates[index] * f.getAge(f.links[index]).Seconds()
+}
+
+func (f *riskForecast) convertExposure(s *sequencer, totalExposure float64) float64 {
+	return reopenedCountMargin * f.rates.closureRate * totalExposure * (resultDelay.Seconds() + passDelayShare*s.pace.estimatePassTime().Seconds())
+}
+
+func (f *riskForecast) estimateRisk(s *sequencer) float64 {
+	f.update(s)
+	return f.convertExposure(s, f.meanExposure*float64(len(f.links)))
+}
+
+// estimateRefreshedRisk is estimateRisk after a whole refresh.
+func (f *riskForecast) estimateRefreshedRisk(s *sequencer) float64 {
+	f.update(s)
+	rateSum := 0.0
+	for _, rate := range f.returnRates {
+		rateSum += rate
 	}
-	// A joiner voids recent open proofs, for good if it cannot be mapped.
-	hasJoiners := e.state.GetPeerCount() > e.corePeerCount && !e.NeedsExclusiveBatches()
-	if hasJoiners || e.work.isSmallNetwork {
-		return e.work.canLeaveOver(e.work.countUnfinished())
+	return f.convertExposure(s, rateSum*passDelayShare*s.pace.estimatePassTime().Seconds())
+}
+
+func (f *riskForecast) isRiskHigh(s *sequencer) bool {
+	return f.estimateRisk(s) > min(highRisk, s.record.Settings.MaxFalseLinks/2)
+}
+
+func (f *riskForecast) isRiskNegligible(s *sequencer) bool {
+	return f.estimateRisk(s) <= negligibleRisk && !f.isRiskHigh(s)
+}
+
+// listRefreshes requests another first proof of all links if isAll or if the risk matters, and
+// otherwise of a random sample. A request gains in proportion to the link's exposure.
+func (f *riskForecast) listRefreshes(s *sequencer, isAll bool) (requests []request) {
+	stride, table := 1, s.state.GetTable()
+	if f.isRiskNegligible(s) && !isAll {
+		stride += len(f.links) / churnSampleCount
 	}
-	meanDensity := float64(e.work.linkCount) / float64(max(1, countPairs(e.state.SelectPeers(e.state.IsMeasurable).Count())))
-	return e.work.canLeaveOver(e.trend.estimateMissedLinks(meanDensity) + float64(e.work.unfinishedCount-e.work.expectedCount))
+	for index := s.random.IntN(stride); index < len(f.links); index += stride {
+		link := f.links[index]
+		if f.getAge(link) <= resultDelay || s.surveyor.isPending(link) {
+			continue
+		}
+		// A strict probe that is released after the instant is a second proof.
+		proof := newReversedProof(link, float64(max(len(table.GetNeighbors(link.A)), len(table.GetNeighbors(link.B)))) <= strictLoadLimit)
+		proof.Weight = f.weighExposure(index)
+		requests = append(requests, request{Proof: proof, probeCount: 1, needsExclusiveBatch: s.needsExclusiveProofs()})
+	}
+	return requests
+}
+
+// minExposureWeight keeps the links without risk from being left to the very end of a pass.
+const minExposureWeight = 0.1
+
+// exposureExponent is the strength of the order by risk.
+const exposureExponent = 1.0
+
+func (f *riskForecast) weighExposure(index int) float32 {
+	return float32(minExposureWeight + math.Pow(f.getExposure(index)/max(f.meanExposure, math.SmallestNonzeroFloat32), exposureExponent))
+}
+
+// orderSecondProofs returns the plan.Proof.Weight of each link's second proof. It must be called at
+// the instant. The riskiest links go first, unless the risk is negligible, because that order costs layers.
+func (f *riskForecast) orderSecondProofs(s *sequencer) func(*infer.History) float32 {
+	isNegligible := f.isRiskNegligible(s)
+	atInstant := *f
+	return func(link *infer.History) float32 {
+		if isNegligible {
+			return 1
+		}
+		index, found := slices.BinarySearchFunc(atInstant.links, link, func(a, b *infer.History) int { return int(cmp.Or(a.A-b.A, a.B-b.B)) })
+		if !found || atInstant.getAge(link) == 0 {
+			return 1
+		}
+		return atInstant.weighExposure(index)
+	}
+}
+
+// listCandidates returns the open histories in the order of State.Histories.
+func listCandidates(state *infer.State) []*infer.History {
+	links := make([]*infer.History, 0, state.GetTable().GetCandidateCount())
+	for history := range state.Histories() {
+		if history.IsOpen() {
+			links = append(links, history)
+		}
+	}
+	return links
 }

@@ -14,10 +14,6 @@ import (
 // linksPerTask is the number of links whose proofs one core collects at a time.
 const linksPerTask = 4096
 
-// maxNegligibleReopenedCount is the expected number of reopened links up to which a small
-// change of a delay counts as jitter, which causes it on about one link in 10,000.
-const maxNegligibleReopenedCount = 0.002
-
 // provedLink is a link with two independent proofs that rest on confirmed absences only.
 type provedLink struct {
 	*infer.History
@@ -25,6 +21,8 @@ type provedLink struct {
 	// transits holds all proofs of the link.
 	transits []delay.Transit
 	delay    snapshot.Delay
+	// risk is the chance that the link was closed at the instant.
+	risk float64
 }
 
 // provedMap holds the links that the applied events permit to publish.
@@ -37,6 +35,7 @@ type provedMap struct {
 	imprecise, changed []*infer.History
 	// delayReasons is empty unless the delays degrade the map.
 	delayReasons []string
+	delays       *delay.Result
 	churn        churnRates
 }
 
@@ -47,7 +46,11 @@ func (e *Engine) collectProvedMap() (*provedMap, error) {
 	}
 	links, candidateCount := e.collectProvedLinks()
 	churn := make(chan churnRates, 1)
-	go func() { churn <- e.estimateChurnRates() }() // the estimator does not read the state
+	go func() { // the estimator reads neither the state nor the risks
+		rates := estimateChurnRates(&e.state)
+		rates.assignRisks(links, e.state.GetInstant())
+		churn <- rates
+	}()
 	transits := make([][]delay.Transit, len(links))
 	for index := range links {
 		transits[index] = links[index].transits
@@ -57,8 +60,8 @@ func (e *Engine) collectProvedMap() (*provedMap, error) {
 	if err != nil {
 		return nil, measurement.NewRefusal(RefusalDelays, "estimate the delays of %d links: %v", len(links), err)
 	}
-	proved := &provedMap{links: links[:0], candidateCount: candidateCount, delayReasons: estimates.DegradedReasons, churn: rates}
-	acceptsSuspects := rates.estimateReopenedLinks(links, e.state.GetInstant()) <= maxNegligibleReopenedCount
+	proved := &provedMap{links: links[:0], candidateCount: candidateCount, delayReasons: estimates.DegradedReasons, delays: estimates, churn: rates}
+	acceptsSuspects := sumRisks(links) <= negligibleRisk
 	for index, estimate := range estimates.Links {
 		link := links[index]
 		isAccepted := estimate.Status == delay.StatusMeasured || estimate.Status == delay.StatusSuspect && acceptsSuspects

@@ -4,11 +4,12 @@ import (
 	"math"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/parallel"
 	"gossipmap/internal/sweep/infer"
 )
 
 const (
-	// oddsSampleCount is the number of peers whose pairs estimateLinkOdds reads.
+	// oddsSampleCount is the number of peers whose pairs a histogram samples, besides the hubs.
 	oddsSampleCount = 2000
 	// Degrees and counts of common neighbors are grouped in logarithmic buckets.
 	bucketsPerDoubling = 2
@@ -19,9 +20,7 @@ func selectBucket(count int) int {
 	return min(int(bucketsPerDoubling*math.Log2(float64(1+count))), bucketCount-1)
 }
 
-// estimateLinkOdds returns the mean, over links, of the ratio of linked to unlinked pairs
-// in the link's class.
-func estimateLinkOdds(links []*infer.History, peerCount int) float64 {
+func newPairHistogram(links []*infer.History, peerCount int) *pairHistogram {
 	h := &pairHistogram{neighbors: make([][]measurement.PeerIndex, peerCount), degreeBuckets: make([]int, peerCount), commonCounts: make([]int, peerCount)}
 	for _, link := range links {
 		h.neighbors[link.A], h.neighbors[link.B] = append(h.neighbors[link.A], link.B), append(h.neighbors[link.B], link.A)
@@ -33,17 +32,57 @@ func estimateLinkOdds(links []*infer.History, peerCount int) float64 {
 			h.peerCounts[h.degreeBuckets[peer]]++
 		}
 	}
-	for index := 0; index < len(linkedPeers); index += 1 + len(linkedPeers)/oddsSampleCount {
-		h.addPairs(linkedPeers[index])
+	// A peer is sampled in proportion to its degree, because the classes of hubs have few pairs.
+	share := 0.0
+	for _, peer := range linkedPeers {
+		chance := min(1, oddsSampleCount*float64(len(h.neighbors[peer]))/float64(2*len(links)))
+		if share += chance; share >= 1 {
+			share--
+			h.addPairs(peer, 1/chance)
+		}
 	}
+	return h
+}
+
+func (c pairClass) getOdds() float64 { return c.linkCount / (1 + max(0, c.pairCount-c.linkCount)) }
+
+// getMeanOdds returns the mean of listOdds over the histogram's links.
+func (h *pairHistogram) getMeanOdds() float64 {
 	var oddsSum, linkCount float64
 	for commonBucket := range h.classes {
 		for _, class := range &h.classes[commonBucket] {
-			oddsSum += class.linkCount * class.linkCount / (1 + class.pairCount - class.linkCount)
-			linkCount += class.linkCount
+			oddsSum, linkCount = oddsSum+class.linkCount*class.getOdds(), linkCount+class.linkCount
 		}
 	}
 	return oddsSum / max(linkCount, 1)
+}
+
+// listOdds returns, for each of links, the ratio of linked to unlinked pairs in its class. It is
+// fastest if links is sorted by A.
+func (h *pairHistogram) listOdds(links []*infer.History) []float64 {
+	odds := make([]float64, len(links))
+	parallel.ProcessRanges(len(links), linksPerTask, func(start, end int) {
+		markedBy := make([]measurement.PeerIndex, len(h.neighbors)) // 1 more than a neighbor's index
+		for index := start; index < end; index++ {
+			a, b, commonCount := links[index].A, links[index].B, 0
+			if index == start || a != links[index-1].A {
+				for _, neighbor := range h.neighbors[a] {
+					markedBy[neighbor] = a + 1
+				}
+			}
+			for _, neighbor := range h.neighbors[b] {
+				if markedBy[neighbor] == a+1 {
+					commonCount++
+				}
+			}
+			odds[index] = h.getClass(a, b, commonCount).getOdds()
+		}
+	})
+	return odds
+}
+
+func (h *pairHistogram) getClass(a, b measurement.PeerIndex, commonCount int) *pairClass {
+	return &h.classes[selectBucket(commonCount)][h.degreeBuckets[a]+h.degreeBuckets[b]]
 }
 
 // pairHistogram counts the pairs of linked peers by class.
@@ -62,20 +101,18 @@ type pairClass struct {
 	pairCount, linkCount float64
 }
 
-func (h *pairHistogram) addPairs(peer measurement.PeerIndex) {
-	getClass := func(partner measurement.PeerIndex, commonCount int) *pairClass {
-		return &h.classes[selectBucket(commonCount)][h.degreeBuckets[peer]+h.degreeBuckets[partner]]
-	}
+// addPairs counts each pair of peer weight times.
+func (h *pairHistogram) addPairs(peer measurement.PeerIndex, weight float64) {
 	for bucket, count := range &h.peerCounts {
-		h.classes[0][h.degreeBuckets[peer]+bucket].pairCount += count
+		h.classes[0][h.degreeBuckets[peer]+bucket].pairCount += weight * count
 	}
 	reached := h.countCommonNeighbors(peer)
 	for _, neighbor := range h.neighbors[peer] {
-		getClass(neighbor, h.commonCounts[neighbor]).linkCount++
+		h.getClass(peer, neighbor, h.commonCounts[neighbor]).linkCount += weight
 	}
 	for _, partner := range reached {
-		if getClass(partner, 0).pairCount--; partner != peer {
-			getClass(partner, h.commonCounts[partner]).pairCount++
+		if h.getClass(peer, partner, 0).pairCount -= weight; partner != peer {
+			h.getClass(peer, partner, h.commonCounts[partner]).pairCount += weight
 		}
 		h.commonCounts[partner] = 0
 	}

@@ -18,8 +18,8 @@ func TestLinkOddsAreThoseOfSimilarPairs(t *testing.T) {
 			clusters = append(clusters, &infer.History{A: a, B: b})
 		}
 	}
-	assert.InEpsilon(t, 2.0/(peerCount-5), estimateLinkOdds(ring, peerCount), 0.01)
+	assert.InEpsilon(t, 2.0/(peerCount-5), newPairHistogram(ring, peerCount).getMeanOdds(), 0.01)
 	// The unlinked pair of a cluster has lower degrees than the link with as many common
 	// neighbors. So the two classes of links have no unlinked pair. Both ends count each link.
-	assert.InEpsilon(t, 0.2*peerCount/2+0.8*2*peerCount, estimateLinkOdds(clusters, peerCount), 0.01)
+	assert.InEpsilon(t, 0.2*peerCount/2+0.8*2*peerCount, newPairHistogram(clusters, peerCount).getMeanOdds(), 0.01)
 }

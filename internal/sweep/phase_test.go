@@ -16,7 +16,7 @@ import (
 
 func startRunWithSettings(t *testing.T, network *sweeptest.Network, changeSettings func(*measurement.Settings)) *sweeptest.Run {
 	t.Helper()
-	record := sweeptest.NewCalibratedRecord()
+	record := sweeptest.NewRecord()
 	changeSettings(&record.Settings)
 	run, err := sweeptest.NewRun(network, record, nil, 1)
 	require.NoError(t, err)
@@ -88,7 +88,7 @@ func TestPrematureInstantIsRepeated(t *testing.T) {
 	network := sweeptest.NewRandomNetwork(60, 240, 1)
 	run := startRunWithSettings(t, network, keepSettings)
 	run.AdvanceUntil(10 * time.Second)
-	run.Events = append(run.Events, measurement.Event{Instant: new(sweeptest.NewCalibratedRecord().StartedAt.Add(run.Elapsed))})
+	run.Events = append(run.Events, measurement.Event{Instant: new(sweeptest.NewRecord().StartedAt.Add(run.Elapsed))})
 	require.NoError(t, run.ReplaceEngine())
 	assert.InDelta(t, 1, checkMap(t, network, finishRun(t, run)), 0)
 }

@@ -1,10 +1,6 @@
 package sweep
 
-import (
-	"math"
-
-	"gossipmap/internal/measurement"
-)
+import "gossipmap/internal/measurement"
 
 // The values of measurement.Progress.Phase, in order.
 const (
@@ -15,56 +11,63 @@ const (
 )
 
 const (
-	// instantFraction is the usual share of a sweep's duration before the instant.
-	instantFraction = 0.72
-	// discoveryExponent relates time to the logarithm of the undecided share of pairs,
-	// which falls about as the fourth power of time.
-	discoveryExponent = 0.25
 	// publishFraction is the share of the duration before publication starts.
 	publishFraction = 0.98
+	// fractionTolerance is the most by which a reported fraction exceeds the current estimate.
+	fractionTolerance = 0.15
 )
 
-// GetProgress describes the sweep. Its Fraction never decreases.
+// GetProgress describes the sweep. Its Fraction is the elapsed time over the sum of that and the
+// estimated time left. It decreases only if much work is added, as when the instant is withdrawn.
 func (e *Engine) GetProgress() measurement.Progress {
-	e.updatePhase()
-	current := e.work
-	name, fraction := e.estimateProgress()
-	if e.record.Settings.ExclusiveChannels && e.state.GetExclusiveBatchCount() == 0 && e.exclusiveIn > 0 && e.phase != phasePublish {
-		// No second proof is possible until the first channel has expired.
-		elapsed := max(0, e.state.GetTime().Sub(e.record.StartedAt).Seconds())
-		fraction = min(fraction, instantFraction*elapsed/(elapsed+e.exclusiveIn.Seconds()))
-	}
-	provedTwiceCount := 0
-	if e.hasInstant() {
-		provedTwiceCount = current.linkCount - current.notProvedTwiceCount
-	}
-	e.fraction = max(e.fraction, fraction)
-	return measurement.Progress{
-		Phase:          name,
-		Fraction:       e.fraction,
+	s := e.sequencer
+	s.updatePhase()
+	progress := measurement.Progress{
+		Phase:          PhaseProve,
 		PeerCount:      e.state.GetRoster().CountListed(),
-		UndecidedPairs: current.undecidedPairCount,
-		CandidateLinks: current.linkCount,
-		ProvedOnce:     current.linkCount - current.unprovedCount,
-		ProvedTwice:    provedTwiceCount,
+		UndecidedPairs: s.work.undecidedPairCount,
+		CandidateLinks: s.work.linkCount,
+		ProvedOnce:     s.work.linkCount - s.work.unprovedCount,
 	}
+	if _, isDiscovery := s.phase.(*discoveryPhase); isDiscovery && s.work.undecidedPairCount >= int64(s.work.unfinishedCount) || !s.pace.hasProbed() {
+		progress.Phase = PhaseDiscover
+	} else if e.hasInstant() {
+		progress.Phase, progress.ProvedTwice = PhaseProveAgain, s.work.linkCount-s.work.notProvedTwiceCount
+	}
+	if elapsed := e.state.GetTime().Sub(e.record.StartedAt).Seconds(); s.pace.hasProbed() && elapsed > 0 {
+		estimate := publishFraction * elapsed / (elapsed + s.estimateSecondsLeft())
+		s.fraction = min(max(s.fraction, estimate), estimate+fractionTolerance*(1-estimate))
+	}
+	if s.phase == (publishPhase{}) {
+		progress.Phase, s.fraction = PhasePublish, publishFraction
+	}
+	progress.Fraction = s.fraction
+	return progress
 }
 
-func (e *Engine) estimateProgress() (phaseName string, fraction float64) {
-	switch current := e.work; {
-	case !e.hasProbed:
-		return PhaseDiscover, 0
-	case e.phase == phasePublish:
-		return PhasePublish, publishFraction
-	case e.hasInstant():
-		finishedShare := 1 - float64(current.unfinishedCount)/float64(max(current.linkCount, 1))
-		return PhaseProveAgain, instantFraction + (publishFraction-instantFraction)*finishedShare
-	default:
-		leftover := current.countUnfinished()
-		logarithmicShare := 1 - math.Log1p(leftover)/math.Log1p(max(float64(countPairs(e.corePeerCount)), leftover, 1))
-		if phaseName = PhaseDiscover; current.undecidedPairCount < int64(current.unfinishedCount) || e.phase != phaseFirstProofs {
-			phaseName = PhaseProve
-		}
-		return phaseName, instantFraction * math.Pow(logarithmicShare, discoveryExponent)
+func (s *sequencer) estimateSecondsLeft() float64 {
+	passSeconds, stallSeconds := s.pace.estimatePassTime().Seconds(), 0.0
+	switch s.phase.(type) {
+	case *waitPhase, *refreshPhase, instantPhase:
+	default: // a wait without gain is expected to last as long again, up to its timeout
+		stallSeconds = max(0, min(s.stall.gainTime, stallTimeout-s.stall.gainTime).Seconds())
 	}
+	if !s.hasInstant() {
+		discoverySeconds := 0.0
+		if _, isDiscovery := s.phase.(*discoveryPhase); isDiscovery {
+			discoverySeconds = s.pace.estimateDiscoverySeconds(float64(countPairs(s.work.awaited.Count())), leftoverShare*float64(s.work.linkCount))
+		}
+		waitSeconds := s.channelWait.Seconds()
+		if s.channelWait > 0 && s.needsExclusiveProofs() {
+			waitSeconds += passSeconds
+		}
+		return max(discoverySeconds, waitSeconds, stallSeconds) + passSeconds + passShare*discoverySeconds + resultDelay.Seconds()
+	}
+	// A star that awaits its rechecks is half done. The usual duration counts less as the pass goes on.
+	leftShare := (float64(s.work.unfinishedCount) - float64(len(s.work.recheckLinks))/2) / float64(max(1, s.work.linkCount))
+	seconds := leftShare * (leftShare*passSeconds + (1+leftShare)*(s.pace.probingTime-s.pace.first.at).Seconds())
+	if len(s.work.recheckLinks)+s.work.unconfirmedCount > 0 {
+		seconds += s.record.Settings.AbsenceHorizon.Seconds() / 2
+	}
+	return max(seconds+s.channelWait.Seconds(), stallSeconds) + resultDelay.Seconds()
 }

@@ -15,9 +15,6 @@ const (
 	RefusalDelays         measurement.RefusalCode = "delay_estimation_failed"
 )
 
-// isRefusalCertain reports whether BuildSnapshot will fail after any further events.
-func (e *Engine) isRefusalCertain() bool { return e.checkAssumptions() != nil }
-
 // checkAssumptions returns an error if the events contradict what the proofs rest on.
 func (e *Engine) checkAssumptions() error {
 	if e.eventError != nil {

@@ -1,46 +1,105 @@
 package sweep
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
+
+	"gossipmap/internal/sweep/infer"
 )
 
-// minClosureRate is the share of the links that is assumed to close each second, 5% an
-// hour, if a sweep sees fewer close. A small sweep often sees none.
-const minClosureRate = 0.05 / 3600
+const (
+	// minClosureRate is the share of the links that is assumed to close each second, 5% an
+	// hour, if a sweep sees fewer close. A small sweep often sees none.
+	minClosureRate = 0.05 / 3600
+	// oddsMargin allows for differences among the pairs of a class: those that link most often
+	// also return most often. journal/reopened-links.md has the measurements.
+	oddsMargin = 2.0
+	// negligibleRisk is the expected number of reopened links up to which the risk does not
+	// affect the order of the proofs, and a small change of a delay counts as jitter.
+	negligibleRisk = 0.002
+)
 
-// oddsMargin allows for differences among the pairs of a class: those that link most often
-// also return most often. journal/reopened-links.md has the measurements.
-const oddsMargin = 2
-
-// churnRates holds the chance, for each second, that a link closes, and that its pair is then linked again.
+// churnRates gives the chance, for each second, that a link closes, and that its pair is then linked again.
 type churnRates struct {
-	closureRate, returnRate float64
-	// hasExcessReturns is true if more refuted pairs were proved again than a steady state explains.
+	closureRate float64
+	odds        *pairHistogram
+	// redialRate is the return rate beyond that of a steady state. hasExcessReturns is true if it is above 0.
+	redialRate       float64
 	hasExcessReturns bool
 }
 
-func (e *Engine) estimateChurnRates() churnRates {
-	churn := e.state.MeasureChurn()
-	closureRate := max(minClosureRate, float64(churn.ClosureCount)/max(churn.LinkSeconds, 1))
-	// In a steady state, each kind of pair gains as many links as it loses.
-	returnRate := closureRate * oddsMargin * estimateLinkOdds(churn.Links, e.state.GetPeerCount())
-	// The returns themselves are too few for a rate, unless peers redial their neighbors.
-	expectedCount := returnRate * churn.ClosedSeconds
-	hasExcessReturns := float64(churn.ReturnCount) > 1+expectedCount+3*math.Sqrt(expectedCount)
-	if hasExcessReturns {
-		returnRate = float64(churn.ReturnCount) / max(churn.ClosedSeconds, 1)
+func estimateChurnRates(state *infer.State) churnRates {
+	churn := state.MeasureChurn()
+	rates := churnRates{
+		closureRate: max(minClosureRate, float64(churn.ClosureCount)/max(churn.LinkSeconds, 1)),
+		odds:        newPairHistogram(churn.Links, state.GetPeerCount()),
 	}
-	return churnRates{closureRate, returnRate, hasExcessReturns}
+	// The returns themselves are too few for a rate, unless peers redial their neighbors.
+	expectedCount := rates.convertOdds(rates.odds.getMeanOdds()) * churn.ClosedSeconds
+	if rates.hasExcessReturns = float64(churn.ReturnCount) > 1+expectedCount+3*math.Sqrt(expectedCount); rates.hasExcessReturns {
+		rates.redialRate = (float64(churn.ReturnCount) - expectedCount) / max(churn.ClosedSeconds, 1)
+	}
+	return rates
 }
 
-// estimateReopenedLinks returns the expected number of links that closed after their first
-// proof and before the instant, and reopened between the instant and their second proof. It
-// takes no credit for the transit test, because a new connection can have the old one's delay.
-func (r churnRates) estimateReopenedLinks(links []provedLink, instant time.Time) (count float64) {
-	for _, link := range links {
+// convertOdds returns the return rate. In a steady state, each kind of pair gains as many links as it loses.
+func (r churnRates) convertOdds(odds float64) float64 {
+	return r.closureRate*oddsMargin*odds + r.redialRate
+}
+
+func (r churnRates) listReturnRates(links []*infer.History) []float64 {
+	rates := r.odds.listOdds(links)
+	for index, odds := range rates {
+		rates[index] = r.convertOdds(odds)
+	}
+	return rates
+}
+
+// assignRisks sets the chance that each link closed after its first proof and before the
+// instant, and reopened between the instant and its second proof. It takes no credit for the
+// transit test, because a new connection can have the old one's delay.
+func (r churnRates) assignRisks(links []provedLink, instant time.Time) {
+	histories := make([]*infer.History, len(links))
+	for index := range links {
+		histories[index] = links[index].History
+	}
+	for index, returnRate := range r.listReturnRates(histories) {
+		link := &links[index]
 		before, after := instant.Sub(link.evidence[0].ObservedAt.Time()), link.evidence[1].ObservedAt.Time().Sub(instant)
-		count += r.closureRate * before.Seconds() * min(1, r.returnRate*after.Seconds())
+		link.risk = reopenedCountMargin * r.closureRate * before.Seconds() * min(1, returnRate*after.Seconds())
+	}
+}
+
+func (churnRates) estimateReopenedLinks(links []provedLink, _ time.Time) float64 {
+	return sumRisks(links) / reopenedCountMargin
+}
+
+// sumRisks returns the expected number of reopened links.
+func sumRisks(links []provedLink) (count float64) {
+	for index := range links {
+		count += links[index].risk
 	}
 	return count
+}
+
+// withholdRiskiest splits links, in order, into the rest and the fewest whose risks add up
+// to more than excess. It withholds none if all of them do not.
+func withholdRiskiest(links []provedLink, excess float64) (kept, withheld []provedLink) {
+	isWithheld := make(map[*infer.History]bool)
+	for _, link := range slices.SortedStableFunc(slices.Values(links), func(a, b provedLink) int { return cmp.Compare(b.risk, a.risk) }) {
+		if excess < 0 {
+			break
+		}
+		isWithheld[link.History], excess = true, excess-link.risk
+	}
+	for _, link := range links {
+		if excess < 0 && isWithheld[link.History] {
+			withheld = append(withheld, link)
+		} else {
+			kept = append(kept, link)
+		}
+	}
+	return kept, withheld
 }

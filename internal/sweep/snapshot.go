@@ -2,6 +2,7 @@ package sweep
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"gossipmap/internal/measurement"
@@ -25,6 +26,12 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 			"only %d of %d candidate links have two independent proofs and a delay", len(proved.links), proved.candidateCount)
 	}
 	coverage, err := e.estimateRisk(proved)
+	var uncertain []provedLink
+	if excess := coverage.ExpectedFalseLinks - e.record.Settings.MaxFalseLinks; excess > 0 {
+		proved = new(*proved)
+		proved.links, uncertain = withholdRiskiest(proved.links, excess)
+		coverage, err = e.estimateRisk(proved)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -45,6 +52,12 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 	}
 	e.describeCoverage(result, proved.links)
 	result.Quality = e.gradeSnapshot(result, proved)
+	if len(uncertain) > 0 {
+		result.UncertainLinks, result.Quality.Grade = e.buildLinks(uncertain), snapshot.GradeDegraded
+		result.Quality.Reasons = append(result.Quality.Reasons, fmt.Sprintf(
+			"%d proved links may have closed and reopened around the instant, and are in uncertain_links to keep within max_false_links (%g)",
+			len(uncertain), e.record.Settings.MaxFalseLinks))
+	}
 	return result, nil
 }
 

@@ -21,7 +21,7 @@ var wholeSweep = sweeptest.Interval{End: sweeptest.Forever}
 
 func startCalibratedRun(t *testing.T, network *sweeptest.Network, seed uint64) *sweeptest.Run {
 	t.Helper()
-	run, err := sweeptest.NewRun(network, sweeptest.NewCalibratedRecord(), nil, seed)
+	run, err := sweeptest.NewRun(network, sweeptest.NewRecord(), nil, seed)
 	require.NoError(t, err)
 	return run
 }
@@ -55,7 +55,7 @@ func TestDeadEntriesAndAliasesAreUnknownAndDoNotDegradeTheMap(t *testing.T) {
 // buildSnapshot returns the map of the given events, which must verify.
 func buildSnapshot(t *testing.T, events []measurement.Event) *snapshot.Snapshot {
 	t.Helper()
-	engine, err := sweep.New(sweeptest.NewCalibratedRecord(), nil, 1)
+	engine, err := sweep.New(sweeptest.NewRecord(), nil, 1)
 	require.NoError(t, err)
 	for _, event := range events {
 		engine.Apply(event)
@@ -148,7 +148,7 @@ func TestRedialedLinksAreEstimatedAndRefused(t *testing.T) {
 
 func TestPairsThatPassAgainInExclusiveBatchesMakeRelaysCount(t *testing.T) {
 	t.Parallel()
-	network, record := newNetworkWithRelays(100, 500, 4, 1), sweeptest.NewCalibratedRecord()
+	network, record := newNetworkWithRelays(100, 500, 4, 1), sweeptest.NewRecord()
 	for index := 3; index < 100; index += 5 {
 		network.Links[index].Closed = sweeptest.Interval{Start: 15 * time.Second, End: 66 * time.Second}
 	}

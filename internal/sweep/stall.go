@@ -6,74 +6,60 @@ import (
 )
 
 const (
-	// A phase ends after stallTimeout and stallBatchCount batches without a new minimum of the
-	// remaining work. The timeout exceeds the one after which a missing peer is unreachable.
-	stallTimeout    = 90 * time.Second
-	stallBatchCount = 20
+	// A phase is stalled after stallTimeout of probing in which its remaining work has fallen by at
+	// most maxLostShare of the links. That is longer than a missing peer takes to become unreachable.
+	stallTimeout = 75 * time.Second
 	// blockedBatchCount batches without progress double the work that a phase may leave over.
 	blockedBatchCount = 2
-	// minimumWindow is the time over which that minimum is taken. Work that is done and
-	// retracted again and again is then no progress, but work that was added once is.
-	minimumWindow = 60 * time.Second
 )
 
-// stallDetector tracks the remaining work of one phase.
+// stallDetector tells whether further batches would gain anything for one objective.
 type stallDetector struct {
-	// recent holds the surveys of the last minimumWindow, and at least the latest.
+	// recent holds the surveys of the last stallTimeout/2, and at least the latest. Only work below
+	// their minimum is a gain. Work that is done and retracted again and again is then none, but
+	// work that was added once is.
 	recent []workSample
-	// decrease is the latest survey with progress since the one before it, and minimum the
-	// latest with less than all recent ones.
-	decrease, minimum workSample
-	// ignoredBatchCount is the number of results to come that were planned for other work.
-	ignoredBatchCount int
+	// gain is the gain in the last gainTime of useful batches.
+	gain     float64
+	gainTime time.Duration
+	// batchCount is pace.batchCount at the latest survey, and progressBatchCount at the latest with
+	// any progress since the one before it.
+	batchCount, progressBatchCount int
 }
 
-type workSample struct {
-	at time.Time
-	// remainingCount includes undecidedPairCount.
-	remainingCount, undecidedPairCount float64
-	// batchCount leaves out open batches if they cannot do the work.
-	batchCount int
+// newStallDetector expects no progress up to a pace.batchCount of plannedBatchCount, because
+// those batches were planned for other work.
+func newStallDetector(plannedBatchCount int) stallDetector {
+	return stallDetector{progressBatchCount: plannedBatchCount}
 }
 
-// hasProgressSince reports whether the undecided pairs or the other work have decreased.
-func (s workSample) hasProgressSince(earlier workSample) bool {
-	return s.undecidedPairCount < earlier.undecidedPairCount || s.remainingCount-s.undecidedPairCount < earlier.remainingCount-earlier.undecidedPairCount
-}
-
-func (e *Engine) resetStallDetector() { e.stall = stallDetector{ignoredBatchCount: len(e.inFlight)} }
-
-func (e *Engine) sampleWork() workSample {
-	sample := workSample{
-		at:                 e.state.GetTime(),
-		remainingCount:     e.work.countUnfinished() - float64(len(e.work.recheckLinks)+e.receipts.GetProgress()),
-		undecidedPairCount: float64(e.work.undecidedPairCount),
-		batchCount:         e.state.GetBatchCount(),
+// recordWork adds a survey. receiptProgress counts the steps of receipt tests so far.
+func (d *stallDetector) recordWork(measured *pace, current *work, receiptProgress int) {
+	sample := measured.getLatest()
+	// The return of a missing peer is a gain, because it may have to wait for a new channel.
+	sample.remainingCount += float64(current.missingEndCount - len(current.recheckLinks) - receiptProgress)
+	if len(d.recent) > 0 {
+		previous, minimum := d.recent[len(d.recent)-1], d.recent[0].remainingCount
+		if sample.undecidedPairCount < previous.undecidedPairCount ||
+			sample.remainingCount-sample.undecidedPairCount < previous.remainingCount-previous.undecidedPairCount {
+			d.progressBatchCount = max(d.progressBatchCount, measured.batchCount)
+		}
+		for _, earlier := range d.recent {
+			minimum = min(minimum, earlier.remainingCount)
+		}
+		if measured.batchCount > d.batchCount {
+			d.gainTime += sample.at - previous.at
+		}
+		if d.gain += max(0, minimum-sample.remainingCount); d.gain > maxLostShare*sample.linkCount {
+			d.gain, d.gainTime = 0, 0
+		}
 	}
-	if e.NeedsExclusiveBatches() {
-		sample.batchCount = e.state.GetExclusiveBatchCount()
-	}
-	return sample
+	d.batchCount = measured.batchCount
+	d.recent = append(slices.DeleteFunc(d.recent, func(earlier workSample) bool { return sample.at-earlier.at > stallTimeout/2 }), sample)
 }
 
-func (d *stallDetector) addSample(sample workSample) {
-	if len(d.recent) == 0 {
-		d.decrease = sample
-		d.decrease.batchCount += d.ignoredBatchCount
-	} else if sample.hasProgressSince(d.recent[len(d.recent)-1]) && sample.batchCount > d.decrease.batchCount {
-		d.decrease = sample
-	}
-	if !slices.ContainsFunc(d.recent, func(earlier workSample) bool { return earlier.remainingCount <= sample.remainingCount }) {
-		d.minimum = sample
-	}
-	d.recent = append(slices.DeleteFunc(d.recent, func(earlier workSample) bool { return sample.at.Sub(earlier.at) > minimumWindow }), sample)
-}
+func (d *stallDetector) isStalled() bool { return d.gainTime >= stallTimeout }
 
-func (e *Engine) isStalled() bool {
-	current := e.sampleWork()
-	return e.phase != phaseRefresh && current.at.Sub(e.stall.minimum.at) >= stallTimeout && current.batchCount-e.stall.minimum.batchCount >= stallBatchCount
-}
+func (d *stallDetector) isBlocked() bool { return d.countBatchesWithoutProgress() >= blockedBatchCount }
 
-func (e *Engine) countBatchesWithoutProgress() int {
-	return e.sampleWork().batchCount - e.stall.decrease.batchCount
-}
+func (d *stallDetector) countBatchesWithoutProgress() int { return d.batchCount - d.progressBatchCount }

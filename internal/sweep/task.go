@@ -7,6 +7,7 @@ import (
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/pairs"
+	"gossipmap/internal/sweep/plan"
 )
 
 // unlimitedIdleTime is the batchSlot.idleTime of a sweep that waits only for its tasks.
@@ -20,6 +21,9 @@ type batchSlot struct {
 	// idleTime is the time, from this batch on, for which the phase needs no batch. Tasks that
 	// take more delay the map.
 	idleTime time.Duration
+	// proofs holds the phase's requests, less the Targets in flight. It is nil while most of the
+	// work is undecided pairs. A task that serves them as fast as the planner delays nothing.
+	proofs []plan.Proof
 }
 
 // task is work that runs beside the phases, in batches of its own.

@@ -2,10 +2,8 @@ package sweep
 
 import (
 	"math"
-	"slices"
 
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/platform/parallel"
 	"gossipmap/internal/sweep/infer"
 	"gossipmap/internal/sweep/pairs"
 	"gossipmap/internal/sweep/plan"
@@ -21,8 +19,6 @@ const (
 	absenceWeight = 0.05
 	// maxLostShare bounds the leftover and the links without a first proof together.
 	maxLostShare = 0.0009
-	// peersPerSurvey is the number of peers whose links one core surveys at a time.
-	peersPerSurvey = 512
 )
 
 // request asks for probeCount probes of one pair, each in a different batch.
@@ -31,21 +27,22 @@ type request struct {
 	probeCount uint8
 	// needsExclusiveBatch is true if a probe in an open batch would add nothing.
 	needsExclusiveBatch bool
+	// suspect is the pair if only open batches, which a detected relay can deceive, have shown it.
+	suspect *infer.History
 }
 
-// work is what remains to be done in the current phase. The awaited peers are those of
-// the core that can be measured, or that are missing and may come back.
+// work is what remains to be done in the current phase.
 type work struct {
 	linkWork
+	awaited pairs.Set
 	// undecidedPairCount covers the awaited peers.
 	undecidedPairCount int64
 	// unconfirmedPairCount bounds the absences that await their horizon.
 	unconfirmedPairCount int64
-	linkCount            int
-	isSmallNetwork       bool
-	// isBlocked is true after several batches without progress, as when a vanished peer voids proofs.
-	// It stays true during the refresh that follows.
-	isBlocked bool
+	// missingEndCount counts the ends of candidate links at awaited peers that are missing.
+	missingEndCount int
+	linkCount       int
+	isSmallNetwork  bool
 }
 
 // linkWork is the part of a work that concerns candidate links.
@@ -81,10 +78,10 @@ func (w *linkWork) addWork(other *linkWork) {
 }
 
 // canLeaveOver reports whether the phase may end with pairCount pairs unfinished.
-func (w *work) canLeaveOver(pairCount float64) bool {
+func (w *work) canLeaveOver(pairCount float64, isBlocked bool) bool {
 	linkCount := float64(w.linkCount)
 	allowedCount := leftoverShare * linkCount
-	if w.isBlocked {
+	if isBlocked {
 		allowedCount *= 2
 	}
 	if remainingCount := maxLostShare*linkCount - float64(w.lateCount); remainingCount >= 0 {
@@ -110,78 +107,7 @@ func (w *work) weighUnpublishable() float64 {
 	return float64(w.unfinishedCount+w.unconfirmedCount) + undecidedWeight*float64(w.undecidedPairCount) + absenceWeight*float64(w.unconfirmedPairCount)
 }
 
-// pendingLinks holds, under its lower end, each history that is not known to be finished.
-// A survey reads only these, so its cost follows the remaining work.
-type pendingLinks [][]pendingLink
-
-type pendingLink struct {
-	history *infer.History
-	// secondProof, unless zero, is all that the link needs until its history changes.
-	secondProof plan.Proof
-}
-
-// addChanged adds the histories that have changed, or all if isAll.
-func (p *pendingLinks) addChanged(state *infer.State, isAll bool) {
-	changed, isAllChanged := state.TakeChangedHistories()
-	if isAll || isAllChanged {
-		*p = make(pendingLinks, state.GetPeerCount())
-		for history := range state.Histories() {
-			(*p)[history.A] = append((*p)[history.A], pendingLink{history: history})
-		}
-		return
-	}
-	*p = append(*p, make(pendingLinks, state.GetPeerCount()-len(*p))...)
-	for _, history := range changed {
-		others := slices.DeleteFunc((*p)[history.A], func(link pendingLink) bool { return link.history == history })
-		(*p)[history.A] = append(others, pendingLink{history: history})
-	}
-}
-
-// surveyWork returns the remaining work. With isNewObjective it reads finished links too.
-func (e *Engine) surveyWork(isNewObjective bool) *work {
-	state, table := &e.state, e.state.GetTable()
-	survey := linkSurvey{
-		Engine:   e,
-		missing:  state.SelectPeers(func(peer measurement.PeerIndex) bool { return state.GetCondition(peer) == infer.Missing }),
-		awaited:  state.SelectPeers(func(peer measurement.PeerIndex) bool { return int(peer) < e.corePeerCount && state.IsMeasurable(peer) }),
-		usable:   e.selectUsableMembers(),
-	}
-	e.pending.addChanged(state, isNewObjective || e.record.Settings.Receipts) // receipts change no history
-	parts := slices.Repeat([]linkSurvey{survey}, (len(e.pending)+peersPerSurvey-1)/peersPerSurvey)
-	parallel.ProcessRanges(len(e.pending), peersPerSurvey, func(start, end int) {
-		part := &parts[start/peersPerSurvey]
-		for peer := start; peer < end; peer++ {
-			e.pending[peer] = part.surveyLinks(e.pending[peer])
-		}
-	})
-	requestCount := 0
-	for index := range parts {
-		requestCount += len(parts[index].requests)
-	}
-	survey.requests = make([]request, 0, requestCount)
-	for index := range parts {
-		survey.addWork(&parts[index].linkWork)
-	}
-	e.hints = slices.DeleteFunc(e.hints, survey.surveyHint)
-	survey.requireFollowUps()
-	for peer := range survey.missing.Common(survey.awaited) {
-		survey.isRequired = survey.isRequired || table.CountUndecidedAmong(peer, survey.awaited) > 0
-	}
-	if e.phase >= phaseSecondProofs {
-		for _, link := range survey.recheckLinks {
-			state.RequestRechecks(link, survey.usable)
-		}
-	}
-	return &work{
-		linkWork:             survey.linkWork,
-		undecidedPairCount:   table.CountUndecidedPairs(survey.awaited.GetComplement(state.GetPeerCount())),
-		unconfirmedPairCount: state.CountUnconfirmedPairs(),
-		isSmallNetwork:       state.IsChurnRare(),
-		linkCount:            table.GetCandidateCount(),
-	}
-}
-
-// selectUsableMembers returns the peers whose undecided pairs will probably be decided.
-func (e *Engine) selectUsableMembers() pairs.Set {
-	return e.state.SelectPeers(func(peer measurement.PeerIndex) bool { return e.canTakeRole(peer) && e.state.IsMember(peer) })
+// hasManyLateLinks reports whether too many links turned out to have no proof before the instant.
+func (w *work) hasManyLateLinks() bool {
+	return float64(w.lateCount) > maxLostShare*float64(w.linkCount)
 }

@@ -84,3 +84,14 @@ func (s *State) isProbablyDirect(held *marker, index int) bool {
 	}
 	return true
 }
+
+// HasExclusiveTrial reports whether one end has taken the other's marker in an exclusive batch
+// since the latest absence verdict. That guides planning, and need not be a proof.
+func (h *History) HasExclusiveTrial() bool {
+	for index := len(h.current.trials) - 1; index >= 0; index-- {
+		if h.current.trials[index].layer.batch.isExclusive() {
+			return true
+		}
+	}
+	return false
+}

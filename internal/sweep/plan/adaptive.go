@@ -32,23 +32,23 @@ func (a *adaptivePlanner) PlanLayers(request *Request) []measurement.Layer {
 	b.relays = request.Timing.predictRelays(b.peerCount, marginScale)
 	likelyHit := a.history.predictHits(b)
 	a.backlog.loadPairs(b, likelyHit)
-	prices := newDemand(b, a.backlog.countPairs())
+	prices, optional := newDemand(b, b.Proofs, a.backlog.countPairs()), newOptionalWork(b, &a.backlog)
+	sinkCount, targetCount, layerCount := 0, 0, 0
 	layers := b.fillLayers(func() measurement.Layer {
-		layer := planLayer(b, &a.backlog, prices)
+		best := chooseOrdering(b, &a.backlog, prices)
+		sinkCount, targetCount, layerCount = sinkCount+len(best.layer.Sinks), targetCount+len(best.layer.Targets), layerCount+min(1, len(best.layer.Sinks))
+		optional.fillLayer(best)
+		layer := best.buildLayer()
 		a.backlog.dropIdleSources(&layer)
 		a.backlog.removeLayer(&layer, likelyHit)
 		return layer
 	})
-	a.sinkShare, a.proofCount, a.targetCount = 0, len(request.Proofs), 0
-	for _, layer := range layers {
-		a.targetCount += len(layer.Targets)
-		a.sinkShare += float64(len(layer.Sinks)) / float64(len(layers)*b.usable.Count())
-	}
+	a.sinkShare, a.proofCount, a.targetCount = float64(sinkCount)/float64(max(1, layerCount*b.usable.Count())), len(request.Proofs), targetCount
 	return layers
 }
 
-// planLayer returns the next layer, and removes the requests that it serves from prices.
-func planLayer(b *batch, pending *backlog, prices *demand) measurement.Layer {
+// chooseOrdering drafts the next layer, and removes the requests that it serves from prices.
+func chooseOrdering(b *batch, pending *backlog, prices *demand) *ordering {
 	var participants []peerIndex
 	cost := 1 + b.peerCount
 	for peer := range b.usable.All() {
@@ -70,7 +70,7 @@ func planLayer(b *batch, pending *backlog, prices *demand) measurement.Layer {
 	for _, target := range best.layer.Targets {
 		prices.removeRequest(target)
 	}
-	return best.buildLayer()
+	return best
 }
 
 // predictSinkShare estimates the share of the peers that a layer can use as sinks.

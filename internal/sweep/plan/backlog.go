@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"iter"
 	"math/bits"
 
 	"gossipmap/internal/measurement"
@@ -27,15 +28,15 @@ type backlogRow struct {
 // the presumed links and the pairs that the plans in flight will probably decide.
 func (l *backlog) loadPairs(b *batch, likelyHit pairs.Set) {
 	l.clearRows(b.peerCount)
-	if !b.Discover || b.Table.CountUndecidedPairs(nil) == 0 {
+	if !b.Discover || b.Table.CountUndecidedPairs(nil) == 0 && len(b.Doubtful) == 0 {
 		return
 	}
 	inFlight, sampleOffset := b.predictInFlight(likelyHit), b.random.IntN(b.peerCount)
 	splitRange(b.peerCount, func(first, end int) {
 		var tested []pairs.Set
-		presumed := pairs.NewSet(b.peerCount)
+		presumed, buffer := pairs.NewSet(b.peerCount), pairs.NewSet(b.peerCount)
 		for peer := peerIndex(first); int(peer) < end; peer++ {
-			if !b.usable.Contains(peer) || b.Table.GetUndecidedCount(peer) == 0 {
+			if !b.usable.Contains(peer) || b.Table.GetUndecidedCount(peer)+len(b.doubtful[peer]) == 0 {
 				continue
 			}
 			tested = append(tested[:0], presumed)
@@ -47,7 +48,8 @@ func (l *backlog) loadPairs(b *batch, likelyHit pairs.Set) {
 			for _, neighbor := range b.presumed[peer] {
 				presumed.Add(neighbor)
 			}
-			l.rows[peer].samplePairs(b, peer, tested, (sampleOffset+int(peer))%len(b.usable))
+			firstIndex := (sampleOffset + int(peer)) % len(b.usable)
+			l.rows[peer].samplePairs(b, b.listOpenWords(peer, firstIndex, buffer), tested, firstIndex)
 			for _, neighbor := range b.presumed[peer] {
 				presumed.Remove(neighbor)
 			}
@@ -68,12 +70,32 @@ func (l *backlog) clearRows(peerCount int) {
 	}
 }
 
-// samplePairs reads the undecided pairs of peer cyclically from word firstIndex, until the
-// sample is full.
-func (r *backlogRow) samplePairs(b *batch, peer peerIndex, tested []pairs.Set, firstIndex int) {
+// listOpenWords is Table.UndecidedWords with the doubtful pairs. It may overwrite buffer.
+func (b *batch) listOpenWords(peer peerIndex, firstIndex int, buffer pairs.Set) iter.Seq2[int, uint64] {
+	if len(b.doubtful[peer]) == 0 {
+		return b.Table.UndecidedWords(peer, firstIndex)
+	}
+	clear(buffer)
+	for index, word := range b.Table.UndecidedWords(peer, 0) {
+		buffer[index] = word
+	}
+	for _, partner := range b.doubtful[peer] {
+		buffer.Add(partner)
+	}
+	return func(yield func(int, uint64) bool) {
+		for offset := range buffer {
+			if index := (firstIndex + offset) % len(buffer); buffer[index] != 0 && !yield(index, buffer[index]) {
+				return
+			}
+		}
+	}
+}
+
+// samplePairs reads words, which run cyclically from firstIndex, until the sample is full.
+func (r *backlogRow) samplePairs(b *batch, words iter.Seq2[int, uint64], tested []pairs.Set, firstIndex int) {
 	wordCount := len(b.usable)
 	readCount, scannedCount, pairCount := wordCount, 0, 0
-	for index, word := range b.Table.UndecidedWords(peer, firstIndex) {
+	for index, word := range words {
 		word &= b.usable[index]
 		for _, partners := range tested {
 			if word &^= partners[index]; word == 0 {

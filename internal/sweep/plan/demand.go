@@ -44,15 +44,15 @@ type endDemand struct {
 	contention float32
 }
 
-// newDemand prices b's requests against a backlog of pairCount pairs.
-func newDemand(b *batch, pairCount float64) *demand {
+// newDemand prices requests against a backlog of pairCount pairs.
+func newDemand(b *batch, requests []Proof, pairCount float64) *demand {
 	peerCount := float64(max(1, b.usable.Count()))
 	meanDegree := float64(len(b.neighbors)) / peerCount
 	// On a random graph of degree d, a layer tests about 2.5/(d+2) of the pairs.
 	sinkShare := min(estimateIndependentShare(meanDegree), float64(b.getSinkQuota())/peerCount)
 	sinkCount := max(1, peerCount*sinkShare)
 	d := &demand{ends: make([]endDemand, b.peerCount), testedShare: min(2.5/(meanDegree+2), 2*sinkShare)}
-	proofs := slices.DeleteFunc(slices.Clone(b.Proofs), func(proof Proof) bool { return !b.isUsable(proof.Probe) })
+	proofs := slices.DeleteFunc(slices.Clone(requests), func(proof Proof) bool { return !b.isUsable(proof.Probe) })
 	if totalLoad := float64(len(proofs)); totalLoad > 0 {
 		d.countLoads(proofs)
 		// The known degree is too low at first, so the assumed rate has a cap.

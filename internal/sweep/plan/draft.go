@@ -24,6 +24,8 @@ type draft struct {
 	sinkQuota int
 	open      pairs.Set
 	openCount int
+	// rivals holds the peers that have closed, or would have as participants.
+	rivals pairs.Set
 	// level is that of the next sink, and levelSize the number of sinks that have it.
 	level, levelSize int
 	// closedLevels holds, for each closed peer, the lowest level that it must not
@@ -46,6 +48,7 @@ func newDraft(b *batch, participants []peerIndex) draft {
 		batch:        b,
 		sinkQuota:    b.getSinkQuota(),
 		open:         pairs.NewSet(b.peerCount, participants...),
+		rivals:       pairs.NewSet(b.peerCount),
 		openCount:    len(participants),
 		closedLevels: make([]int16, b.peerCount),
 		free:         pairs.NewSet(b.peerCount, participants...),
@@ -53,6 +56,16 @@ func newDraft(b *batch, participants []peerIndex) draft {
 		levelSenders: pairs.NewSet(b.peerCount),
 		stars:        make(map[peerIndex][]peerIndex),
 		starSources:  pairs.NewSet(b.peerCount),
+	}
+}
+
+// addParticipants adds peers that have no role yet.
+func (d *draft) addParticipants(peers []peerIndex) {
+	for _, peer := range peers {
+		if d.free.Add(peer); !d.rivals.Contains(peer) {
+			d.open.Add(peer)
+			d.openCount++
+		}
 	}
 }
 
@@ -77,7 +90,7 @@ func (d *draft) canJoinStar(sink, source peerIndex) bool {
 	if !d.starSources.Contains(source) {
 		return true
 	}
-	if d.windows[sink].latest == never && d.Table.GetUndecidedCount(sink) == 0 {
+	if d.windows[sink].latest == never && d.Table.GetUndecidedCount(sink)+len(d.doubtful[sink]) == 0 {
 		return true // it is adjacent to no sink of any star
 	}
 	return !slices.ContainsFunc(d.stars[source], func(other peerIndex) bool { return d.Table.GetState(sink, other) != pairs.Absent })
@@ -149,7 +162,7 @@ func (d *draft) addSink(sink peerIndex, served *option) {
 }
 
 func (d *draft) closePeer(peer peerIndex, level int) {
-	if d.open.Contains(peer) {
+	if d.rivals.Add(peer); d.open.Contains(peer) {
 		d.open.Remove(peer)
 		d.openCount--
 		d.closedLevels[peer] = int16(level)

@@ -52,6 +52,11 @@ type Request struct {
 	// Proofs holds at most one request for each link. The caller leaves out the
 	// requests that a target of an in-flight plan already serves.
 	Proofs []Proof
+	// Optional holds requests for other candidates of Table. Their sinks are only peers without other work.
+	Optional []Proof
+	// Doubtful holds candidates without a request that are probably no links. They are planned as
+	// undecided pairs.
+	Doubtful []measurement.Probe
 }
 
 // Planner plans the batches of one sweep, on one goroutine at a time.

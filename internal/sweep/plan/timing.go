@@ -50,6 +50,9 @@ type timedLink struct {
 
 // AddResult learns from a valid result.
 func (t *Timing) AddResult(result *measurement.Result) {
+	if result.Batch.IsTiming() { // its markers do not start with the release
+		return
+	}
 	t.peers = append(t.peers, make([]peerTiming, max(0, result.Batch.PeerCount-len(t.peers)))...)
 	relayTimes, hits := readTimes(result)
 	t.addRelayTimes(relayTimes)

@@ -18,6 +18,8 @@ const (
 	batchPeriod  = 1500 * time.Millisecond
 	checkDelay   = 4 * time.Second
 	directoryLag = 5 * time.Second
+	// renewalAge is the time from the one renewal of a channel to its exclusive batch.
+	renewalAge = 6 * time.Second
 	// runTimeout is the virtual time after which a sweep counts as endless.
 	runTimeout = time.Hour
 	// controlPeer is no member of the first exclusive batch.
@@ -30,17 +32,13 @@ func NewRecord() measurement.Sweep {
 		ID:        1,
 		StartedAt: time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC),
 		Settings: measurement.Settings{
-			MaxLinkDelay: 3 * time.Second, MaxFalseLinks: 0.05, ExclusiveChannels: true,
+			MaxLinkDelay: 3 * time.Second, MaxFalseLinks: 0.05, ExclusiveChannels: true, Calibrated: true, AbsenceHorizon: 10 * time.Second,
 		},
 	}
 }
 
-// NewCalibratedRecord is NewRecord with calibration and a horizon.
-func NewCalibratedRecord() measurement.Sweep {
-	record := NewRecord()
-	record.Settings.Calibrated, record.Settings.AbsenceHorizon = true, 10*time.Second
-	return record
-}
+// NewCalibratedRecord is NewRecord.
+func NewCalibratedRecord() measurement.Sweep { return NewRecord() }
 
 // Run is one sweep of a Network in virtual time.
 type Run struct {
@@ -159,7 +157,7 @@ func (r *Run) calibratePeers() {
 		}
 		return isAvailable
 	})
-	if r.record.Settings.Calibrated && len(calibration.Peers) > 0 {
+	if len(calibration.Peers) > 0 {
 		r.applyEvent(measurement.Event{Calibration: calibration})
 	}
 }
@@ -182,13 +180,12 @@ func (r *Run) startBatch() {
 		ReleasedAt: r.getTime(), CheckedAt: r.getTime().Add(checkDelay),
 	}
 	if openedAt := r.Elapsed - gossip.ChannelExpiry; openedAt >= 0 && r.engine.NeedsExclusiveBatches() {
-		batch.Members = &measurement.Membership{PeerCount: batch.PeerCount, Excluded: r.listUnavailable(openedAt)}
-		batch.Unconfirmed = r.listUnavailable(openedAt, r.Elapsed)
+		batch.Members = &measurement.Membership{PeerCount: batch.PeerCount, Excluded: r.listUnavailable(openedAt, r.Elapsed-renewalAge)}
+		batch.Unconfirmed = r.listUnavailable(openedAt, r.Elapsed-renewalAge, r.Elapsed)
 		if !r.hasRunControl && !slices.Contains(batch.Unconfirmed, controlPeer) {
 			batch.Members.Excluded, batch.Unconfirmed = slices.Insert(batch.Members.Excluded, 0, controlPeer), slices.Insert(batch.Unconfirmed, 0, controlPeer)
-			r.hasRunControl = true
 		}
-		renewedAt := r.getTime().Add(-gossip.ChannelExpiry / 2)
+		renewedAt := r.getTime().Add(-renewalAge)
 		batch.Channel = &measurement.ChannelHistory{
 			Slot: measurement.Slot{Channel: uint64(batch.ID), ReleaseSequence: 1}, RelayedUntil: r.getTime().Add(-gossip.ChannelExpiry),
 			Renewals: []measurement.Renewal{{StartedAt: renewedAt, EndedAt: renewedAt, Peers: *batch.Members}},
@@ -200,6 +197,7 @@ func (r *Run) startBatch() {
 		ExclusiveIn: max(0, gossip.ChannelExpiry-r.Elapsed),
 	})
 	if isUseful {
+		r.hasRunControl = r.hasRunControl || !batch.Members.Contains(controlPeer)
 		r.inFlight = append(r.inFlight, r.executeBatch(batch))
 	}
 }

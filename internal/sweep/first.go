@@ -1,0 +1,103 @@
+package sweep
+
+import (
+	"slices"
+	"time"
+)
+
+// This file has the phases before the instant.
+
+const (
+	// instantLeadTime is the time before the first exclusive release at which the instant is
+	// due. A link that closes and reopens between its proofs can be false, so it is not earlier.
+	instantLeadTime = 1200 * time.Millisecond
+	// resultDelay is the usual time from a plan to its result.
+	resultDelay = 3500 * time.Millisecond
+	// Below tailPairRatio undecided pairs for each link, discovery leaves sink roles free.
+	tailPairRatio = 4
+)
+
+// discoveryPhase decides the pairs and proves each link once. If a relay is detected while no
+// channel is exclusive, open batches prove nothing, and the survey requests no proof of them.
+type discoveryPhase struct{}
+
+// chooseNext ends the phase once nearly all links probably have a first proof. The last
+// absences can as well be shown after the instant.
+func (*discoveryPhase) chooseNext(s *sequencer) phase {
+	if s.stall.isStalled() {
+		return instantPhase{}
+	}
+	missingCount := s.pace.estimateMissedLinks(s.work) + float64(s.work.unfinishedCount-s.work.expectedCount)
+	// A joiner voids recent open proofs, for good if it cannot be mapped.
+	if hasJoiners := s.state.GetPeerCount() > s.surveyor.corePeerCount && !s.needsExclusiveProofs(); hasJoiners || s.work.isSmallNetwork {
+		missingCount = s.work.countUnfinished()
+	}
+	isCalibrating := !s.pace.hasProbed() && s.state.GetPeerCount() > 0 // no peer is awaited yet
+	if isCalibrating || !s.work.canLeaveOver(missingCount, s.stall.isBlocked()) {
+		return nil
+	}
+	return &waitPhase{}
+}
+
+func (*discoveryPhase) listDemand(s *sequencer) demand {
+	needed := demand{requests: s.work.requests}
+	if s.work.undecidedPairCount <= tailPairRatio*int64(s.work.linkCount) {
+		needed.optional = s.forecast.listRefreshes(s, false)
+	}
+	if s.needsExclusiveProofs() && s.work.undecidedPairCount <= int64(s.work.linkCount) {
+		needed.idleTime = s.channelWait // the exclusive proofs will decide the last pairs too
+	}
+	return needed
+}
+
+// waitPhase has its first proofs, and waits until a channel is about to become exclusive.
+type waitPhase struct{}
+
+func (*waitPhase) getTimeLeft(s *sequencer) time.Duration {
+	return s.channelWait - s.pace.estimatePassTime() - resultDelay
+}
+
+func (p *waitPhase) chooseNext(s *sequencer) phase {
+	if p.getTimeLeft(s) > 0 {
+		return nil
+	}
+	return &refreshPhase{startedAt: s.pace.probingTime}
+}
+
+func (p *waitPhase) listDemand(s *sequencer) demand {
+	if s.forecast.isRiskNegligible(s) {
+		return demand{requests: s.work.requests, idleTime: s.channelWait}
+	}
+	return demand{requests: s.work.requests, idleTime: p.getTimeLeft(s)}
+}
+
+// refreshPhase proves links again just before the instant, the riskiest most often, because
+// one that closes and reopens between its two proofs can be false.
+type refreshPhase struct {
+	startedAt time.Duration
+}
+
+// chooseNext ends the phase once a channel is exclusive, and either the risk is low or a whole
+// pass has ended. Further passes would only hold the risk where it is.
+func (p *refreshPhase) chooseNext(s *sequencer) phase {
+	passTime := s.pace.estimatePassTime() + resultDelay
+	switch {
+	case s.channelWait > 2*passTime: // the channel expiry is longer than estimated
+		return &waitPhase{}
+	case s.channelWait <= instantLeadTime && (!s.forecast.isRiskHigh(s) || s.pace.probingTime-p.startedAt > passTime):
+		return instantPhase{}
+	default:
+		return nil
+	}
+}
+
+func (*refreshPhase) listDemand(s *sequencer) demand {
+	needed := demand{requests: s.work.requests}
+	if s.channelWait > resultDelay || s.forecast.isRiskHigh(s) { // otherwise the result would follow the instant
+		needed.requests = slices.Concat(s.forecast.listRefreshes(s, true), s.work.requests)
+	}
+	if s.forecast.isRiskNegligible(s) {
+		needed.idleTime = s.channelWait
+	}
+	return needed
+}

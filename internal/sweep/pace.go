@@ -1,0 +1,106 @@
+package sweep
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"gossipmap/internal/measurement"
+)
+
+const (
+	// maxBatchPeriod is the most that one batch adds to the probing time, so that an outage
+	// neither ends a phase nor distorts a rate.
+	maxBatchPeriod = 4 * time.Second
+	// trendBatchCount is the number of batches over which rates are measured.
+	trendBatchCount = 8
+	// linkDensityMargin allows for links being denser among the last undecided pairs.
+	linkDensityMargin = 2
+	// passShare is the usual ratio of the duration of a proof pass to that of discovery.
+	passShare = 0.25
+)
+
+// pace measures how fast a sweep gets on. It counts only the batches that can do the phase's work.
+type pace struct {
+	batchCount int
+	// probingTime is the duration of those batches, and discoveryTime that of the ones which
+	// tested undecided pairs.
+	probingTime, discoveryTime time.Duration
+	lastReleasedAt             time.Time
+	// first is the first survey for the current objective, and recent the latest ones, oldest first.
+	first  workSample
+	recent []workSample
+}
+
+type workSample struct {
+	at                                            time.Duration
+	linkCount, undecidedPairCount, remainingCount float64
+}
+
+// hasProbed reports whether a batch with a layer has a result. Calibration precedes that.
+func (p *pace) hasProbed() bool { return !p.lastReleasedAt.IsZero() }
+
+func (p *pace) addBatch(batch *measurement.Batch, needsExclusiveBatch bool) {
+	if len(batch.Layers) == 0 {
+		return
+	}
+	period := min(maxBatchPeriod, batch.ReleasedAt.Sub(p.lastReleasedAt))
+	p.lastReleasedAt = batch.ReleasedAt
+	isDiscovery := slices.ContainsFunc(batch.Layers, func(layer measurement.Layer) bool { return len(layer.Sinks) > len(layer.Targets) })
+	if isDiscovery && !batch.IsTiming() && len(p.recent) > 0 && p.getLatest().undecidedPairCount > leftoverShare*p.getLatest().linkCount {
+		p.discoveryTime += period
+	}
+	if batch.Members != nil || !needsExclusiveBatch {
+		p.batchCount++
+	}
+	p.probingTime += period
+}
+
+func (p *pace) recordWork(current *work, isRestart bool) {
+	sample := workSample{p.probingTime, float64(current.linkCount), float64(current.undecidedPairCount), current.countUnfinished()}
+	if len(p.recent) == 0 { // a replay has no surveys
+		p.discoveryTime = p.probingTime
+	}
+	if isRestart {
+		p.first, p.recent = sample, nil
+	}
+	p.recent = slices.DeleteFunc(p.recent, func(earlier workSample) bool { return earlier.at == sample.at })
+	p.recent = append(p.recent[max(0, len(p.recent)-trendBatchCount):], sample)
+}
+
+func (p *pace) getLatest() workSample { return p.recent[len(p.recent)-1] }
+
+// estimatePassTime returns the time that one proof of every link takes.
+func (p *pace) estimatePassTime() time.Duration {
+	return time.Duration(passShare * float64(p.discoveryTime))
+}
+
+// estimateMissedLinks estimates the links among the undecided pairs, from their share among the
+// pairs that were decided last.
+func (p *pace) estimateMissedLinks(current *work) float64 {
+	oldest, latest := p.recent[len(p.recent)/2], p.getLatest()
+	decidedCount := oldest.undecidedPairCount - latest.undecidedPairCount
+	if decidedCount <= 0 {
+		return latest.undecidedPairCount
+	}
+	meanDensity := latest.linkCount / float64(max(1, countPairs(current.awaited.Count())))
+	return latest.undecidedPairCount * min(1, max(meanDensity, linkDensityMargin*(latest.linkCount-oldest.linkCount)/decidedCount))
+}
+
+// estimateDiscoverySeconds returns the time until the remaining work falls from pairCount pairs
+// at the start to finalCount, or +Inf without progress. The logarithm of the ratio grows as a power of
+// time. Its exponent is measured, and is 1 among hubs and about 4 without them.
+func (p *pace) estimateDiscoverySeconds(pairCount, finalCount float64) float64 {
+	oldest, latest := p.recent[0], p.getLatest()
+	done, left := math.Log((1+pairCount)/(1+latest.remainingCount)), math.Log((1+latest.remainingCount)/(1+finalCount))
+	if left <= 0 {
+		return 0
+	}
+	if done <= 0 || latest.at == 0 {
+		return math.Inf(1)
+	}
+	meanRate := done / latest.at.Seconds()
+	recentRate := math.Log((1+oldest.remainingCount)/(1+latest.remainingCount)) / max(1, (latest.at-oldest.at).Seconds())
+	exponent := max(recentRate/meanRate, 1+2/(1+done)) // the first batches find links, and decide few pairs
+	return latest.at.Seconds() * (math.Pow(1+left/done, 1/exponent) - 1)
+}

@@ -1,0 +1,163 @@
+package sweep
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/delay"
+	"gossipmap/internal/sweep/infer"
+	"gossipmap/internal/sweep/plan"
+)
+
+// This file has the phases after the instant.
+
+// A layer holds at most one strict proof of each peer, and a star has no such limit. But
+// stars need a pass of rechecks and then a horizon. journal/timed-planning.md has
+// the measurements behind these constants.
+const (
+	// layersPerDegree is the length of a strict pass without hubs, for each unit of mean degree.
+	layersPerDegree = 3.5
+	// starOverheadLayerCount is the number of layers that stars must save to pay.
+	starOverheadLayerCount = 100.0
+	// strictLoadLimit is the number of a peer's links that are left to strict proofs. They
+	// run beside the rechecks and during the horizon.
+	strictLoadLimit = 60.0
+	// recheckStartShare is the share of the stars that may be missing when rechecks start.
+	recheckStartShare = 0.05
+	// lateLoadFactor scales the load limit from then on, because a late star delays the horizon.
+	lateLoadFactor = 2.0
+	// These scale plan.Proof.Weight. Strict proofs can run during the horizon of the
+	// rechecks, so the stars and the rechecks go first.
+	starProofWeight   = 3.0
+	strictProofWeight = 0.3
+)
+
+// starPhase proves the links of hubs with stars, and defers their rechecks. One pass of rechecks
+// after all stars takes far fewer layers than a recheck after each.
+type starPhase struct {
+	// loadLimit is the number of outstanding requests above which a peer gets stars, or 0 for none.
+	loadLimit float64
+}
+
+func newStarPhase(s *sequencer) *starPhase {
+	table, maxDegree, passLayerCount := s.state.GetTable(), 0, layersPerDegree*s.getMeanDegree()
+	for peer := range measurement.PeerIndex(table.GetPeerCount()) {
+		maxDegree = max(maxDegree, len(table.GetNeighbors(peer)))
+	}
+	if s.record.Settings.StrictProofs || s.record.Settings.Receipts || float64(maxDegree) <= passLayerCount+starOverheadLayerCount {
+		return &starPhase{}
+	}
+	return &starPhase{loadLimit: max(strictLoadLimit, passLayerCount/2)}
+}
+
+func (p *starPhase) chooseNext(s *sequencer) phase {
+	if p.loadLimit > 0 && !s.stall.isBlocked() && !s.stall.isStalled() && !s.work.hasManyLateLinks() {
+		if _, starCount := allowStars(s, p.loadLimit); float64(starCount) > recheckStartShare*float64(len(s.work.recheckLinks)) {
+			return nil
+		}
+	}
+	return &secondProofPhase{loadLimit: lateLoadFactor * p.loadLimit}
+}
+
+func (p *starPhase) listDemand(s *sequencer) demand {
+	return demand{requests: requestStars(s, p.loadLimit)}
+}
+
+// requestStars returns the requests of allowStars, and makes the survey await their rechecks.
+func requestStars(s *sequencer, loadLimit float64) []request {
+	requests, starCount := allowStars(s, loadLimit)
+	if starCount > 0 {
+		s.surveyor.lastStarBatchCount = s.state.GetBatchCount() + len(s.inFlight) + 1
+	}
+	return requests
+}
+
+// allowStars returns the outstanding requests, of which the starCount with an end above
+// loadLimit may be part of a star.
+func allowStars(s *sequencer, loadLimit float64) (requests []request, starCount int) {
+	if loadLimit == 0 {
+		return s.work.requests, 0
+	}
+	usable, loads := s.selectUsableMembers(), make([]float64, s.state.GetPeerCount())
+	requests = slices.DeleteFunc(slices.Clone(s.work.requests), func(r request) bool { return !usable.Contains(r.Source) || !usable.Contains(r.Sink) })
+	for _, r := range requests {
+		loads[r.Source]++
+		loads[r.Sink]++
+	}
+	for index, r := range requests {
+		weight := cmp.Or(r.Weight, 1)
+		if requests[index].Weight = weight * float32(strictProofWeight); max(loads[r.Source], loads[r.Sink]) > loadLimit {
+			requests[index].Proof = plan.Proof{Probe: r.Probe, Weight: weight * float32(starProofWeight)}
+			starCount++
+		}
+	}
+	return requests, starCount
+}
+
+// secondProofPhase runs the rechecks and the strict proofs, and waits for the horizons.
+type secondProofPhase struct {
+	loadLimit float64
+}
+
+func (*secondProofPhase) chooseNext(s *sequencer) phase {
+	switch {
+	case s.work.hasManyLateLinks() && s.rejectInstant():
+		return nil
+	case s.stall.isStalled() || s.work.canLeaveOver(s.work.weighUnpublishable(), s.stall.isBlocked()):
+		return &finishPhase{}
+	default:
+		return nil
+	}
+}
+
+func (p *secondProofPhase) listDemand(s *sequencer) demand {
+	return demand{requests: requestStars(s, p.loadLimit), awaitsHorizon: s.work.unconfirmedPairCount > 0 || s.work.unconfirmedCount > 0}
+}
+
+// finishPhase has its proofs, and waits for the tasks.
+type finishPhase struct{}
+
+// chooseNext rejects the instant if the map would withhold links for their risk of having
+// reopened, and a second instant would not. Much churn shows only in the second proofs.
+func (*finishPhase) chooseNext(s *sequencer) phase {
+	if !s.tasks.isFinished(s.Engine) || s.continueRemeasurement() {
+		return nil
+	}
+	proved, err := s.collectProvedMap()
+	if limit := s.record.Settings.MaxFalseLinks; err == nil && sumRisks(proved.links) > limit {
+		if s.forecast = (riskForecast{}); s.forecast.estimateRefreshedRisk(s) < limit && s.rejectInstant() {
+			return nil
+		}
+	}
+	return publishPhase{}
+}
+
+func (*finishPhase) listDemand(s *sequencer) demand {
+	return demand{requests: s.remeasurement.listRequests(s.record.Settings.ExclusiveChannels), idleTime: unlimitedIdleTime, isQuiet: true}
+}
+
+// repetition is a pass that probes proved links once more.
+type repetition struct {
+	links []*infer.History
+	// startedAt is the state's time at the start. A link leaves the pass with a later trial.
+	startedAt time.Time
+}
+
+func (r *repetition) listRequests(needsExclusiveBatch bool) []request {
+	r.links = slices.DeleteFunc(r.links, func(link *infer.History) bool { return !link.IsOpen() || link.GetLatestTrialTime().After(r.startedAt) })
+	requests := make([]request, len(r.links))
+	for index, link := range r.links {
+		requests[index] = request{Proof: newReversedProof(link, false), probeCount: 1, needsExclusiveBatch: needsExclusiveBatch}
+	}
+	return requests
+}
+
+func (e *Engine) sumTimingWeights(link *infer.History) (weight float64) {
+	for _, proof := range e.state.AppendProofs(nil, link) {
+		batch, layer := proof.GetLayer()
+		weight += e.estimator.GetWeight(delay.Transit{Batch: batch, Layer: layer, Source: proof.Source, Sink: proof.Sink})
+	}
+	return weight
+}

@@ -1,0 +1,146 @@
+package sweep
+
+import (
+	"slices"
+	"time"
+
+	"gossipmap/internal/measurement"
+)
+
+// phase is one stage of a sweep. docs/planning.md describes each.
+type phase interface {
+	// chooseNext is the exit rule. It returns nil while the phase goes on.
+	chooseNext(s *sequencer) phase
+	// listDemand returns what the phase asks of the next batch. Any batch also decides undecided pairs.
+	listDemand(s *sequencer) demand
+}
+
+// demand is what a phase asks of a batch.
+type demand struct {
+	requests []request
+	// optional holds requests that may use only the sink roles that all other work leaves free.
+	optional []request
+	// idleTime is batchSlot.idleTime.
+	idleTime time.Duration
+	// awaitsHorizon asks for a batch even if it has no probe, and isQuiet is Plan.IsQuiet.
+	awaitsHorizon, isQuiet bool
+}
+
+// objective determines which proofs the links need. The phases restart when it changes.
+type objective struct {
+	// instant is zero before the second proofs.
+	instant         time.Time
+	isRelayDetected bool
+}
+
+// sequencer follows the remaining work and runs the phases.
+type sequencer struct {
+	*Engine
+	surveyor surveyor
+	pace     pace
+	// channelWait is the time until exclusive batches can be planned, if the sweep uses them.
+	channelWait time.Duration
+	// rejectedInstant is the one instant that the sweep has given up, or zero.
+	rejectedInstant time.Time
+	// The next four fields are up to date while work is not nil.
+	objective objective
+	phase     phase
+	stall     stallDetector
+	forecast  riskForecast
+	// fraction is the latest Progress.Fraction.
+	fraction float64
+}
+
+func (s *sequencer) applyEvent(event measurement.Event) {
+	switch {
+	case event.Roster != nil:
+		s.surveyor.applyWarmStart(&s.state)
+		if !s.hasInstant() && s.surveyor.extendCore(s.state.GetRoster(), s.pace.hasProbed()) {
+			s.phase = nil
+		}
+	case event.Result != nil:
+		s.pace.addBatch(event.Result.Batch, s.needsExclusiveProofs())
+	case event.Calibration != nil: // these are frequent, and rarely change the work
+		if s.work != nil && s.getObjective() == s.objective && slices.Equal(s.work.awaited, s.surveyor.selectAwaitedPeers(&s.state)) {
+			return
+		}
+	}
+	s.work = nil
+}
+
+func (s *sequencer) getObjective() objective {
+	current := objective{isRelayDetected: s.state.IsRelayDetected()}
+	if s.hasInstant() {
+		current.instant = s.state.GetInstant()
+	}
+	return current
+}
+
+// updatePhase surveys the events since its last call, and makes all transitions that are due.
+func (s *sequencer) updatePhase() phase {
+	for s.work == nil {
+		s.updateWork()
+		s.advancePhase()
+	}
+	return s.phase
+}
+
+func (s *sequencer) updateWork() {
+	isRestart := s.phase == nil || s.getObjective() != s.objective
+	if isRestart {
+		s.objective, s.phase, s.forecast = s.getObjective(), &discoveryPhase{}, riskForecast{}
+		s.stall = newStallDetector(s.pace.batchCount + len(s.inFlight))
+		if s.hasInstant() {
+			s.phase = newStarPhase(s)
+		}
+	}
+	s.work = s.surveyor.surveyWork(s, isRestart)
+	s.pace.recordWork(s.work, isRestart)
+	s.stall.recordWork(&s.pace, s.work, s.receipts.GetProgress())
+}
+
+// advancePhase applies the exit rules. One of them can reject the instant, which discards work.
+func (s *sequencer) advancePhase() {
+	if s.checkAssumptions() != nil { // no further event can prevent the refusal
+		s.phase = publishPhase{}
+	}
+	for s.work != nil {
+		next := s.phase.chooseNext(s)
+		if next == nil {
+			return
+		}
+		s.phase = next
+	}
+}
+
+// setChannelWait takes the latest Constraints.ExclusiveIn, on which the instant depends.
+func (s *sequencer) setChannelWait(wait time.Duration) {
+	if s.record.Settings.ExclusiveChannels {
+		s.channelWait = wait
+	}
+	if s.work != nil && !s.hasInstant() {
+		s.advancePhase()
+	}
+}
+
+// rejectInstant returns to the first proofs and reports true, unless it has done so before.
+// The second proofs so far then count as first proofs.
+func (s *sequencer) rejectInstant() bool {
+	if !s.rejectedInstant.IsZero() {
+		return false
+	}
+	s.rejectedInstant, s.work = s.state.GetInstant(), nil
+	return true
+}
+
+// instantPhase waits for the driver to commit the instant, which changes the objective.
+type instantPhase struct{ finalPhase }
+
+// publishPhase waits for the driver to build the snapshot.
+type publishPhase struct{ finalPhase }
+
+// finalPhase is the last phase of an objective.
+type finalPhase struct{}
+
+func (finalPhase) chooseNext(*sequencer) phase  { return nil }
+func (finalPhase) listDemand(*sequencer) demand { return demand{} }

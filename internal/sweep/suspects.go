@@ -1,0 +1,76 @@
+package sweep
+
+import (
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/infer"
+)
+
+const (
+	// minLinkChance is the chance of being a link below which a suspect gets no probe of its own.
+	minLinkChance = 0.5
+	// priorTargetCount is the weight, in probes, of the pass rate of all peers in that of one.
+	priorTargetCount = 3.0
+)
+
+// suspectTracker estimates which suspects are links. A suspect is a candidate that has passed
+// only in open batches of a sweep that has detected a relay, so it may be a path through one.
+// Refuting it as a target costs a sink role. Planned as an undecided pair, it shares a role with
+// many others, and no longer keeps its ends apart.
+type suspectTracker struct {
+	// targets holds the suspects among the targets of the result that is being applied.
+	targets []*infer.History
+	total   passCount
+	peers   []passCount
+	// missed holds the suspects whose probe has not hit its sink.
+	missed map[*infer.History]bool
+}
+
+// passCount counts the exclusive probes of suspects, and those that hit.
+type passCount struct{ targetCount, hitCount float64 }
+
+func (c passCount) estimateRate(priorRate float64) float64 {
+	return (c.hitCount + priorTargetCount*priorRate) / (c.targetCount + priorTargetCount)
+}
+
+// recordTargets must precede the batch's result in state, and recordOutcomes must follow it.
+func (t *suspectTracker) recordTargets(state *infer.State, batch *measurement.Batch) {
+	if t.targets = t.targets[:0]; batch.Members == nil || !state.IsRelayDetected() || state.HasInstant() {
+		return
+	}
+	for _, layer := range batch.Layers {
+		for _, target := range layer.Targets {
+			if target.Source < 0 || int(target.Source) >= state.GetPeerCount() {
+				continue
+			}
+			if link := state.GetHistory(target.Source, target.Sink); link != nil && link.IsOpen() && !link.HasExclusiveTrial() {
+				t.targets = append(t.targets, link)
+			}
+		}
+	}
+}
+
+func (t *suspectTracker) recordOutcomes(state *infer.State) {
+	if t.peers = append(t.peers, make([]passCount, state.GetPeerCount()-len(t.peers))...); t.missed == nil {
+		t.missed = make(map[*infer.History]bool)
+	}
+	for _, link := range t.targets {
+		isHit := link.HasExclusiveTrial()
+		for _, count := range [...]*passCount{&t.total, &t.peers[link.A], &t.peers[link.B]} {
+			if count.targetCount++; isHit {
+				count.hitCount++
+			}
+		}
+		if !isHit && link.IsOpen() {
+			t.missed[link] = true
+		}
+	}
+}
+
+// isDoubtful reports whether suspect is more probably a path through a relay than a link.
+func (t *suspectTracker) isDoubtful(suspect *infer.History) bool {
+	if int(suspect.B) >= len(t.peers) {
+		return false
+	}
+	rate := t.total.estimateRate(1)
+	return t.missed[suspect] || min(t.peers[suspect.A].estimateRate(rate), t.peers[suspect.B].estimateRate(rate)) < minLinkChance
+}
