@@ -84,7 +84,7 @@ func New(config Config, now time.Time) (*Executor, error) {
 			return nil, err
 		}
 	}
-	e.updateLimits(now)
+	e.applyLimits(now)
 	e.hasSeed = e.rules.isReady || e.record.BatchCount > 0
 	err := e.calibration.startCalibrator(config, now)
 	e.calibrator, e.releaser.calibrator = e.calibration.calibrator, e.calibration.calibrator
