@@ -11,4 +11,7 @@ type Capabilities struct {
 	// RelayModel and MaxLinkDelay, unless zero, replace the defaults of their flags.
 	RelayModel   string
 	MaxLinkDelay time.Duration
+	// ResolveAddress, unless nil, converts an address of the directory to the one that is dialed and
+	// compared with the opt-out list. Its error is public, so it must not contain the address.
+	ResolveAddress func(address string) (string, error)
 }

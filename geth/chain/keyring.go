@@ -41,6 +41,11 @@ func (k *Keyring) GetKey(number uint32) *ecdsa.PrivateKey {
 	return key
 }
 
+// GetNodeKey returns the devp2p key of the prober with the given name.
+func (k *Keyring) GetNodeKey(proberName string) *ecdsa.PrivateKey {
+	return crypto.ToECDSAUnsafe(crypto.Keccak256(k.secret, []byte("node key of "+proberName))) // longer than an account number
+}
+
 // GetAddress returns the address of an account.
 func (k *Keyring) GetAddress(number uint32) common.Address {
 	return crypto.PubkeyToAddress(k.GetKey(number).PublicKey)

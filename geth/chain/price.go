@@ -32,12 +32,17 @@ func (p Prices) getFeeCaps(rank uint32) (tipCap, feeCap *big.Int) {
 	return scalePrice(p.MinTip, rank), scalePrice(new(big.Int).Add(p.MinTip, p.BaseFee), rank)
 }
 
-// GetSettlementCaps returns caps that replace any version of a batch.
-func (p Prices) GetSettlementCaps() (tipCap, feeCap *big.Int) { return p.getFeeCaps(maxRank) }
+// GetSettlementCaps returns caps that replace any version of a batch, and pay a miner at least minerTip.
+func (p Prices) GetSettlementCaps(minerTip *big.Int) (tipCap, feeCap *big.Int) {
+	if tipCap, feeCap = p.getFeeCaps(maxRank); minerTip.Cmp(tipCap) > 0 {
+		return minerTip, feeCap.Div(feeCap.Mul(feeCap, minerTip), tipCap) // a higher tip must also replace an earlier settlement
+	}
+	return tipCap, feeCap
+}
 
 // GetRequiredBalance returns the balance with which a pool accepts the largest batch.
 func (p Prices) GetRequiredBalance() *big.Int {
-	_, feeCap := p.GetSettlementCaps()
+	_, feeCap := p.getFeeCaps(maxRank)
 	return feeCap.Mul(feeCap, big.NewInt(maxKeyCount*int64(GasPerKey)))
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"gossipmap/gossip"
+	"gossipmap/protocol"
 )
 
 const (
@@ -19,6 +20,10 @@ const (
 	minFarSequence = 1 << 16
 	// parametersVersion is the first byte of encoded Parameters.
 	parametersVersion = 1
+	// delayableDataSize makes a release larger than the 4,096 bytes up to which a node pushes a
+	// transaction. The settlement replaces a release, so none of delayableGas is spent.
+	delayableDataSize = 4096
+	delayableGas      = 400_000
 )
 
 // ErrAccountNotFunded means that the secret gives no funded account for a message.
@@ -106,7 +111,11 @@ func (s *Signer) SignMessage(message gossip.Message) (*types.Transaction, error)
 	}
 	recipient := common.BytesToAddress(crypto.Keccak256(binary.BigEndian.AppendUint64(nil, message.Channel), message.Tag.Bytes()))
 	chainID := s.chain.Genesis.Config.ChainID
-	return types.SignNewTx(s.chain.Keyring.GetKey(account.Number), types.NewLondonSigner(chainID), &types.DynamicFeeTx{
+	content := &types.DynamicFeeTx{
 		ChainID: chainID, Nonce: account.Nonce + uint64(message.Sequence), GasTipCap: tipCap, GasFeeCap: feeCap, Gas: GasPerKey, To: &recipient,
-	})
+	}
+	if message.Sequence == 0 && message.Rank == protocol.DelayableRank {
+		content.Data, content.Gas = make([]byte, delayableDataSize), delayableGas
+	}
+	return types.SignNewTx(s.chain.Keyring.GetKey(account.Number), types.NewLondonSigner(chainID), content)
 }

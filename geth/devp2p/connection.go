@@ -28,8 +28,11 @@ type connection struct {
 	index    *atomic.Pointer[versionIndex]
 	handler  protocol.Handler
 	openedAt time.Time
-	// queries maps the ID of an unanswered request, a uint64, to its []common.Hash.
-	queries sync.Map
+	// queries maps the ID of an unanswered request, a uint64, to its *pendingQuery.
+	queries  sync.Map
+	overflow overflowDetector
+	// delayedRelease is the hash of the latest call of DelayRelease, or nil.
+	delayedRelease atomic.Pointer[common.Hash]
 	// receiptSlot admits one receipt query at a time, and receiptQuery is that query or nil.
 	receiptSlot  *semaphore.Weighted
 	receiptQuery atomic.Pointer[receiptQuery]
@@ -67,9 +70,9 @@ func (c *connection) Send(request protocol.Request) error {
 			return err
 		}
 	}
-	requestID, hashes := uint64(request.ID), listHashes(transactions[messageCount:])
-	c.queries.Store(requestID, hashes)
-	return c.writePacket(codeQuery, &eth.GetPooledTransactionsPacket{RequestId: requestID, GetPooledTransactionsRequest: hashes})
+	requestID, query := uint64(request.ID), c.overflow.newQuery(request, listHashes(transactions[messageCount:]))
+	c.queries.Store(requestID, query)
+	return c.writePacket(codeQuery, &eth.GetPooledTransactionsPacket{RequestId: requestID, GetPooledTransactionsRequest: query.hashes})
 }
 
 // dispatchMessages calls the handler until the connection fails, and closes it.
@@ -151,11 +154,7 @@ func (c *connection) reportAnswer(answer answerPacket, receivedAt time.Time) err
 	if !found {
 		return fmt.Errorf("request ID %d matches no query", answer.RequestID)
 	}
-	var held []bool
-	returned := listHashes(answer.Transactions)
-	for _, hash := range query.([]common.Hash) {
-		held = append(held, slices.Contains(returned, hash))
-	}
+	held := c.overflow.listHeld(query.(*pendingQuery), listHashes(answer.Transactions))
 	c.handler.HandleAnswer(uint32(answer.RequestID), held, protocol.Timestamp{At: receivedAt})
 	return nil
 }

@@ -7,13 +7,16 @@ package devp2p
 
 import (
 	"context"
+	"crypto/ecdsa"
 	"errors"
 	"fmt"
 	"net"
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/eth/protocols/eth"
+	"github.com/ethereum/go-ethereum/p2p"
 	"github.com/ethereum/go-ethereum/p2p/enode"
 	"github.com/ethereum/go-ethereum/p2p/rlpx"
 
@@ -26,13 +29,15 @@ import (
 type Dialer struct {
 	status   eth.StatusPacket
 	chain    *chain.Chain
+	key      *ecdsa.PrivateKey
 	index    atomic.Pointer[versionIndex]
 	throttle dialThrottle
 }
 
-// NewDialer returns a Dialer for the nodes of privateChain. It refuses all others.
-func NewDialer(privateChain *chain.Chain) *Dialer {
-	d := &Dialer{status: newStatus(privateChain.Genesis), chain: privateChain}
+// NewDialer returns a Dialer for the nodes of privateChain. It refuses all others. Its node
+// key derives from proberName, so that nodes can list it as a trusted peer.
+func NewDialer(privateChain *chain.Chain, proberName string) *Dialer {
+	d := &Dialer{status: newStatus(privateChain.Genesis), chain: privateChain, key: privateChain.Keyring.GetNodeKey(proberName)}
 	d.index.Store(&versionIndex{signer: privateChain.NewGenesisSigner()})
 	return d
 }
@@ -52,8 +57,21 @@ func (d *Dialer) IndexVersions(_ uint64, versions []gossip.Message) error {
 	return d.index.Load().addBatch(versions)
 }
 
-// Dial implements protocol.Dialer.
+// Dial implements protocol.Dialer. A node accepts one connection for each key. So an alias, and a
+// node that has not noticed the end of an earlier connection, get a temporary key.
 func (d *Dialer) Dial(ctx context.Context, peer gossip.DirectoryEntry, handler protocol.Handler) (protocol.Connection, error) {
+	opened, err := d.dialWithKey(ctx, peer, d.key, handler)
+	if !errors.Is(err, disconnectError(p2p.DiscAlreadyConnected)) {
+		return opened, err
+	}
+	temporaryKey, err := crypto.GenerateKey()
+	if err != nil {
+		return nil, err
+	}
+	return d.dialWithKey(ctx, peer, temporaryKey, handler)
+}
+
+func (d *Dialer) dialWithKey(ctx context.Context, peer gossip.DirectoryEntry, key *ecdsa.PrivateKey, handler protocol.Handler) (protocol.Connection, error) {
 	if wait := d.throttle.getWait(peer.Address, time.Now()); wait > 0 {
 		return nil, fmt.Errorf("peer %q accepts the next connection in %s", peer.ID, wait.Round(time.Second))
 	}
@@ -62,7 +80,7 @@ func (d *Dialer) Dial(ctx context.Context, peer gossip.DirectoryEntry, handler p
 		return nil, fmt.Errorf("connect to peer %q at %q: %w", peer.ID, peer.Address, err)
 	}
 	stopCancellation := context.AfterFunc(ctx, func() { _ = stream.Close() })
-	err = stream.performHandshake(d.status)
+	err = stream.performHandshake(key, d.status)
 	if !stopCancellation() {
 		err = ctx.Err()
 	}
@@ -72,6 +90,15 @@ func (d *Dialer) Dial(ctx context.Context, peer gossip.DirectoryEntry, handler p
 		return nil, fmt.Errorf("handshake with peer %q: %w", peer.ID, err)
 	}
 	return startConnection(stream, &d.index, handler), nil
+}
+
+// ResolveAddress converts a node record, as in the nodes.json of the devp2p crawler, to an enode URL.
+func ResolveAddress(address string) (string, error) {
+	node, err := enode.Parse(enode.ValidSchemes, address)
+	if err != nil || node.TCP() == 0 {
+		return "", errors.New("expected an enode URL or a node record with a TCP port")
+	}
+	return node.URLv4(), nil
 }
 
 func openTransport(ctx context.Context, enodeURL string) (*transport, error) {

@@ -2,6 +2,7 @@ package devp2p
 
 import (
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"strings"
@@ -9,6 +10,11 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/forkid"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/eth/ethconfig"
+	"github.com/ethereum/go-ethereum/p2p"
+	"github.com/ethereum/go-ethereum/p2p/enode"
+	"github.com/ethereum/go-ethereum/p2p/enr"
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/geth/chain"
@@ -18,7 +24,7 @@ import (
 	"gossipmap/protocol"
 )
 
-const accountCount = 2
+const accountCount = 20
 
 // client is a connection with its own Dialer, as in a prober process.
 type client struct {
@@ -62,14 +68,14 @@ func generateChain(t *testing.T, name string) *chain.Chain {
 
 func newDialer(t *testing.T, chainName string) *Dialer {
 	t.Helper()
-	dialer := NewDialer(generateChain(t, chainName))
+	dialer := NewDialer(generateChain(t, chainName), "prober")
 	require.NoError(t, dialer.ConfigureSweep(nil))
 	return dialer
 }
 
-func startNode(t *testing.T) *testnet.Node {
+func startNode(t *testing.T, options ...testnet.Option) *testnet.Node {
 	t.Helper()
-	node, err := testnet.StartNode(generateChain(t, "a").Genesis)
+	node, err := testnet.StartNode(generateChain(t, "a").Genesis, options...)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = node.Close() })
 	return node
@@ -189,4 +195,33 @@ func TestDialWaitsAfterInboundLimit(t *testing.T) {
 	require.ErrorContains(t, err, "accepts the next connection in")
 	require.EqualValues(t, 2, limiter.AttemptCount.Load())
 	require.Zero(t, dialer.throttle.getWait(entry.Address, time.Now().Add(redialInterval)))
+}
+
+func TestFullNodeAcceptsOnlyTrustedProber(t *testing.T) {
+	node := startNode(t, func(network *p2p.Config, _ *ethconfig.Config) { network.MaxPeers, network.NoDial = 1, true })
+	connectClient(t, node, NewDialer(generateChain(t, "a"), "other prober"))
+	dialer := newDialer(t, "a")
+	_, err := dialer.Dial(t.Context(), gossip.DirectoryEntry{Address: node.GetURL()}, nil)
+	require.ErrorIs(t, err, protocol.ErrClosedByPeer)
+	require.EqualError(t, errors.Unwrap(err), "connection closed by peer: too many peers")
+
+	require.NoError(t, node.AddTrustedPeer(enode.NewV4(&dialer.key.PublicKey, nil, 0, 0).URLv4()))
+	require.Empty(t, connectClient(t, node, newDialer(t, "a")).sendRequest(t, nil), "a restarted prober has the same key")
+}
+
+func TestResolvedNodeRecordIsDialed(t *testing.T) {
+	key, err := crypto.GenerateKey()
+	require.NoError(t, err)
+	endpoint := enode.MustParse(startNode(t, func(network *p2p.Config, _ *ethconfig.Config) { network.PrivateKey = key }).GetURL())
+	var record enr.Record
+	record.Set(enr.IP(endpoint.IP()))
+	record.Set(enr.TCP(endpoint.TCP()))
+	require.NoError(t, enode.SignV4(&record, key))
+	signed, err := enode.New(enode.ValidSchemes, &record)
+	require.NoError(t, err)
+	address, err := ResolveAddress(signed.String())
+	require.NoError(t, err)
+	opened, err := newDialer(t, "a").Dial(t.Context(), gossip.DirectoryEntry{Address: address}, &client{closed: make(chan error, 1)})
+	require.NoError(t, err)
+	require.NoError(t, opened.Close())
 }

@@ -1,6 +1,7 @@
 package devp2p
 
 import (
+	"crypto/ecdsa"
 	"fmt"
 	"slices"
 
@@ -35,8 +36,8 @@ func newStatus(genesis *core.Genesis) eth.StatusPacket {
 
 // performHandshake ends with an empty query, because a node can still refuse the
 // connection after its status, and relays to it only from then on.
-func (t *transport) performHandshake(status eth.StatusPacket) error {
-	if err := t.exchangeHello(); err != nil {
+func (t *transport) performHandshake(key *ecdsa.PrivateKey, status eth.StatusPacket) error {
+	if err := t.exchangeHello(key); err != nil {
 		return err
 	}
 	var remote eth.StatusPacket
@@ -54,15 +55,9 @@ func (t *transport) performHandshake(status eth.StatusPacket) error {
 	return t.exchangePackets(codeQuery, new(eth.GetPooledTransactionsPacket), codeAnswer, new(eth.PooledTransactionsPacket))
 }
 
-// exchangeHello uses a new node key, because a node refuses a key for as long as
-// it considers an earlier connection with that key open.
-func (t *transport) exchangeHello() error {
-	key, err := crypto.GenerateKey()
-	if err != nil {
-		return err
-	}
+func (t *transport) exchangeHello(key *ecdsa.PrivateKey) error {
 	if _, err := t.socket.Handshake(key); err != nil {
-		return fmt.Errorf("%w: %w", errKeyExchange, err)
+		return fmt.Errorf("%w: %s", errKeyExchange, err.Error()) // the status shows the innermost error, which must name no address
 	}
 	capability := p2p.Cap{Name: eth.ProtocolName, Version: eth.ETH69}
 	hello := helloPacket{

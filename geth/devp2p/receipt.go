@@ -35,14 +35,11 @@ func (c *connection) QueryReceipts(ctx context.Context, own gossip.Message, othe
 	if err != nil {
 		return nil, err
 	}
-	announcement := eth.NewPooledTransactionHashesPacket71{Hashes: listHashes(transactions)}
-	for _, transaction := range transactions {
-		announcement.Types, announcement.Sizes = append(announcement.Types, transaction.Type()), append(announcement.Sizes, uint32(transaction.Size()))
-	}
+	announcement := newAnnouncement(transactions)
 	query := &receiptQuery{own: announcement.Hashes[len(others)], isFetched: map[common.Hash]bool{}, holdsOwn: make(chan bool, 1)}
 	rand.Read(query.control[:])
 	announcement.Hashes[len(others)] = query.control
-	if err := c.runReceiptQuery(ctx, query, &announcement); err != nil {
+	if err := c.runReceiptQuery(ctx, query, announcement); err != nil {
 		return nil, fmt.Errorf("query %d receipts: %w", len(others), err)
 	}
 	isReceived := make([]bool, len(others))
@@ -73,9 +70,8 @@ func (c *connection) runReceiptQuery(ctx context.Context, query *receiptQuery, a
 	}
 }
 
-// handleFetch answers with no transaction, because a node makes no further request until it has an answer.
 func (c *connection) handleFetch(fetch eth.GetPooledTransactionsPacket) error {
-	if err := c.writePacket(codeAnswer, &answerPacket{RequestID: fetch.RequestId}); err != nil {
+	if err := c.answerFetch(fetch); err != nil {
 		return err
 	}
 	query := c.receiptQuery.Load()

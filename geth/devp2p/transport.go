@@ -65,7 +65,7 @@ func (t *transport) readMessage() (code uint64, payload []byte, err error) {
 		case err != nil:
 			return 0, nil, err
 		case code == codeDisconnect:
-			return 0, nil, fmt.Errorf("%w: %s", protocol.ErrClosedByPeer, describeDisconnect(payload))
+			return 0, nil, decodeDisconnect(payload)
 		case code != codePing:
 			return code, payload, nil
 		}
@@ -75,16 +75,26 @@ func (t *transport) readMessage() (code uint64, payload []byte, err error) {
 	}
 }
 
-// describeDisconnect accepts both encodings in use: a reason, and a list of one reason.
-func describeDisconnect(payload []byte) string {
+// disconnectError is the reason that a node gave for closing a connection. It does not wrap
+// protocol.ErrClosedByPeer, because the status shows only the innermost error.
+type disconnectError p2p.DiscReason
+
+func (e disconnectError) Error() string {
+	return fmt.Sprintf("%v: %v", protocol.ErrClosedByPeer, p2p.DiscReason(e))
+}
+
+func (e disconnectError) Is(target error) bool { return target == protocol.ErrClosedByPeer }
+
+// decodeDisconnect accepts both encodings in use: a reason, and a list of one reason.
+func decodeDisconnect(payload []byte) disconnectError {
 	if content, _, err := rlp.SplitList(payload); err == nil {
 		payload = content
 	}
 	var reason p2p.DiscReason
 	if err := rlp.DecodeBytes(payload, &reason); err != nil {
-		return "no valid reason"
+		reason = p2p.DiscInvalid
 	}
-	return reason.String()
+	return disconnectError(reason)
 }
 
 // Close implements protocol.Connection.

@@ -5,7 +5,6 @@ package testnet
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -48,7 +47,7 @@ type Network struct {
 
 // Start returns the scenario's nodes and relayGroups, without links. The scenario must have no
 // churn and no silent peers. Its unreachable peers are not listed, and its jitter is not applied.
-func Start(config *scenario.Scenario, genesis *core.Genesis, relayGroups [][]Relay) (*Network, error) {
+func Start(config *scenario.Scenario, genesis *core.Genesis, relayGroups [][]Relay, options ...Option) (*Network, error) {
 	if c := config.Network; c.Churn != (scenario.Churn{}) || c.SilentFraction != 0 {
 		return nil, fmt.Errorf("churn is %+v and silent_fraction %g, expected 0 for go-ethereum nodes",
 			c.Churn, c.SilentFraction)
@@ -61,7 +60,7 @@ func Start(config *scenario.Scenario, genesis *core.Genesis, relayGroups [][]Rel
 		return nil, err
 	}
 	n := &Network{model: model, nodes: make([]*Node, len(model.Peers)), connections: make([]*p2p.Peer, len(model.Links))}
-	if err = n.startNodes(genesis); err == nil {
+	if err = n.startNodes(genesis, options); err == nil {
 		err = n.buildDirectory(config)
 	}
 	if err != nil {
@@ -72,12 +71,12 @@ func Start(config *scenario.Scenario, genesis *core.Genesis, relayGroups [][]Rel
 	return n, nil
 }
 
-func (n *Network) startNodes(genesis *core.Genesis) error {
+func (n *Network) startNodes(genesis *core.Genesis, options []Option) error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index := range n.nodes {
 		group.Go(func() (err error) {
-			n.nodes[index], err = StartNode(genesis)
+			n.nodes[index], err = StartNode(genesis, options...)
 			return err
 		})
 	}
@@ -123,29 +122,21 @@ func (n *Network) ListNodes() []*Node { return n.nodes }
 func (n *Network) OpenLinks(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentHandshakes)
+	var proxyMutex sync.Mutex
 	for _, link := range n.model.Links {
-		record, err := n.startProxy(n.nodes[link.B], link.Delay)
-		if err != nil {
-			return errors.Join(err, group.Wait())
-		}
-		group.Go(func() error { return n.openLink(ctx, link, record) })
+		group.Go(func() error {
+			a, b := n.nodes[link.A], n.nodes[link.B]
+			route, err := a.ConnectTo(ctx, b, link.Delay)
+			if err != nil {
+				return fmt.Errorf("open the link between nodes %d and %d: %w", link.A, link.B, err)
+			}
+			proxyMutex.Lock()
+			defer proxyMutex.Unlock()
+			n.proxies, n.connections[link.Index] = append(n.proxies, route), a.findConnection(b)
+			return nil
+		})
 	}
 	return group.Wait()
-}
-
-// openLink makes end A dial record, and waits until both ends have accepted the connection.
-func (n *Network) openLink(ctx context.Context, link network.Link, record *enode.Node) error {
-	ctx, cancel := context.WithTimeout(ctx, linkTimeout)
-	defer cancel()
-	a, b := n.nodes[link.A], n.nodes[link.B]
-	a.stack.Server().AddPeer(record)
-	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
-		if connection := a.findConnection(b); connection != nil && b.findConnection(a) != nil {
-			n.connections[link.Index] = connection
-			return nil
-		}
-	}
-	return fmt.Errorf("open the link between nodes %d and %d: %w", link.A, link.B, ctx.Err())
 }
 
 // ServeHTTP serves the directory at every path.

@@ -1,11 +1,14 @@
 package testnet
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/netip"
+	"time"
 
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/txpool"
@@ -15,6 +18,8 @@ import (
 	"github.com/ethereum/go-ethereum/p2p"
 	"github.com/ethereum/go-ethereum/p2p/enode"
 	"github.com/ethereum/go-ethereum/p2p/netutil"
+
+	"gossipmap/internal/lab/harness/proxy"
 )
 
 // maxPeerCount exceeds any degree, because a node near its limit drops peers.
@@ -29,22 +34,26 @@ type Node struct {
 	service *eth.Ethereum
 }
 
+// Option changes the settings of a node.
+type Option func(*p2p.Config, *ethconfig.Config)
+
 // StartNode returns a node that accepts and relays transactions.
-func StartNode(genesis *core.Genesis) (*Node, error) {
+func StartNode(genesis *core.Genesis, options ...Option) (*Node, error) {
 	loopback := new(netutil.Netlist)
 	loopback.Add("127.0.0.0/8")
-	stack, err := node.New(&node.Config{
-		Name: "geth",
-		P2P:  p2p.Config{ListenAddr: "127.0.0.1:0", NoDiscovery: true, NetRestrict: loopback, MaxPeers: maxPeerCount},
-	})
-	if err != nil {
-		return nil, fmt.Errorf("create node: %w", err)
-	}
+	network := p2p.Config{ListenAddr: "127.0.0.1:0", NoDiscovery: true, NetRestrict: loopback, MaxPeers: maxPeerCount}
 	config := ethconfig.Defaults
 	config.Genesis, config.NetworkId, config.SyncMode = genesis, genesis.Config.ChainID.Uint64(), ethconfig.FullSync
 	config.EthDiscoveryURLs, config.SnapDiscoveryURLs = nil, nil
 	config.TrieCleanCache, config.TrieDirtyCache, config.SnapshotCache, config.LogNoHistory = 0, 0, 0, true
 	config.TxPool.Journal, config.BlobPool.Datadir = "", ""
+	for _, apply := range options {
+		apply(&network, &config)
+	}
+	stack, err := node.New(&node.Config{Name: "geth", P2P: network})
+	if err != nil {
+		return nil, fmt.Errorf("create node: %w", err)
+	}
 	service, err := eth.New(stack, &config)
 	if err == nil {
 		err = stack.Start()
@@ -67,6 +76,13 @@ func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	handler.ServeHTTP(writer, request)
+}
+
+// AddTrustedPeer exempts the peer with enodeURL from the node's peer limit.
+func (n *Node) AddTrustedPeer(enodeURL string) error {
+	client := n.stack.Attach()
+	defer client.Close()
+	return client.Call(nil, "admin_addTrustedPeer", enodeURL)
 }
 
 // Close stops the node.
@@ -94,4 +110,20 @@ func (n *Node) findConnection(other *Node) *p2p.Peer {
 		}
 	}
 	return nil
+}
+
+// ConnectTo opens a link to other with a one-way delay. Closing the result closes the link.
+func (n *Node) ConnectTo(ctx context.Context, other *Node, delay time.Duration) (io.Closer, error) {
+	route, err := proxy.Start(proxy.Config{TargetAddress: other.getAddress(), Delay: delay})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, linkTimeout)
+	defer cancel()
+	for n.stack.Server().AddPeer(other.buildRecord(route.Address())); ctx.Err() == nil; time.Sleep(pollInterval) {
+		if n.findConnection(other) != nil && other.findConnection(n) != nil {
+			return route, nil
+		}
+	}
+	return nil, errors.Join(ctx.Err(), route.Close())
 }

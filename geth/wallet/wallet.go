@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -34,6 +35,8 @@ type Config struct {
 	AccountCount int
 	// MinTip is the highest txpool.pricelimit of any node, in wei.
 	MinTip uint64
+	// SettlementTip is the lowest tip that miners accept, in wei, or 0 for the node's suggestion.
+	SettlementTip uint64
 	// MaxGas limits the gas of one sweep, unless it is 0.
 	MaxGas uint64
 }
@@ -44,6 +47,8 @@ type Wallet struct {
 	keyring    *chain.Keyring
 	addresses  []common.Address
 	sweepCount atomic.Uint64
+	// spreadTime and miningTimeout are fields so that tests can shorten them.
+	spreadTime, miningTimeout time.Duration
 }
 
 // New returns the wallet of the accounts that derive from secret. It opens no connection.
@@ -59,7 +64,7 @@ func New(config Config, secret []byte) (*Wallet, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Wallet{config: config, keyring: keyring, addresses: addresses}, nil
+	return &Wallet{config: config, keyring: keyring, addresses: addresses, spreadTime: maxSpreadTime, miningTimeout: defaultMiningTimeout}, nil
 }
 
 // PrepareSweep gives the sweep every account that can pay for a batch and has no pending transaction.
@@ -74,13 +79,17 @@ func (w *Wallet) PrepareSweep(ctx context.Context) (protocol.Preparation, error)
 			w.config.MinTip, node.prices.BaseFee)
 	}
 	parameters, requiredBalance := chain.Parameters{Prices: node.prices, FirstAddress: w.addresses[0]}, node.prices.GetRequiredBalance()
+	unsettledCount := 0
 	for _, account := range node.accounts {
-		if !account.hasPendingTransaction() && account.balance.ToInt().Cmp(requiredBalance) >= 0 {
+		if account.hasPendingTransaction() {
+			unsettledCount++
+		} else if account.balance.ToInt().Cmp(requiredBalance) >= 0 {
 			parameters.Accounts = append(parameters.Accounts, chain.Account{Number: account.number, Nonce: uint64(account.nonce)})
 		}
 	}
 	if len(parameters.Accounts) == 0 {
-		return protocol.Preparation{}, fmt.Errorf("none of the %d accounts has %s wei and no pending transaction", len(w.addresses), requiredBalance)
+		return protocol.Preparation{}, fmt.Errorf("none of the %d accounts has %s wei and no pending transaction; %d have transactions that were not mined",
+			len(w.addresses), requiredBalance, unsettledCount)
 	}
 	w.sweepCount.Add(1)
 	encoded, err := parameters.Encode()

@@ -1,12 +1,16 @@
 package wallet
 
 import (
+	"errors"
+	"math/big"
 	"net/http/httptest"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/eth/ethconfig"
+	"github.com/ethereum/go-ethereum/p2p"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/stretchr/testify/require"
 
@@ -15,7 +19,10 @@ import (
 	"gossipmap/gossip"
 )
 
-const testSecret = "secret of the test accounts"
+const (
+	testSecret = "secret of the test accounts"
+	keyCount   = 4
+)
 
 // fixture is a node whose genesis funds only the account of another secret.
 type fixture struct {
@@ -25,17 +32,19 @@ type fixture struct {
 	wallet *Wallet
 }
 
-func newFixture(t *testing.T, minTip uint64) *fixture {
+func newFixture(t *testing.T, minTip uint64, options ...testnet.Option) *fixture {
 	t.Helper()
+	t.Parallel()
 	faucet, err := chain.Generate([]byte("secret of the faucet"), 1)
 	require.NoError(t, err)
-	node, err := testnet.StartNode(faucet.Genesis)
+	node, err := testnet.StartNode(faucet.Genesis, options...)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, node.Close()) })
 	server := httptest.NewServer(node)
 	t.Cleanup(server.Close)
 	wallet, err := New(Config{URL: server.URL + "/token", AccountCount: 300, MinTip: minTip}, []byte(testSecret))
 	require.NoError(t, err)
+	wallet.spreadTime = time.Second
 	return &fixture{node: node, server: server, faucet: faucet, wallet: wallet}
 }
 
@@ -45,59 +54,101 @@ func (f *fixture) fundAccount(t *testing.T, number uint32, wei int64) {
 	require.NoError(t, f.node.ProduceBlock(t.Context()))
 }
 
+// prepareBatch starts a sweep and returns the transactions of its first batch.
+func (f *fixture) prepareBatch(t *testing.T) (batch types.Transactions) {
+	t.Helper()
+	preparation, err := f.wallet.PrepareSweep(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, 1, preparation.ChannelLimit)
+	require.Equal(t, chain.GasPerKey, preparation.KeyCost)
+	signer, err := (&chain.Chain{Genesis: f.faucet.Genesis, Keyring: f.wallet.keyring}).NewSigner(preparation.Parameters)
+	require.NoError(t, err)
+	for sequence := range uint32(keyCount) {
+		transaction, err := signer.SignMessage(gossip.Message{Channel: 1000, Sequence: sequence, Rank: 1 << 19})
+		require.NoError(t, err)
+		batch = append(batch, transaction)
+	}
+	return batch
+}
+
+// finishSweep produces a block every second until FinishSweep returns.
+func (f *fixture) finishSweep(t *testing.T) error {
+	t.Helper()
+	result := make(chan error)
+	go func() { result <- f.wallet.FinishSweep(t.Context()) }()
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(time.Second):
+			require.NoError(t, f.node.ProduceBlock(t.Context()))
+		}
+	}
+}
+
 func TestBatchIsMinedOnlyAfterItsSweep(t *testing.T) {
-	const keyCount = 4
 	f := newFixture(t, 1)
 	f.fundAccount(t, 2, 1000) // too little
 	f.fundAccount(t, 250, params.Ether/2)
 	require.NoError(t, f.node.Transfer(f.wallet.keyring.GetKey(250), f.faucet.Keyring.GetAddress(1), 1))
 	require.NoError(t, f.node.ProduceBlock(t.Context()))
-	proberChain, err := chain.New(f.faucet.Genesis, []byte(testSecret))
-	require.NoError(t, err)
 
 	// Empty blocks lower the base fee to its minimum during the first sweep.
-	for sweepIndex, blockCount := range []int{160, 2} {
-		preparation, err := f.wallet.PrepareSweep(t.Context())
-		require.NoError(t, err)
-		require.Equal(t, 1, preparation.ChannelLimit)
-		signer, err := proberChain.NewSigner(preparation.Parameters)
-		require.NoError(t, err)
-		var transaction *types.Transaction
-		for sequence := range uint32(keyCount) {
-			transaction, err = signer.SignMessage(gossip.Message{Channel: 1000 + uint64(sweepIndex), Sequence: sequence, Rank: 1 << 20})
-			require.NoError(t, err)
-			require.NoError(t, f.node.Pool.Add(types.Transactions{transaction}, true)[0])
-		}
-		require.NoError(t, f.wallet.settleAccounts(t.Context(), uint64(sweepIndex), map[uint32]bool{}), "for the previous sweep")
+	for _, blockCount := range []int{160, 2} {
+		batch := f.prepareBatch(t)
+		require.NoError(t, errors.Join(f.node.Pool.Add(batch, true)...))
 		gasBefore := f.node.SumGas(f.wallet.addresses)
 		for range blockCount {
 			require.NoError(t, f.node.ProduceBlock(t.Context()))
 		}
-		require.Equal(t, txpool.TxStatusPending, f.node.Pool.Status(transaction.Hash()))
-		_, err = f.wallet.PrepareSweep(t.Context())
+		require.Equal(t, txpool.TxStatusPending, f.node.Pool.Status(batch[keyCount-1].Hash()))
+		_, err := f.wallet.PrepareSweep(t.Context())
 		require.ErrorContains(t, err, "none of the 300 accounts")
 
-		require.NoError(t, f.wallet.settleAccounts(t.Context(), uint64(sweepIndex+1), map[uint32]bool{}))
-		require.NoError(t, f.node.Pool.Sync())
-		require.NoError(t, f.node.ProduceBlock(t.Context()))
-		require.Equal(t, keyCount*preparation.KeyCost, f.node.SumGas(f.wallet.addresses)-gasBefore)
+		require.NoError(t, f.finishSweep(t))
+		require.Equal(t, keyCount*chain.GasPerKey, f.node.SumGas(f.wallet.addresses)-gasBefore)
 	}
 }
 
 func TestLateReleaseIsSettled(t *testing.T) {
 	f := newFixture(t, 1)
 	f.fundAccount(t, 1, params.Ether/2)
-	preparation, err := f.wallet.PrepareSweep(t.Context())
-	require.NoError(t, err)
-	signer, err := (&chain.Chain{Genesis: f.faucet.Genesis, Keyring: f.wallet.keyring}).NewSigner(preparation.Parameters)
-	require.NoError(t, err)
-	release, err := signer.SignMessage(gossip.Message{Channel: 1})
-	require.NoError(t, err)
-	time.AfterFunc(maxSpreadTime/3, func() { f.node.Pool.Add(types.Transactions{release}, true) })
+	batch := f.prepareBatch(t)
+	time.AfterFunc(f.wallet.spreadTime/2, func() { f.node.Pool.Add(batch, true) })
+	require.NoError(t, f.finishSweep(t))
+	require.Equal(t, keyCount*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
+}
 
-	require.NoError(t, f.wallet.FinishSweep(t.Context()))
-	require.NoError(t, f.node.ProduceBlock(t.Context()))
-	require.Equal(t, chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
+func TestSettlementLeavesNextSweepPending(t *testing.T) {
+	f := newFixture(t, 1)
+	f.fundAccount(t, 1, params.Ether/2)
+	f.wallet.spreadTime = time.Hour
+	result := make(chan error)
+	go func() { result <- f.wallet.FinishSweep(t.Context()) }()
+	time.Sleep(pollInterval / 2)
+	batch := f.prepareBatch(t)
+	require.NoError(t, errors.Join(f.node.Pool.Add(batch, true)...))
+	require.NoError(t, <-result)
+	require.True(t, f.node.Pool.Has(batch[0].Hash()))
+}
+
+func TestSettlementPaysMinerTip(t *testing.T) {
+	for name, settlementTip := range map[string]uint64{"suggested": 0, "configured": params.GWei, "too low": params.GWei / 2} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1, func(_ *p2p.Config, config *ethconfig.Config) { config.Miner.GasPrice = big.NewInt(params.GWei) })
+			f.fundAccount(t, 1, params.Ether/2)
+			require.NoError(t, errors.Join(f.node.Pool.Add(f.prepareBatch(t), true)...))
+			if f.wallet.config.SettlementTip = settlementTip; name == "too low" {
+				f.wallet.miningTimeout = pollInterval
+				require.ErrorContains(t, f.finishSweep(t), "none of the 4 pending transactions was mined in 2s at a tip of 500000000 wei")
+				_, err := f.wallet.PrepareSweep(t.Context())
+				require.ErrorContains(t, err, "1 have transactions that were not mined")
+				f.wallet.config.SettlementTip, f.wallet.miningTimeout = params.GWei, defaultMiningTimeout
+			}
+			require.NoError(t, f.finishSweep(t))
+			require.Equal(t, keyCount*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
+		})
+	}
 }
 
 func TestProberWithAnotherSecretRejectsParameters(t *testing.T) {

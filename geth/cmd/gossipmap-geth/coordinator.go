@@ -24,8 +24,8 @@ func newCoordinatorCommand() *cobra.Command {
 	capabilities := protocol.Capabilities{Receipts: true, RelayModel: "push-or-announce", MaxLinkDelay: maxLinkDelay}
 	command = server.NewCoordinatorCommand(capabilities, func() (protocol.Preparer, error) {
 		if config.URL == "" {
-			if flags := command.Flags(); flags.Changed("min-tip") || flags.Changed("max-gas") {
-				return nil, errors.New("--min-tip and --max-gas require --rpc-url")
+			if flags := command.Flags(); flags.Changed("min-tip") || flags.Changed("settlement-tip") || flags.Changed("max-gas") {
+				return nil, errors.New("--min-tip, --settlement-tip and --max-gas require --rpc-url")
 			}
 			return nil, nil
 		}
@@ -40,6 +40,7 @@ func newCoordinatorCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&config.URL, "rpc-url", "", "JSON-RPC endpoint of a node, for nonces, prices and settlement (default: use each genesis account once)")
 	flags.Uint64Var(&config.MinTip, "min-tip", 1, "highest --txpool.pricelimit of any node, in wei")
+	flags.Uint64Var(&config.SettlementTip, "settlement-tip", 0, "lowest tip that miners accept, in wei (default: the node's suggestion)")
 	flags.Uint64Var(&config.MaxGas, "max-gas", 0, "refuse a sweep before it needs more gas (default: no limit)")
 	return command
 }

@@ -9,5 +9,5 @@ import (
 )
 
 func main() {
-	os.Exit(server.Execute("gossipmap-geth", newCoordinatorCommand(), newProberCommand(), newGenesisCommand(), newAccountsCommand()))
+	os.Exit(server.Execute("gossipmap-geth", newCoordinatorCommand(), newProberCommand(), newGenesisCommand(), newAccountsCommand(), newEnodesCommand()))
 }

@@ -93,7 +93,7 @@ type deployment struct {
 	ctx context.Context
 }
 
-func newDeployment(t *testing.T, config *scenario.Scenario, genesisPath string, relayGroups [][]testnet.Relay) *deployment {
+func newDeployment(t *testing.T, config *scenario.Scenario, genesisPath string, relayGroups [][]testnet.Relay, options ...testnet.Option) *deployment {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("starts a cluster of processes")
@@ -101,7 +101,7 @@ func newDeployment(t *testing.T, config *scenario.Scenario, genesisPath string, 
 	t.Parallel()
 	privateChain, err := loadChain(genesisPath, []byte(testSecret))
 	require.NoError(t, err)
-	network, err := testnet.Start(config, privateChain.Genesis, relayGroups)
+	network, err := testnet.Start(config, privateChain.Genesis, relayGroups, options...)
 	require.NoError(t, err)
 	t.Cleanup(network.Close)
 	return &deployment{config: config, genesisPath: genesisPath, network: network}

@@ -38,7 +38,7 @@ func newProberCommand() *cobra.Command {
 		ctx, cancel := context.WithCancelCause(command.Context())
 		defer cancel(nil)
 		command.SetContext(ctx)
-		dialer = cancellingDialer{Dialer: devp2p.NewDialer(privateChain), cancel: cancel}
+		dialer = cancellingDialer{Dialer: devp2p.NewDialer(privateChain, command.Flag("name").Value.String()), cancel: cancel}
 		err = runProber(command, arguments)
 		if cause := context.Cause(ctx); errors.Is(cause, chain.ErrAccountNotFunded) {
 			return cause

@@ -35,7 +35,8 @@ var (
 	seed            = flag.Uint64("seed", 1, "seed of that scenario")
 	hiddenNodeCount = flag.Int("hidden-nodes", 3, "further nodes of the scenario's topology that are not listed")
 	relayCount      = flag.Int("relays", 1, "hidden nodes with two links, each between two nodes without a link")
-	relayPairCount  = flag.Int("relay-pairs", 1, "pairs of such nodes in parallel, each of which is close to a different end")
+	relayPairCount  = flag.Int("relay-pairs", 2, "pairs of such nodes in parallel, each of which is close to a different end")
+	relayDelay      = flag.Duration("relay-delay", 700*time.Millisecond, "delay of the slow links of all such pairs but the first")
 	emptyBlockCount = flag.Int("empty-blocks", 60, "blocks before the sweep, each of which lowers the base fee by 12.5%")
 )
 
@@ -55,7 +56,10 @@ func listRelayGroups() [][]testnet.Relay {
 	const shortDelay = 5 * time.Millisecond
 	groups := slices.Repeat([][]testnet.Relay{{{shortDelay, 4 * shortDelay}}}, *relayCount)
 	for index := range *relayPairCount {
-		longDelay := time.Duration(1+index) * 50 * time.Millisecond
+		longDelay := *relayDelay
+		if index == 0 {
+			longDelay = 50 * time.Millisecond
+		}
 		groups = append(groups, []testnet.Relay{{shortDelay, longDelay}, {longDelay, shortDelay}})
 	}
 	return groups

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/protocol"
 )
 
 var seedCount = flag.Int("seeds", 10, "networks of each kind in TestHiddenPathsAreNotConfirmed")
@@ -79,34 +80,51 @@ func (m *model) listCandidates() (candidates []Pair) {
 	return candidates
 }
 
-// spreadRelease returns the owner of each node's version. A hidden node keeps the first one.
-func (m *model) spreadRelease(origins []measurement.PeerIndex) []int {
-	const stragglerMs, requestWaitMs = 2000, 500
-	owners, arrivals := make([]int, len(m.links)), slices.Repeat([]float64{math.MaxFloat64}, len(m.links))
+// spreadRelease returns the owner of each node's version, and the time in milliseconds at which
+// the node relayed it. A hidden node keeps the first version, and relays it once it has fetched the release.
+func (m *model) spreadRelease(origins []measurement.PeerIndex) (owners []int, relayTimes []float64) {
+	const (
+		requestWaitMs = 500
+		// delayFailureChance is the chance that a node fetches a delayed release from a neighbor.
+		delayFailureChance = 0.05
+	)
+	nodeCount, never := len(m.links), math.Inf(1)
+	owners, relayTimes = make([]int, nodeCount), slices.Repeat([]float64{never}, nodeCount)
+	versionTimes, releaseTimes, isDelayed := slices.Clone(relayTimes), slices.Clone(relayTimes), make([]bool, nodeCount)
 	for node := range owners {
-		if owners[node] = node; slices.Contains(origins, measurement.PeerIndex(node)) {
-			arrivals[node] = 100 * m.random.Float64()
-		} else if node < listedCount {
-			arrivals[node] = stragglerMs
+		if owners[node] = node; node < listedCount {
+			startAt := protocol.ReleaseDelay
+			if slices.Contains(origins, measurement.PeerIndex(node)) {
+				startAt = protocol.ReleaseDelaySetupTime
+			}
+			versionTimes[node], releaseTimes[node] = 0, float64(startAt.Milliseconds())+200*m.random.Float64()
+			isDelayed[node] = m.random.Float64() > delayFailureChance
 		}
 	}
-	for range owners {
-		now := slices.Min(arrivals)
-		node := slices.Index(arrivals, now)
-		arrivals[node] = math.Inf(1)
+	for {
+		node, now := -1, never
+		for candidate := range owners {
+			if readyAt := max(versionTimes[candidate], releaseTimes[candidate]); relayTimes[candidate] == never && readyAt < now {
+				node, now = candidate, readyAt
+			}
+		}
+		if node < 0 {
+			return owners, relayTimes
+		}
+		relayTimes[node] = now
 		for _, link := range m.links[node] {
-			arrival := now + link.delayMs
-			if m.random.Float64() > 1/math.Sqrt(float64(len(m.links[node])+2)) {
-				arrival += 2*link.delayMs + requestWaitMs
+			arrival := now + 3*link.delayMs + requestWaitMs
+			if !isDelayed[link.neighbor] {
+				releaseTimes[link.neighbor] = min(releaseTimes[link.neighbor], arrival)
 			}
-			if arrival < arrivals[link.neighbor] && !math.IsInf(arrivals[link.neighbor], 1) {
-				if arrivals[link.neighbor] = arrival; link.neighbor >= listedCount {
-					owners[link.neighbor] = owners[node]
-				}
+			if m.random.Float64() < 1/math.Sqrt(float64(len(m.links[node])+2)) {
+				arrival = now + link.delayMs
+			}
+			if arrival < versionTimes[link.neighbor] {
+				versionTimes[link.neighbor], owners[link.neighbor] = arrival, owners[node]
 			}
 		}
 	}
-	return owners
 }
 
 // runLayers returns the tracker once no candidate is pending, and the number of layers.
@@ -118,7 +136,10 @@ func (m *model) runLayers(candidates []Pair) (tracker *Tracker, layerCount int) 
 	}
 	for pairs := tracker.ListPairs(candidates); len(pairs) > 0; pairs, layerCount = tracker.ListPairs(candidates), layerCount+1 {
 		plan, observation := tracker.ExtendPlan(measurement.Plan{}, pairs, usable, m.random), new(measurement.Observation)
-		owners := m.spreadRelease(plan.Origins)
+		owners, relayTimes := m.spreadRelease(plan.Origins)
+		for _, peer := range usable {
+			observation.Peers = append(observation.Peers, measurement.PeerRecord{Peer: peer, EchoAt: measurement.Microseconds(1000 * relayTimes[peer])})
+		}
 		for peer, partners := range plan.Receipts.GroupPartners() {
 			isReceived := make([]bool, len(partners))
 			for index, partner := range partners {
@@ -136,8 +157,8 @@ func TestHiddenPathsAreNotConfirmed(t *testing.T) {
 		name        string
 		hiddenCount int
 		relays      [][2]float64
-		// excessShare is the permitted number of refusals, and of false links beyond the estimate, for each map.
-		excessShare float64
+		// exceedsLead is true if an announced version needs longer than the lead to reach a relay.
+		exceedsLead bool
 	}{
 		{name: "no hidden node"},
 		{name: "single relays", relays: [][2]float64{{5, 700}}},
@@ -145,7 +166,10 @@ func TestHiddenPathsAreNotConfirmed(t *testing.T) {
 		{name: "two thirds hidden", hiddenCount: 2 * listedCount},
 		{name: "parallel relays at 100 ms", relays: [][2]float64{{5, 100}, {100, 5}}},
 		{name: "parallel relays at 300 ms", relays: [][2]float64{{5, 300}, {300, 5}}},
-		{name: "parallel relays at 700 ms", relays: [][2]float64{{5, 700}, {700, 5}}, excessShare: 0.2},
+		{name: "parallel relays at 700 ms", relays: [][2]float64{{5, 700}, {700, 5}}},
+		{name: "parallel relays at 1000 ms", relays: [][2]float64{{5, 1000}, {1000, 5}}},
+		{name: "parallel relays at 1300 ms", relays: [][2]float64{{5, 1300}, {1300, 5}}, exceedsLead: true},
+		{name: "parallel relays at 2500 ms", relays: [][2]float64{{5, 2500}, {2500, 5}}, exceedsLead: true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			var layerSum, falseCount, refusalCount int
@@ -171,8 +195,11 @@ func TestHiddenPathsAreNotConfirmed(t *testing.T) {
 				}
 			}
 			t.Logf("%d false links, %.2f expected, %d refusals, %d layers on average", falseCount, estimateSum, refusalCount, layerSum / *seedCount)
-			require.LessOrEqual(t, float64(falseCount), estimateSum+test.excessShare*float64(*seedCount))
-			require.LessOrEqual(t, float64(refusalCount), test.excessShare*float64(*seedCount))
+			require.LessOrEqual(t, float64(falseCount), estimateSum)
+			if !test.exceedsLead {
+				require.Zero(t, falseCount)
+				require.Zero(t, refusalCount)
+			}
 		})
 	}
 }

@@ -1,19 +1,15 @@
 package receipt
 
 import (
-	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 
 	"gossipmap/internal/measurement"
 )
 
-const (
-	// maxOriginShare limits the origins of a layer, so that the other peers lag behind them.
-	maxOriginShare = 0.05
-	// followUpCount is the number of layers without any receipt that show a link to have closed.
-	followUpCount = 4
-)
+// followUpCount is the number of layers without any receipt that show a link to have closed.
+const followUpCount = 4
 
 // ListPairs returns the pairs for the next receipt layer, or none if no candidate needs one.
 // They include the rejected pairs that the risk estimate still has to classify.
@@ -28,7 +24,7 @@ func (t *Tracker) ListPairs(candidates []Pair) []Pair {
 		return nil
 	}
 	for pair, h := range t.histories {
-		mayRecur := h.runLength > 0 && !h.hasRecurred() && h.layerCount < h.runLength+followUpCount
+		mayRecur := h.hasPassedLead && !h.hasRecurred() && h.layerCount < h.runLength+followUpCount
 		if h.hasMissingReceipt() && (mayRecur || h.isOneWay() && h.layerCount < t.requiredLayerCount) {
 			listed = append(listed, pair)
 		}
@@ -48,32 +44,37 @@ func (t *Tracker) ExtendPlan(plan measurement.Plan, pairs []Pair, usable []measu
 	return plan
 }
 
-// chooseOrigins lets the peers lead that have done so least. A peer that leads usually fills
-// all adjacent hidden relays with its own version, so that none can bring it another.
+// lead is an end of a pair, with the gains of making it the pair's only origin or its only delayed peer.
+type lead struct {
+	partner           measurement.PeerIndex
+	gain, partnerGain float64
+}
+
+// chooseOrigins returns a greedy maximum directed cut. The gain of a lead falls with the leads that its end has had.
 func (t *Tracker) chooseOrigins(pairs []Pair, usable []measurement.PeerIndex, random *rand.Rand) []measurement.PeerIndex {
-	deficits, conflicts := map[measurement.PeerIndex]int{}, map[measurement.PeerIndex][]measurement.PeerIndex{}
-	isUsable := map[measurement.PeerIndex]bool{}
+	// originChances is 1 for an origin, 0 for a delayed peer, and 0.5 until that is decided.
+	originChances, leads := map[measurement.PeerIndex]float64{}, map[measurement.PeerIndex][]lead{}
 	for _, peer := range usable {
-		isUsable[peer] = true
+		originChances[peer] = 0.5
 	}
 	for _, pair := range pairs {
-		h := t.histories[pair]
-		if h.hasMissingReceipt() || min(h.leadCounts[0], h.leadCounts[1]) >= minLeadCount || !isUsable[pair[0]] || !isUsable[pair[1]] {
-			continue
-		}
-		for end, peer := range pair {
-			deficits[peer], conflicts[peer] = max(deficits[peer], minLeadCount-h.leadCounts[end]), append(conflicts[peer], pair[1-end])
+		if h := t.histories[pair]; !h.hasMissingReceipt() && originChances[pair[0]] > 0 && originChances[pair[1]] > 0 {
+			for end, peer := range pair {
+				leads[peer] = append(leads[peer], lead{pair[1-end], math.Ldexp(1, -2*h.leadCounts[end]), math.Ldexp(1, -2*h.leadCounts[1-end])})
+			}
 		}
 	}
-	ordered := slices.Clone(usable)
-	random.Shuffle(len(ordered), func(i, j int) { ordered[i], ordered[j] = ordered[j], ordered[i] })
-	slices.SortStableFunc(ordered, func(a, b measurement.PeerIndex) int { return deficits[b] - deficits[a] })
-	origins := map[measurement.PeerIndex]bool{}
-	for _, peer := range ordered {
-		hasConflict := slices.ContainsFunc(conflicts[peer], func(partner measurement.PeerIndex) bool { return origins[partner] })
-		if !hasConflict && float64(len(origins)) < maxOriginShare*float64(len(usable)) {
-			origins[peer] = true
+	var origins []measurement.PeerIndex
+	for _, index := range random.Perm(len(usable)) {
+		peer, gain := usable[index], 0.0
+		for _, candidate := range leads[peer] {
+			chance := originChances[candidate.partner]
+			gain += (1-chance)*candidate.gain - chance*candidate.partnerGain
+		}
+		if originChances[peer] = 0; gain >= 0 {
+			originChances[peer], origins = 1, append(origins, peer)
 		}
 	}
-	return slices.Sorted(maps.Keys(origins))
+	slices.Sort(origins)
+	return origins
 }

@@ -10,6 +10,9 @@ import (
 // Mutual receipt without a link takes two hidden paths, one for each direction. Either they
 // win a race in every layer, or their delays make each always carry the same end's version.
 
+// runMargin lengthens each failed run, because few runs are seen, and only the shorter ones.
+const runMargin = minLayerCount / 2
+
 // hasRecurred reports whether the pair had a receipt in or after the layer that ended its
 // run. A link that has closed has none.
 func (h history) hasRecurred() bool { return max(h.receiptCounts[0], h.receiptCounts[1]) > h.runLength }
@@ -37,11 +40,12 @@ func (t *Tracker) chooseLayerCount() int {
 	return layerCount
 }
 
-// listFailedRuns returns, in ascending order, the runs of mutual receipts that hidden paths explain.
+// listFailedRuns returns, in ascending order, the runs of mutual receipts that hidden paths
+// explain. It omits those that the first lead ended: such paths are too fast to pass.
 func (t *Tracker) listFailedRuns() []int {
 	var runs []int
 	for _, h := range t.histories {
-		if h.runLength > 0 && h.hasRecurred() {
+		if h.hasPassedLead && h.hasRecurred() {
 			runs = append(runs, h.runLength)
 		}
 	}
@@ -50,11 +54,11 @@ func (t *Tracker) listFailedRuns() []int {
 }
 
 // estimateRaceWinners takes a pair that failed after r layers to pass each with the chance
-// r/(r+1). If it passes all with the chance p, it stands for p/(1-p) pairs that did.
+// (r+m)/(r+m+1), where m is runMargin. If it passes all with the chance p, it stands for p/(1-p) pairs that did.
 func estimateRaceWinners(runs []int, layerCount int) float64 {
 	var count float64
 	for _, run := range runs {
-		chance := math.Pow(float64(run)/float64(run+1), float64(layerCount))
+		chance := math.Pow(float64(run+runMargin)/float64(run+runMargin+1), float64(layerCount))
 		count += chance / (1 - chance)
 	}
 	return count

@@ -1,7 +1,9 @@
 // Package receipt tells links from paths through hidden relays on a network without channel
 // expiry. In a receipt layer every peer has its own version of equal rank. The ends of a link
 // receive each other's version. A hidden relay holds one version, so it carries at most one
-// of the two. docs/go-ethereum.md describes the rule and its remaining risk.
+// of the two. A peer that leads, by relaying seconds before its partner, fills its hidden neighbors
+// with its own version, so that only a link can bring it the partner's.
+// docs/go-ethereum.md describes the rule and its remaining risk.
 package receipt
 
 import (
@@ -17,7 +19,8 @@ const (
 	minLayerCount = 16
 	maxLayerCount = 96
 	minLeadCount  = 2
-	// maxUnansweredCount is the number of consecutive failed queries after which a peer has failed.
+	// maxUnansweredCount is the number of consecutive failed queries, or failed delays of the
+	// release, after which a peer has failed.
 	maxUnansweredCount = 6
 )
 
@@ -31,23 +34,31 @@ type history struct {
 	layerCount int
 	// runLength counts the layers before the first missing receipt.
 	runLength int
-	// leadCounts counts, for each end, the layers in which it alone was an origin.
+	// leadCounts counts, for each end, the layers in which it led the other.
 	leadCounts [2]int
 	// receiptCounts counts, for each end, the layers in which it received the other's version.
 	receiptCounts [2]int
+	// hasPassedLead is true if an end led in one of the first runLength layers.
+	hasPassedLead bool
 }
 
 func (h history) hasMissingReceipt() bool { return h.runLength < h.layerCount }
 
-// peerState is the result of testing one peer's memory of rejected versions.
-type peerState struct {
-	unansweredCount         int
-	hasAnswered, hasReceipt bool
+func (h history) countMissingLeads() int {
+	return max(0, minLeadCount-h.leadCounts[0]) + max(0, minLeadCount-h.leadCounts[1])
 }
 
-func (p peerState) hasFailed() bool {
-	return p.unansweredCount >= maxUnansweredCount || p.hasAnswered && !p.hasReceipt
+// peerState is the result of testing one peer's memory of rejected versions.
+type peerState struct {
+	unansweredCount, undelayedCount int
+	hasAnswered, hasReceipt         bool
 }
+
+func (p peerState) isUntestable() bool {
+	return max(p.unansweredCount, p.undelayedCount) >= maxUnansweredCount
+}
+
+func (p peerState) hasFailed() bool { return p.isUntestable() || p.hasAnswered && !p.hasReceipt }
 
 // Tracker holds the receipts of one sweep. A nil Tracker requires none, and confirms every link.
 type Tracker struct {
@@ -75,16 +86,17 @@ func (t *Tracker) AddResult(result *measurement.Result) {
 	if t == nil || plan == nil {
 		return
 	}
-	answers := collectAnswers(result)
+	answers, echoTimes := collectAnswers(result), result.CollectEchoTimes()
 	for peer := range plan.GroupPartners() {
 		if _, isUnconfirmed := slices.BinarySearch(result.Batch.Unconfirmed, peer); !isUnconfirmed {
 			t.addAnswer(peer, answers)
+			t.addDelay(peer, plan.Origins, echoTimes)
 		}
 	}
 	for _, pair := range plan.Pairs {
 		_, hasFirst := answers[pair[0]]
 		if _, hasSecond := answers[pair[1]]; hasFirst && hasSecond {
-			t.addLayer(newPair(pair[0], pair[1]), answers, plan.Origins)
+			t.addLayer(newPair(pair[0], pair[1]), answers, echoTimes)
 		}
 	}
 	t.requiredLayerCount = t.chooseLayerCount()
@@ -115,25 +127,36 @@ func (t *Tracker) addAnswer(peer measurement.PeerIndex, answers answerTable) {
 	state := t.peers[peer]
 	state.unansweredCount++
 	if received, found := answers[peer]; found {
-		state = peerState{hasAnswered: true, hasReceipt: state.hasReceipt || len(received) > 0}
+		state.unansweredCount, state.hasAnswered, state.hasReceipt = 0, true, state.hasReceipt || len(received) > 0
 	}
 	t.peers[peer] = state
 }
 
-func (t *Tracker) addLayer(pair Pair, answers answerTable, origins []measurement.PeerIndex) {
+// addDelay records whether the release of peer was delayed, unless peer is one of origins.
+func (t *Tracker) addDelay(peer measurement.PeerIndex, origins []measurement.PeerIndex, echoTimes measurement.EchoTimes) {
+	if _, isOrigin := slices.BinarySearch(origins, peer); isOrigin {
+		return
+	}
+	state := t.peers[peer]
+	if state.undelayedCount++; slices.ContainsFunc(origins, func(origin measurement.PeerIndex) bool { return echoTimes.HasLed(origin, peer) }) {
+		state.undelayedCount = 0
+	}
+	t.peers[peer] = state
+}
+
+func (t *Tracker) addLayer(pair Pair, answers answerTable, echoTimes measurement.EchoTimes) {
 	h := t.histories[pair]
 	h.layerCount++
 	for end, peer := range pair {
 		if slices.Contains(answers[peer], pair[1-end]) {
 			h.receiptCounts[end]++
 		}
-		_, isOrigin := slices.BinarySearch(origins, peer)
-		if _, isPartnerOrigin := slices.BinarySearch(origins, pair[1-end]); isOrigin && !isPartnerOrigin {
+		if echoTimes.HasLed(peer, pair[1-end]) {
 			h.leadCounts[end]++
 		}
 	}
 	if h.receiptCounts == [2]int{h.layerCount, h.layerCount} {
-		h.runLength++
+		h.runLength, h.hasPassedLead = h.runLength+1, h.leadCounts != [2]int{}
 	}
 	t.histories[pair] = h
 	t.progress++
@@ -141,8 +164,11 @@ func (t *Tracker) addLayer(pair Pair, answers answerTable, origins []measurement
 
 // IsRejected reports whether no further layer can confirm the pair.
 func (t *Tracker) IsRejected(a, b measurement.PeerIndex) bool {
-	return t != nil && (t.histories[newPair(a, b)].hasMissingReceipt() ||
-		max(t.peers[a].unansweredCount, t.peers[b].unansweredCount) >= maxUnansweredCount)
+	if t == nil {
+		return false
+	}
+	h := t.histories[newPair(a, b)]
+	return h.hasMissingReceipt() || h.layerCount >= maxLayerCount && h.countMissingLeads() > 0 || t.peers[a].isUntestable() || t.peers[b].isUntestable()
 }
 
 // CountMissingLayers returns the least number of further layers that the pair needs.
@@ -151,7 +177,7 @@ func (t *Tracker) CountMissingLayers(a, b measurement.PeerIndex) int {
 		return 0
 	}
 	h := t.histories[newPair(a, b)]
-	return max(t.requiredLayerCount-h.runLength, max(0, minLeadCount-h.leadCounts[0])+max(0, minLeadCount-h.leadCounts[1]))
+	return max(t.requiredLayerCount-h.runLength, h.countMissingLeads())
 }
 
 // IsConfirmed reports whether the pair may be published as a link.

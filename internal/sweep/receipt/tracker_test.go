@@ -2,6 +2,7 @@ package receipt
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,8 +21,14 @@ func newRecord(peer measurement.PeerIndex, received ...measurement.PeerIndex) me
 func addLayers(tracker *Tracker, layerCount int, origins []measurement.PeerIndex, records ...measurement.ReceiptRecord) {
 	for index := range layerCount {
 		plan := measurement.Plan{Receipts: &measurement.ReceiptPlan{Pairs: []Pair{{0, 1}}, Origins: origins[index%len(origins):][:1]}}
-		tracker.AddResult(&measurement.Result{Batch: &measurement.Batch{Plan: plan}, Observations: []*measurement.Observation{{Receipts: records}}})
+		addLayer(tracker, plan, measurement.MinReceiptLead, records)
 	}
+}
+
+func addLayer(tracker *Tracker, plan measurement.Plan, lead time.Duration, records []measurement.ReceiptRecord) {
+	origin := plan.Receipts.Origins[0]
+	echoes := []measurement.PeerRecord{{Peer: origin, EchoAt: 1}, {Peer: 1 - origin, EchoAt: measurement.Microseconds(1 + lead.Microseconds())}}
+	tracker.AddResult(&measurement.Result{Batch: &measurement.Batch{Plan: plan}, Observations: []*measurement.Observation{{Peers: echoes, Receipts: records}}})
 }
 
 func TestRule(t *testing.T) {
@@ -37,6 +44,16 @@ func TestRule(t *testing.T) {
 		tracker := newTestTracker()
 		addLayers(tracker, maxLayerCount, both[:1], mutual...)
 		require.Equal(t, minLeadCount, tracker.CountMissingLayers(0, 1))
+		require.True(t, tracker.IsRejected(0, 1), "the sweep must end")
+	})
+	t.Run("an origin does not lead if the delay has failed", func(t *testing.T) {
+		tracker := newTestTracker()
+		for index := range minLayerCount {
+			plan := measurement.Plan{Receipts: &measurement.ReceiptPlan{Pairs: []Pair{{0, 1}}, Origins: both[index%2:][:1]}}
+			addLayer(tracker, plan, measurement.MinReceiptLead-time.Millisecond, mutual)
+		}
+		require.False(t, tracker.IsConfirmed(0, 1))
+		require.Equal(t, both, tracker.ListFailedPeers())
 	})
 	t.Run("a late missing receipt rejects the pair and raises the requirement", func(t *testing.T) {
 		tracker := newTestTracker()

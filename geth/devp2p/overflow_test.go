@@ -1,0 +1,41 @@
+package devp2p
+
+import (
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/eth/ethconfig"
+	"github.com/ethereum/go-ethereum/p2p"
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/gossip"
+	"gossipmap/internal/measurement"
+)
+
+// A sink that shows its release and its decoy gives an absence.
+func TestSinkThatRefusedMarkerInFullPoolDoesNotShowDecoy(t *testing.T) {
+	const poolSize = 8
+	rules, keyring := gossip.Rules{ReplaceBumpPercent: 10}, generateChain(t, "a").Keyring
+	node := startNode(t, func(_ *p2p.Config, config *ethconfig.Config) {
+		config.TxPool.GlobalSlots, config.TxPool.GlobalQueue = poolSize/2, poolSize/2
+	})
+	prober, source := connectClient(t, node, newDialer(t, "a")), connectClient(t, node, newDialer(t, "a"))
+	newBatch := func(channel uint64) []gossip.Message {
+		slot := measurement.Slot{Channel: channel}
+		return []gossip.Message{slot.NewRelease(), slot.NewVersion(rules, 0, 0, measurement.RoleSink, 0)}
+	}
+	earlier, batch, later := newBatch(1), newBatch(2), newBatch(3)
+	require.Equal(t, []bool{true, true}, prober.sendRequest(t, earlier, earlier...))
+	require.Equal(t, []bool{false, true}, prober.sendRequest(t, batch[1:], batch...))
+
+	for index := range uint32(poolSize - 2) { // the last one evicts the earlier release
+		require.NoError(t, node.Transfer(keyring.GetKey(10+index), common.Address{}, 1))
+	}
+	marker := measurement.Slot{Channel: 2}.NewVersion(rules, 0, 1, measurement.RoleSource, 0)
+	require.Equal(t, []bool{false, false}, source.sendRequest(t, []gossip.Message{batch[0], marker}, batch[0], marker))
+	require.NoError(t, node.ProduceBlock(t.Context()))
+	require.Equal(t, []bool{true, true}, connectClient(t, node, newDialer(t, "a")).sendRequest(t, batch[:1], batch...), "the pool's content")
+
+	require.Equal(t, []bool{true, false}, prober.sendRequest(t, nil, batch...))
+	require.Equal(t, []bool{true, true, false}, prober.sendRequest(t, later, later[0], later[1], batch[1]), "a later check with a horizon")
+}
