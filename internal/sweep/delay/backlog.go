@@ -28,11 +28,18 @@ const (
 // size of the residuals understates the error. But the error also depends on the
 // source's phase in the release, and a link's delay does not. estimateBacklog fits
 // one error per phase to the residuals, and returns the range of those errors.
-func estimateBacklog(fit *offsetFit, pairs []samplePair, noise *noiseModel) (float64, error) {
+// Deferred samples form one more phase.
+func estimateBacklog(noise *noiseModel) (float64, error) {
+	fit, pairs := noise.fit, noise.pairs
 	phases := make([][]uint8, len(fit.batches))
 	parallel.ProcessIndexes(len(phases), func(batch int) { phases[batch] = listPhases(fit, int32(batch)) })
-	getPhase := func(timing *sample) int32 { return int32(phases[timing.batch][timing.source.echo]) }
-	system := newLinearSystem(phaseCount, phaseCount, len(pairs))
+	getPhase := func(timing *sample) int32 {
+		if fit.batches[timing.batch].class == deferredClass {
+			return phaseCount
+		}
+		return int32(phases[timing.batch][timing.source.echo])
+	}
+	system := newLinearSystem(phaseCount+1, phaseCount+1, len(pairs))
 	limit := maxResidualPerMargin * noise.marginPerLevel
 	system.replaceEquations(func(block *equationBlock) {
 		start, end := block.selectRange(len(pairs))

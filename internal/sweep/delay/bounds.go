@@ -37,7 +37,7 @@ const (
 // boundsCalculator converts the samples of a link to a delay with bounds.
 type boundsCalculator struct {
 	*offsetFit
-	noise      *noiseModel
+	noise      [classCount]*noiseModel
 	backlog    float64
 	sizeFactor float64
 }
@@ -46,35 +46,79 @@ type boundsCalculator struct {
 // shortest transit gives the estimate and the upper bound.
 func (c boundsCalculator) computeDelay(link *linkSamples) snapshot.Delay {
 	if direct := c.relay.appendDirect(make([]*sample, 0, 8), *link); len(direct) > 0 {
-		return c.combineSamples(link, direct)
+		return c.combineClasses(link, direct)
 	}
 	shortest := slices.MinFunc(link.samples, func(a, b sample) int { return cmp.Compare(a.transit, b.transit) })
-	delay := c.combineSamples(link, []*sample{&shortest})
+	delay := c.combineClasses(link, []*sample{&shortest})
 	delay.Lower = 0
 	return delay
 }
 
-// combineSamples widens the posterior of samples by the errors that they share.
-func (c boundsCalculator) combineSamples(link *linkSamples, samples []*sample) snapshot.Delay {
-	values, minLevel := make([]noisyValue, 0, 8), math.Inf(1)
+// interval is an estimate with its distances from the lower and the upper bound.
+type interval struct{ estimate, lowerMargin, upperMargin float64 }
+
+func (i interval) getLower() float64 { return i.estimate - i.lowerMargin }
+func (i interval) getUpper() float64 { return i.estimate + i.upperMargin }
+
+// addMargin adds an independent error.
+func (i interval) addMargin(margin float64) interval {
+	return interval{i.estimate, math.Hypot(i.lowerMargin, margin), math.Hypot(i.upperMargin, margin)}
+}
+
+// combineClasses weights the classes of samples by their precision. If they contradict each other, the
+// bounds cover both. Deferred samples then give the estimate, unless a hidden relay can have carried all their markers.
+func (c boundsCalculator) combineClasses(link *linkSamples, samples []*sample) snapshot.Delay {
+	split := slices.IndexFunc(samples, func(timing *sample) bool { return timing.class == deferredClass })
+	if split <= 0 {
+		only, offsetMargin := c.combineSamples(link, samples)
+		only = only.addMargin(offsetMargin)
+		return newDelay(only.getLower(), only.estimate, only.getUpper())
+	}
+	wave, waveOffsetMargin := c.combineSamples(link, samples[:split])
+	deferred, deferredOffsetMargin := c.combineSamples(link, samples[split:])
+	if wave.getLower() > deferred.getUpper() || deferred.getLower() > wave.getUpper() {
+		wave, deferred = wave.addMargin(waveOffsetMargin), deferred.addMargin(deferredOffsetMargin)
+		estimate := wave.estimate
+		if slices.ContainsFunc(samples[split:], func(timing *sample) bool { return c.batches[timing.batch].isExclusive }) {
+			estimate = deferred.estimate
+		}
+		return newDelay(min(wave.getLower(), deferred.getLower()), estimate, max(wave.getUpper(), deferred.getUpper()))
+	}
+	widthRatio := (wave.lowerMargin + wave.upperMargin) / (deferred.lowerMargin + deferred.upperMargin)
+	waveWeight := 1 / (1 + widthRatio*widthRatio)
+	merged := interval{
+		estimate:    waveWeight*wave.estimate + (1-waveWeight)*deferred.estimate,
+		lowerMargin: math.Hypot(waveWeight*wave.lowerMargin, (1-waveWeight)*deferred.lowerMargin),
+		upperMargin: math.Hypot(waveWeight*wave.upperMargin, (1-waveWeight)*deferred.upperMargin),
+	}.addMargin(waveWeight*waveOffsetMargin + (1-waveWeight)*deferredOffsetMargin)
+	return newDelay(merged.getLower(), merged.estimate, merged.getUpper())
+}
+
+// combineSamples widens the posterior of samples, which have one class, by the errors that they
+// share. It returns the margin for the error of the fit apart, because all classes share that.
+func (c boundsCalculator) combineSamples(link *linkSamples, samples []*sample) (combined interval, offsetMargin float64) {
+	values, minLevel, noise := make([]noisyValue, 0, 8), math.Inf(1), c.noise[samples[0].class]
 	for _, timing := range samples {
-		level := c.noise.computeLevel(link, timing)
+		level := noise.computeLevel(link, timing)
 		// Lag has a heavier tail than jitter, so sizeFactor applies to it twice more.
-		lagDeviation := deviationPerLagMargin * c.sizeFactor * c.sizeFactor * c.noise.computeLagMargin(level)
+		lagDeviation := deviationPerLagMargin * c.sizeFactor * c.sizeFactor * noise.computeLagMargin(level)
 		deviation := math.Sqrt(c.jitter*c.jitter*timing.getJitterVariance() + lagDeviation*lagDeviation)
 		values, minLevel = append(values, noisyValue{timing.transit - c.jitter, deviation}), min(minLevel, level)
 	}
 	lower, mean, upper := summarizePosterior(values, c.jitter)
-	estimate := mapToPositive(mean, (upper-lower)/widthPerPositiveThreshold)
-	offsetMargin, backlog := offsetMarginPerDeviation*c.computeOffsetDeviation(samples), c.backlog*minLevel
+	estimate, backlog := mapToPositive(mean, (upper-lower)/widthPerPositiveThreshold), 0.0
+	if samples[0].class == waveClass {
+		backlog = c.backlog * minLevel
+	}
 	// No equation determines the rate error that all clocks share.
-	offsetMargin = math.Hypot(offsetMargin, minMargin+clockRateDeviation*estimate)
+	offsetMargin = math.Hypot(offsetMarginPerDeviation*c.computeOffsetDeviation(samples), minMargin+clockRateDeviation*estimate)
 	// In a small map, the residuals can understate the lag by chance.
-	jitterError := min(jitterErrorPerLagMargin*c.noise.computeLagMargin(minLevel)+(c.sizeFactor-1)*c.jitter, c.jitter)
-	lowerMargin := c.sizeFactor * math.Hypot(estimate-lower, offsetMargin)
-	upperMargin := c.sizeFactor * (math.Hypot(upper-mean, offsetMargin) + jitterError)
-	return newDelay(estimate-math.Hypot(lowerMargin, lowerMarginPerBacklog*backlog), estimate,
-		estimate+math.Hypot(upperMargin, upperMarginPerBacklog*backlog))
+	jitterError := min(jitterErrorPerLagMargin*noise.computeLagMargin(minLevel)+(c.sizeFactor-1)*c.jitter, c.jitter)
+	return interval{
+		estimate:    estimate,
+		lowerMargin: math.Hypot(c.sizeFactor*(estimate-lower), lowerMarginPerBacklog*backlog),
+		upperMargin: math.Hypot(c.sizeFactor*(upper-mean+jitterError), upperMarginPerBacklog*backlog),
+	}, c.sizeFactor * offsetMargin
 }
 
 // newDelay rounds to microseconds and enforces 0 <= lower <= estimate <= upper.

@@ -26,7 +26,7 @@ const (
 // instant. A false detection withholds a real link, so the threshold rises with the lag.
 func classifyLinks(noise *noiseModel, instant time.Time) []Status {
 	fit := noise.fit
-	percentile := computeQuantile(listAbsoluteResiduals(fit.selectPairs()), 0.99)
+	percentile := computeQuantile(listAbsoluteResiduals(selectEvenly(noise.pairs)), 0.99)
 	threshold := max(minChangePerJitter*max(fit.jitter, 1), minChangePerPercentile*percentile)
 	changes, outliers := make([]float64, len(fit.links)), make([]float64, len(fit.links)+1)
 	parallel.ProcessRanges(len(fit.links), linksPerTask, func(start, end int) {
@@ -34,6 +34,7 @@ func classifyLinks(noise *noiseModel, instant time.Time) []Status {
 		for index := start; index < end; index++ {
 			link := &fit.links[index]
 			direct = slices.DeleteFunc(fit.relay.appendDirect(direct[:0], *link), func(timing *sample) bool { return !timing.isExact() })
+			slices.SortFunc(direct, func(a, b *sample) int { return int(a.batch - b.batch) })
 			changes[index], outliers[index] = measureChange(noise, link, direct, instant, threshold), measureOutlier(noise, link, direct)
 		}
 	})

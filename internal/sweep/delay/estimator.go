@@ -14,6 +14,7 @@
 package delay
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -37,12 +38,15 @@ type Estimator struct {
 	batchIndexes map[measurement.BatchID]int32
 	// roundTripChanges has one element for each batch that repeated a round trip.
 	roundTripChanges []changeSummary
+	// maxJitter is the most jitter that the quiet moments of the sweep allow.
+	maxJitter float64
 }
 
 // NewEstimator returns an estimator without data.
 func NewEstimator(settings measurement.Settings) *Estimator {
 	return &Estimator{
 		settings:     settings,
+		maxJitter:    math.Inf(1),
 		registry:     registry{clockIndexes: map[clockKey]int32{}},
 		batchIndexes: map[measurement.BatchID]int32{},
 	}
@@ -55,6 +59,7 @@ func (e *Estimator) AddResult(result *measurement.Result) {
 		return
 	}
 	builder := batchBuilder{registry: &e.registry, batch: &batchReadings{
+		class: getClass(result.Batch), isExclusive: result.Batch.Members != nil,
 		releasedAt: result.Batch.ReleasedAt, unconfirmed: slices.Clone(result.Batch.Unconfirmed),
 		peerCount: int32(result.Batch.PeerCount), echoes: make([]echo, result.Batch.PeerCount),
 	}}

@@ -44,7 +44,7 @@ func (e *Estimator) fitOffsets(links []linkSamples) (*offsetFit, error) {
 	model := newOffsetModel(&e.registry)
 	fit := &offsetFit{
 		links: links, batches: e.batches, model: model, relay: getRelayModel(e.settings.RelayModel),
-		jitter: max(estimateJitter(e.roundTripChanges), minJitter), system: newLinearSystem(len(model.parameters), model.knotCount, len(links)),
+		jitter: max(min(estimateJitter(e.roundTripChanges), e.maxJitter), minJitter), system: newLinearSystem(len(model.parameters), model.knotCount, len(links)),
 	}
 	fit.batchSamples = groupSamplesByBatch(links, len(e.batches))
 	fit.alignSamples()
@@ -63,13 +63,13 @@ func (e *Estimator) fitOffsets(links []linkSamples) (*offsetFit, error) {
 func (f *offsetFit) refineOffsets() error {
 	gaps, gapChanges := f.sampleEchoGaps()
 	f.limitJitter(gapChanges)
-	echoDeviation := max(estimateDeviation(gaps), math.Sqrt2*f.jitter)
+	echoDeviations := estimateClassDeviations(gaps, math.Sqrt2*f.jitter)
 	// Precise echoes dominate the diagonal, and would hide an error that both legs of a peer share.
-	f.system.toleranceFactor = min(1, echoDeviation*echoDeviation/4)
-	linkDeviation := f.estimateLinkDeviation()
+	f.system.toleranceFactor = min(1, math.Pow(slices.Min(echoDeviations), 2)/4)
+	linkDeviations := f.estimateLinkDeviations()
 	f.system.replaceEquations(func(block *equationBlock) {
-		f.addEchoEquations(block, echoDeviation)
-		f.addLinkEquations(block, linkDeviation)
+		f.addEchoEquations(block, echoDeviations)
+		f.addLinkEquations(block, linkDeviations)
 	})
 	f.model.addPriors(&f.system.blocks[0], f.jitter)
 	corrections, err := f.system.solveTargets()
@@ -149,12 +149,12 @@ func listAbsoluteResiduals(pairs []samplePair) []float64 {
 	return residuals
 }
 
-// estimateLinkDeviation returns the standard deviation of the difference between two samples of a link.
-func (f *offsetFit) estimateLinkDeviation() float64 {
-	return estimateDeviation(listAbsoluteResiduals(f.selectPairs()))
+// estimateLinkDeviations returns, by samplePair.getKind, the deviation of the difference between two samples of a link.
+func (f *offsetFit) estimateLinkDeviations() []float64 {
+	return estimateClassDeviations(groupResidualsByKind(f.selectPairs()), f.jitter)
 }
 
-func (f *offsetFit) addLinkEquations(block *equationBlock, deviation float64) {
+func (f *offsetFit) addLinkEquations(block *equationBlock, deviations []float64) {
 	start, end := block.selectRange(len(f.links))
 	block.reserveEquations(countPairs(f.links[start:end]), 4*offsetTermCount)
 	var terms []term
@@ -162,7 +162,7 @@ func (f *offsetFit) addLinkEquations(block *equationBlock, deviation float64) {
 		terms = f.appendSampleTerms(f.appendSampleTerms(terms[:0], pair.first, 1), pair.second, -1)
 		residual := pair.computeResidual()
 		jitterDeviation := f.jitter * math.Sqrt(pair.first.getJitterVariance()+pair.second.getJitterVariance())
-		block.addEquation(terms, residual, computeRobustWeight(residual, max(deviation, jitterDeviation)))
+		block.addEquation(terms, residual, computeRobustWeight(residual, max(deviations[pair.getKind()], jitterDeviation)))
 	}
 }
 
@@ -182,12 +182,12 @@ func (f *offsetFit) computePairVariance(pair samplePair) float64 {
 	return f.computeErrorVariance(f.appendSampleTerms(f.appendSampleTerms(terms, pair.first, 1), pair.second, -1))
 }
 
-// computeLeverage returns the share of the variance of the link equations that the fit
+// computeLeverage returns the share of the variance of the equations of pairs that the fit
 // absorbs, and that their residuals therefore lack. It grows as the mean degree falls.
-func (f *offsetFit) computeLeverage() float64 {
-	pairs, sum := f.selectPairs(), 0.0
-	deviation := max(f.estimateLinkDeviation(), f.jitter*math.Sqrt(2*minSampleVariance))
+func (f *offsetFit) computeLeverage(pairs []samplePair) float64 {
+	deviations, sum := f.estimateLinkDeviations(), 0.0
 	for _, pair := range pairs {
+		deviation := max(deviations[pair.getKind()], f.jitter*math.Sqrt(2*minSampleVariance))
 		sum += computeRobustWeight(pair.computeResidual(), deviation) * f.computePairVariance(pair)
 	}
 	return min(sum/float64(max(1, len(pairs))), maxLeverage)

@@ -12,6 +12,7 @@ const echoPeriodCount = 2
 // echoGap is the disagreement between two exact readings of one echo.
 type echoGap struct {
 	batch    int32
+	class    sampleClass
 	readings echo
 	// residual is the relay time of reading 1 minus that of reading 0 under the current fit.
 	residual float64
@@ -30,7 +31,7 @@ func (f *offsetFit) iterateGaps(peer int32) iter.Seq[echoGap] {
 				continue
 			}
 			residual := f.computeRelayTime(int32(index), echoIndex, 1) - f.computeRelayTime(int32(index), echoIndex, 0)
-			if !yield(echoGap{int32(index), batch.echoes[echoIndex], residual}) {
+			if !yield(echoGap{int32(index), batch.class, batch.echoes[echoIndex], residual}) {
 				return
 			}
 		}
@@ -39,20 +40,21 @@ func (f *offsetFit) iterateGaps(peer int32) iter.Seq[echoGap] {
 
 // sampleEchoGaps returns, for enough peers to compute a quantile, the absolute residuals and
 // their absolute changes from one batch to the next.
-func (f *offsetFit) sampleEchoGaps() (residuals []float64, changesByClock [][]float64) {
-	changesByClock = make([][]float64, len(f.model.registry.clocks))
+func (f *offsetFit) sampleEchoGaps() (residualsByClass, changesByClock [][]float64) {
+	residualsByClass, changesByClock = make([][]float64, classCount), make([][]float64, len(f.model.registry.clocks))
 	peerCount := len(f.model.registry.peerConnections)
 	for peer := 0; peer < peerCount; peer += 1 + 2*(peerCount/1000) {
 		var previous echoGap
 		for gap := range f.iterateGaps(int32(peer)) {
-			if residuals = append(residuals, math.Abs(gap.residual)); gap.getConnections() == previous.getConnections() {
+			residualsByClass[gap.class] = append(residualsByClass[gap.class], math.Abs(gap.residual))
+			if gap.getConnections() == previous.getConnections() {
 				clock := f.model.registry.connectionClocks[gap.readings[0].getConnection()]
 				changesByClock[clock] = append(changesByClock[clock], math.Abs(gap.residual-previous.residual))
 			}
 			previous = gap
 		}
 	}
-	return residuals, changesByClock
+	return residualsByClass, changesByClock
 }
 
 // gapSum accumulates the gaps with the same connections and period.
@@ -64,7 +66,7 @@ type gapSum struct {
 }
 
 // addEchoEquations adds one equation for the weighted mean of each gapSum.
-func (f *offsetFit) addEchoEquations(block *equationBlock, deviation float64) {
+func (f *offsetFit) addEchoEquations(block *equationBlock, deviations []float64) {
 	var sums []gapSum
 	var terms []term
 	start, end := block.selectRange(len(f.model.registry.peerConnections))
@@ -75,7 +77,7 @@ func (f *offsetFit) addEchoEquations(block *equationBlock, deviation float64) {
 			if last := len(sums) - 1; last < 0 || sums[last].period != period || sums[last].connections != gap.getConnections() {
 				sums = append(sums, gapSum{connections: gap.getConnections(), period: period})
 			}
-			sum, weight := &sums[len(sums)-1], computeRobustWeight(gap.residual, deviation)
+			sum, weight := &sums[len(sums)-1], computeRobustWeight(gap.residual, deviations[gap.class])
 			sum.times[0] += weight * f.getClockTime(gap.batch, gap.readings[0])
 			sum.times[1] += weight * f.getClockTime(gap.batch, gap.readings[1])
 			sum.residual += weight * gap.residual

@@ -1,6 +1,9 @@
 package delay
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// medianChangePerJitter is the median of |a + b - c - d| for four exponential variables of mean 1.
@@ -13,6 +16,14 @@ const (
 	// minGapGroupCount groups of minGapChangeCount changes give the jitter with a standard error of 4%.
 	minGapGroupCount, minGapChangeCount = 4, 300
 )
+
+// quietJitterTolerance and quietJitterResolution, in ms, cover the error of Calibration.Jitter.
+const quietJitterTolerance, quietJitterResolution = 1.3, 0.5
+
+// SetQuietJitter takes the jitter that pings showed in the quietest moments. Noise beyond it is the sweep's own lag.
+func (e *Estimator) SetQuietJitter(jitter time.Duration) {
+	e.maxJitter = quietJitterTolerance*toMilliseconds(jitter) + quietJitterResolution
+}
 
 // changeSummary describes a group of absolute differences between consecutive round trips
 // of a connection, or between consecutive echo gaps of a peer.

@@ -22,7 +22,7 @@ const (
 	maxGroupSize = 32
 )
 
-// noiseModel predicts the noise of each sample.
+// noiseModel predicts the noise of each sample of one class.
 //
 // If two samples have independent, symmetric errors a and b, the error (a+b)/2 of
 // their mean has the distribution of (a-b)/2, which is observed. A quantile of
@@ -30,7 +30,9 @@ const (
 // by the noise level of their samples first, so that the margin is wide only where
 // the noise is high. The level of an undisturbed sample is 1.
 type noiseModel struct {
-	fit *offsetFit
+	fit         *offsetFit
+	pairs       []samplePair
+	mixedFactor float64
 	// levels is indexed by the results of listGroups.
 	levels         []float64
 	marginPerLevel float64
@@ -44,25 +46,50 @@ const (
 	firstPeerGroup
 )
 
+// newNoiseModels returns the model of each class. A pair of a wave sample and a deferred one measures the former.
+func newNoiseModels(fit *offsetFit, pairs []samplePair) (models [classCount]*noiseModel) {
+	parallel.ProcessIndexes(classCount, func(class int) {
+		var own []samplePair
+		for _, pair := range pairs {
+			if pair.first.class == sampleClass(class) {
+				own = append(own, pair)
+			}
+		}
+		models[class] = newNoiseModel(fit, own)
+	})
+	return models
+}
+
+// computeResidual returns the absolute residual that pair would have if both samples had the model's class.
+func (m *noiseModel) computeResidual(pair samplePair) float64 {
+	if pair.getKind() == mixedKind {
+		return m.mixedFactor * math.Abs(pair.computeResidual())
+	}
+	return math.Abs(pair.computeResidual())
+}
+
 func newNoiseModel(fit *offsetFit, pairs []samplePair) *noiseModel {
-	model, registry := &noiseModel{fit: fit}, fit.model.registry
+	model, registry := &noiseModel{fit: fit, pairs: pairs, mixedFactor: computeMixedFactor(fit.selectPairs())}, fit.model.registry
 	groups := make([][]float64, firstPeerGroup+len(registry.peerConnections)+len(fit.batches)*len(registry.clocks))
 	for _, pair := range pairs {
 		first, second := model.listGroups(pair.link, pair.first), model.listGroups(pair.link, pair.second)
 		for _, group := range [...]int{max(first[0], second[0]), first[1], first[2], first[3], first[4], second[3], second[4]} {
 			if group < firstPeerGroup || len(groups[group]) < maxGroupSize {
-				groups[group] = append(slices.Grow(groups[group], max(0, maxGroupSize-len(groups[group]))), math.Abs(pair.computeResidual()))
+				groups[group] = append(slices.Grow(groups[group], max(0, maxGroupSize-len(groups[group]))), model.computeResidual(pair))
 			}
 		}
 	}
-	selected := fit.selectPairs()
-	scores := listAbsoluteResiduals(selected)
+	selected := selectEvenly(pairs)
+	scores := make([]float64, len(selected))
+	for index, pair := range selected {
+		scores[index] = model.computeResidual(pair)
+	}
 	model.levels = computeLevels(groups, max(computeQuantile(scores, 0.5), fit.jitter))
 	for index, pair := range selected {
 		scores[index] /= 2 * model.computePairLevel(pair)
 	}
 	model.marginPerLevel = min(computeQuantile(scores, targetCoverage), maxMarginPerQuartile*computeQuantile(scores, 0.75))
-	model.marginPerLevel *= (1 + smallSampleCount/float64(max(1, len(pairs)))) / math.Sqrt(1-fit.computeLeverage())
+	model.marginPerLevel *= (1 + smallSampleCount/float64(max(1, len(pairs)))) / math.Sqrt(1-fit.computeLeverage(selected))
 	return model
 }
 

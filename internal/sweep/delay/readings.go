@@ -49,9 +49,13 @@ func newHitKey(sink, source measurement.PeerIndex, layer int) hitKey {
 	return hitKey(sink)<<36 | hitKey(source)<<8 | hitKey(layer)
 }
 
+func (k hitKey) getSource() int32 { return int32(k >> 8 & (1<<28 - 1)) }
+
 // batchReadings holds the echoes of one batch.
 type batchReadings struct {
-	releasedAt time.Time
+	releasedAt  time.Time
+	class       sampleClass
+	isExclusive bool
 	// epochs holds Observation.Epoch, relative to clock.origin, by clock index.
 	epochs []float64
 	// echoes holds the relay of the release by each of peerCount peers, and then one echo
@@ -70,19 +74,25 @@ func (b *batchReadings) getPeer(echoIndex int32) int32 {
 	return int32(b.hitKeys[echoIndex-b.peerCount] >> 36)
 }
 
-// findPairedEcho returns an echo of peer with two exact readings. An origin echoes the
-// release to only one prober, so a hit takes the place of that echo.
+// findPairedEcho returns an echo of peer with two exact readings. It takes a hit in a timing
+// batch, and for an origin, which echoes the release to only one prober.
 func (b *batchReadings) findPairedEcho(peer int32) (echoIndex int32, isFound bool) {
-	if peer < b.peerCount && b.echoes[peer][1].isExact() {
+	if b.class == waveClass && peer < b.peerCount && b.echoes[peer][1].isExact() {
 		return peer, true
 	}
 	hitIndex, _ := slices.BinarySearch(b.hitKeys, newHitKey(measurement.PeerIndex(peer), 0, 0))
 	for echoIndex = b.peerCount + int32(hitIndex); int(echoIndex) < len(b.echoes) && b.getPeer(echoIndex) == peer; echoIndex++ {
-		if b.echoes[echoIndex][1].isExact() {
+		if b.echoes[echoIndex][1].isExact() && b.hitKeys[echoIndex-b.peerCount].getSource() != peer {
 			return echoIndex, true
 		}
 	}
 	return 0, false
+}
+
+// findHit returns the index in echoes of sink's relay of the marker of source.
+func (b *batchReadings) findHit(sink, source measurement.PeerIndex, layer int) (echoIndex int32, isFound bool) {
+	hitIndex, isFound := slices.BinarySearch(b.hitKeys, newHitKey(sink, source, layer))
+	return b.peerCount + int32(hitIndex), isFound
 }
 
 // batchBuilder converts the observations of one batch.

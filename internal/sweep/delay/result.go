@@ -15,8 +15,10 @@ const (
 	minAccuracy           = 2
 	// minTrueJitterShare allows for the lag in the measured jitter.
 	minTrueJitterShare = 0.9
-	// minGradedLinkCount exempts small maps, whose margins are wider without any lag.
-	minGradedLinkCount = 1000
+	// maxHalfWidthPerDelay limits the ratio of the medians, whatever the jitter and the size of the map.
+	maxHalfWidthPerDelay = 0.5
+	// MinGradedLinkCount exempts small maps from maxHalfWidthPerJitter, whose margins are wider without any lag.
+	MinGradedLinkCount = 1000
 )
 
 // Status tells whether a link has a delay that can be published.
@@ -46,7 +48,9 @@ type Link struct {
 type Result struct {
 	// Links is parallel to the argument of EstimateLinks.
 	Links []Link
-	// DegradedReasons is empty unless the timing was noisy.
+	// IsNoisy is true if the bounds are wider than jitter explains.
+	IsNoisy bool
+	// DegradedReasons is empty unless the bounds are wide.
 	DegradedReasons []string
 }
 
@@ -61,23 +65,38 @@ func (e *Estimator) EstimateLinks(links [][]Transit, instant time.Time) (*Result
 	if err != nil {
 		return nil, fmt.Errorf("fit the backlog: %w", err)
 	}
-	result, halfWidths := &Result{Links: make([]Link, len(links))}, make([]float64, len(links))
-	limit := maxHalfWidthPerJitter * max(minAccuracy, minTrueJitterShare*fit.jitter)
+	result := &Result{Links: make([]Link, len(links))}
 	parallel.ProcessRanges(len(links), linksPerTask, func(start, end int) {
 		for index := start; index < end; index++ {
 			if link := &result.Links[index]; len(fit.links[index].samples) > 0 {
 				link.Delay, link.Status = estimateLink(index)
-				halfWidths[index] = (link.Delay.Upper - link.Delay.Lower) / 2
-				link.IsWide = halfWidths[index] > limit
 			}
 		}
 	})
-	if median := computeQuantile(halfWidths, 0.5); len(links) >= minGradedLinkCount && median > limit {
-		result.DegradedReasons = []string{
-			fmt.Sprintf("timing was noisy: the median half-width of the delay bounds is %.1f ms, above the limit of %.1f ms", median, limit),
+	result.gradeBounds(fit.jitter)
+	return result, nil
+}
+
+// gradeBounds sets IsNoisy and DegradedReasons.
+func (r *Result) gradeBounds(jitter float64) {
+	var halfWidths, estimates []float64
+	for _, link := range selectEvenly(r.Links) {
+		if link.Status != StatusUnmeasured {
+			halfWidths, estimates = append(halfWidths, (link.Delay.Upper-link.Delay.Lower)/2), append(estimates, link.Delay.Estimate)
 		}
 	}
-	return result, nil
+	halfWidth, estimate := computeQuantile(halfWidths, 0.5), computeQuantile(estimates, 0.5)
+	limit := maxHalfWidthPerJitter * max(minAccuracy, minTrueJitterShare*jitter)
+	switch r.IsNoisy = len(r.Links) >= MinGradedLinkCount && halfWidth > limit; {
+	case r.IsNoisy:
+		r.DegradedReasons = []string{
+			fmt.Sprintf("timing was noisy: the median half-width of the delay bounds is %.1f ms, above the limit of %.1f ms", halfWidth, limit),
+		}
+	case halfWidth > maxHalfWidthPerDelay*estimate:
+		r.DegradedReasons = []string{
+			fmt.Sprintf("delays are imprecise: the median half-width of their bounds is %.1f ms, above half of the median delay of %.1f ms", halfWidth, estimate),
+		}
+	}
 }
 
 // selectCalculator returns the function that estimates a link with samples, given its index.
@@ -90,9 +109,9 @@ func selectCalculator(fit *offsetFit, instant time.Time) (func(int) (snapshot.De
 		}, nil
 	}
 	pairs := slices.AppendSeq(make([]samplePair, 0, countPairs(fit.links)), fit.iteratePairs(fit.links, 1))
-	noise := newNoiseModel(fit, pairs)
-	backlog, err := estimateBacklog(fit, pairs, noise)
-	calculator, statuses := boundsCalculator{fit, noise, backlog, computeSizeFactor(len(fit.links))}, classifyLinks(noise, instant)
+	noise := newNoiseModels(fit, pairs)
+	backlog, err := estimateBacklog(noise[waveClass])
+	calculator, statuses := boundsCalculator{fit, noise, backlog, computeSizeFactor(len(fit.links))}, classifyLinks(noise[waveClass], instant)
 	return func(index int) (snapshot.Delay, Status) {
 		return calculator.computeDelay(&fit.links[index]), statuses[index]
 	}, err

@@ -2,6 +2,7 @@ package delay
 
 import (
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,17 +39,26 @@ func TestOnlyAChangeAtTheInstantMarksALink(t *testing.T) {
 	assert.InDelta(t, sweep.delays[1], result.Links[1].Delay.Estimate, 3, "one late sample of four")
 }
 
-func TestLagDegradesTheResultAndJitterDoesNot(t *testing.T) {
-	for _, testCase := range []struct {
-		jitter, hostLag float64
-		reasonCount     int
-	}{{2, 0.2, 0}, {60, 0.2, 0}, {2, 5, 1}} {
+func TestGradeOfTheBounds(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		jitter, hostLag, proberLag, medianDelay float64
+		expectedReason                          string
+	}{
+		"quiet":                       {2, 0.2, 0.1, 50, "^$"},
+		"high jitter on slow links":   {60, 0.2, 0.1, 500, "^$"},
+		"high jitter on fast links":   {60, 0.2, 0.1, 50, "above half of the median delay"},
+		"lag at the peers":            {2, 5, 0.1, 50, "timing was noisy"},
+		"lag in every check and echo": {2, 0.2, 20, 500, "above the limit of 8.4 ms"},
+	} {
 		model := newSweepModel()
-		model.jitter, model.hostLag = testCase.jitter, testCase.hostLag
+		model.jitter, model.hostLag, model.proberLag, model.medianDelay = testCase.jitter, testCase.hostLag, testCase.proberLag, testCase.medianDelay
+		model.batchCount = 30
 		sweep := generateSweep(model, 1)
-		result, err := sweep.buildEstimator().EstimateLinks(sweep.links, time.Time{})
+		estimator := sweep.buildEstimator()
+		estimator.SetQuietJitter(time.Duration(model.jitter * float64(time.Millisecond)))
+		result, err := estimator.EstimateLinks(sweep.links, time.Time{})
 		require.NoError(t, err)
-		require.Len(t, result.DegradedReasons, testCase.reasonCount, "%+v", testCase)
+		require.Regexp(t, testCase.expectedReason, strings.Join(result.DegradedReasons, "; "), name)
 		for _, link := range result.Links {
 			require.True(t, link.Status == StatusUnmeasured || link.Delay.Estimate > 0.1, "%+v", link)
 		}

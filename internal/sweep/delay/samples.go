@@ -26,6 +26,7 @@ type sample struct {
 	source, sink sampleEnd
 	// batch is an index of Estimator.batches.
 	batch int32
+	class sampleClass
 	// isUpperBound is set if the source may have been staged after its echo of the
 	// release, in which case it relayed the marker later than that echo.
 	isUpperBound bool
@@ -39,7 +40,7 @@ func (s *sample) sharesFrame(other sample) bool {
 
 func (s *sample) isExact() bool { return s.source.isExact && s.sink.isExact }
 
-// linkSamples holds the samples of one link.
+// linkSamples holds the samples of one link, ordered by class and then by release.
 type linkSamples struct {
 	peers   [2]int32
 	samples []sample
@@ -54,6 +55,7 @@ func (e *Estimator) collectSamples(links [][]Transit) []linkSamples {
 			collected[index] = e.findLinkSamples(links[index])
 		}
 	})
+	mergeRareClass(collected)
 	return collected
 }
 
@@ -65,6 +67,7 @@ func (e *Estimator) findLinkSamples(transits []Transit) linkSamples {
 			link.peers = [2]int32{int32(transit.Source), int32(transit.Sink)}
 		}
 	}
+	slices.SortStableFunc(link.samples, func(a, b sample) int { return int(a.class) - int(b.class) })
 	return link
 }
 
@@ -74,8 +77,15 @@ func (e *Estimator) findSample(transit Transit) (sample, bool) {
 		return sample{}, false
 	}
 	batch := e.batches[batchIndex]
-	hitIndex, hasHit := slices.BinarySearch(batch.hitKeys, newHitKey(transit.Sink, transit.Source, transit.Layer))
-	if !hasHit || !batch.echoes[transit.Source][0].exists() {
+	sinkEcho, hasHit := batch.findHit(transit.Sink, transit.Source, transit.Layer)
+	if !hasHit {
+		return sample{}, false
+	}
+	sourceEcho, hasSource := int32(transit.Source), batch.echoes[transit.Source][0].exists()
+	if batch.class == deferredClass {
+		sourceEcho, hasSource = batch.findHit(transit.Source, transit.Source, transit.Layer)
+	}
+	if !hasSource {
 		return sample{}, false
 	}
 	newEnd := func(index int32) sampleEnd {
@@ -83,7 +93,7 @@ func (e *Estimator) findSample(transit Transit) (sample, bool) {
 	}
 	_, isUnconfirmed := slices.BinarySearch(batch.unconfirmed, transit.Source)
 	return sample{
-		source: newEnd(int32(transit.Source)), sink: newEnd(batch.peerCount + int32(hitIndex)), batch: batchIndex, isUpperBound: isUnconfirmed,
+		source: newEnd(sourceEcho), sink: newEnd(sinkEcho), batch: batchIndex, class: batch.class, isUpperBound: isUnconfirmed && batch.class == waveClass,
 	}, true
 }
 

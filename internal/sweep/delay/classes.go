@@ -1,0 +1,87 @@
+package delay
+
+import (
+	"math"
+
+	"gossipmap/internal/measurement"
+)
+
+// sampleClass separates samples by the load under which they were timed.
+type sampleClass uint8
+
+const (
+	// waveClass was timed while a release spread, and deferredClass after that.
+	waveClass sampleClass = iota
+	deferredClass
+	classCount = 2
+)
+
+// A pair's kind is the sum of its classes.
+const mixedKind, deferredKind, kindCount = 1, 2, 3
+
+// minClassResidualCount residuals give the noise of a class.
+const minClassResidualCount = 100
+
+func getClass(batch *measurement.Batch) sampleClass {
+	if batch.IsTiming() {
+		return deferredClass
+	}
+	return waveClass
+}
+
+func (p samplePair) getKind() int { return int(p.first.class + p.second.class) }
+
+// mergeRareClass gives all samples waveClass if too few links have two deferred ones to show their noise.
+func mergeRareClass(links []linkSamples) {
+	pairCount := 0
+	for _, link := range selectEvenly(links) {
+		if count := len(link.samples); count >= 2 && link.samples[count-2].class == deferredClass {
+			pairCount++
+		}
+	}
+	if pairCount >= 2*minClassResidualCount {
+		return
+	}
+	for _, link := range links {
+		for index := range link.samples {
+			link.samples[index].class = waveClass
+		}
+	}
+}
+
+func groupResidualsByKind(pairs []samplePair) [][]float64 {
+	groups := make([][]float64, kindCount)
+	for _, pair := range pairs {
+		groups[pair.getKind()] = append(groups[pair.getKind()], math.Abs(pair.computeResidual()))
+	}
+	return groups
+}
+
+// estimateClassDeviations returns the deviation, at least floor, with which the fit weights each group
+// of absolute residuals. Lag repeats from batch to batch and does not average out, so the
+// excess of a group over the quietest one counts twice. A small group counts as the noisiest.
+func estimateClassDeviations(groups [][]float64, floor float64) []float64 {
+	deviations, highest := make([]float64, len(groups)), floor
+	for index, residuals := range groups {
+		deviations[index] = max(estimateDeviation(residuals), floor)
+		highest = max(highest, deviations[index])
+	}
+	lowest := highest
+	for index, residuals := range groups {
+		if len(residuals) < minClassResidualCount {
+			deviations[index] = highest
+		}
+		lowest = min(lowest, deviations[index])
+	}
+	for index, deviation := range deviations {
+		deviations[index] *= deviation / lowest
+	}
+	return deviations
+}
+
+// computeMixedFactor returns the ratio of the residual of two wave samples to that of a mixed pair.
+func computeMixedFactor(pairs []samplePair) float64 {
+	groups := groupResidualsByKind(pairs)
+	ratio := estimateDeviation(groups[deferredKind]) / max(estimateDeviation(groups[mixedKind]), minJitter)
+	return math.Sqrt(2 - min(1, ratio*ratio))
+}
