@@ -1,0 +1,121 @@
+package deferred
+
+import (
+	"cmp"
+	"slices"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/parallel"
+)
+
+const (
+	peersPerTask = 1024
+	// maxDelay, in ms, excludes the links whose hits would fall into the next wave.
+	maxDelay = 600
+)
+
+// demand is the reason for probing a link, in rising order of priority.
+type demand uint8
+
+const (
+	demandNone demand = iota
+	demandSecondSample
+	demandFirstSample
+	demandProof
+)
+
+// arc is a candidate link as one of its ends sees it. Its demand is for a probe from that end.
+type arc struct {
+	neighbor      peerIndex
+	delay, weight float32
+	demand        demand
+	isExcluded    bool
+}
+
+// graph holds the candidate links, and what the batch still has to do for each.
+type graph struct {
+	// arcs is indexed by peer, and each element is in ascending order of neighbor.
+	arcs [][]arc
+	// servedCount is the number of probes that have met a demandProof.
+	servedCount int
+}
+
+func newGraph(request *Request) *graph {
+	g := &graph{arcs: make([][]arc, request.Table.GetPeerCount())}
+	parallel.ProcessRanges(len(g.arcs), peersPerTask, func(start, end int) {
+		for peer := start; peer < end; peer++ {
+			g.arcs[peer] = listArcs(request, peerIndex(peer))
+		}
+	})
+	for _, planned := range request.InFlight {
+		for _, layer := range planned.Layers {
+			if layer.IsDeferred {
+				for _, target := range layer.Targets {
+					g.recordProbe(target.Source, target.Sink)
+				}
+			}
+		}
+	}
+	for _, proof := range request.Proofs {
+		if g.requestProof(proof.Source, proof.Sink, proof.Weight); !request.IsStrict {
+			g.requestProof(proof.Sink, proof.Source, proof.Weight)
+		}
+	}
+	return g
+}
+
+func listArcs(request *Request, peer peerIndex) []arc {
+	neighbors := request.Table.GetNeighbors(peer)
+	arcs := make([]arc, len(neighbors))
+	for index, neighbor := range neighbors {
+		tally, delay := request.Samples.links[newLinkKey(peer, neighbor)], request.EstimateDelay(measurement.Probe{Source: neighbor, Sink: peer})
+		arcs[index] = arc{neighbor: neighbor, delay: delay, weight: 1, isExcluded: tally.failureCount == maxFailureCount || delay > maxDelay}
+		if !arcs[index].isExcluded && !request.IsStrict {
+			arcs[index].demand = demand(maxSampleCount - tally.sampleCount)
+		}
+	}
+	slices.SortFunc(arcs, func(a, b arc) int { return cmp.Compare(a.neighbor, b.neighbor) })
+	return arcs
+}
+
+// findArc returns a discarded arc if the pair is no candidate.
+func (g *graph) findArc(peer, neighbor peerIndex) *arc {
+	if index, isFound := slices.BinarySearchFunc(g.arcs[peer], neighbor, func(a arc, target peerIndex) int { return cmp.Compare(a.neighbor, target) }); isFound {
+		return &g.arcs[peer][index]
+	}
+	return &arc{}
+}
+
+func (g *graph) requestProof(source, sink peerIndex, weight float32) {
+	if found := g.findArc(source, sink); !found.isExcluded {
+		found.demand, found.weight = demandProof, cmp.Or(weight, 1)
+	}
+}
+
+// recordProbe lowers the demand of both directions of a link.
+func (g *graph) recordProbe(source, sink peerIndex) {
+	forward, backward := g.findArc(source, sink), g.findArc(sink, source)
+	remaining := demandNone
+	switch forward.demand {
+	case demandProof:
+		g.servedCount++
+	case demandFirstSample:
+		remaining = demandSecondSample
+	default:
+	}
+	forward.demand, backward.demand = remaining, remaining
+}
+
+// countLoads returns, for each peer, the number of arcs from and to it with at least minDemand.
+func (g *graph) countLoads(minDemand demand) []int32 {
+	loads := make([]int32, len(g.arcs))
+	for peer, arcs := range g.arcs {
+		for _, outgoing := range arcs {
+			if outgoing.demand >= minDemand {
+				loads[peer]++
+				loads[outgoing.neighbor]++
+			}
+		}
+	}
+	return loads
+}

@@ -1,0 +1,61 @@
+package deferred
+
+import (
+	"slices"
+	"time"
+
+	"gossipmap/internal/measurement"
+)
+
+const (
+	// quartilePerJitter is the upper quartile of a round trip's excess that jitter alone causes.
+	quartilePerJitter = 3.4
+	// minToleratedLag is tolerated beyond that, or the jitter if that is more.
+	minToleratedLag = 2 * time.Millisecond
+	// The time for each layer grows by slowdownFactor after a timing batch that lagged.
+	minLayerTime, maxLayerTime = MinWindow / 3, 1200 * time.Millisecond
+	slowdownFactor             = 1.5
+)
+
+// LagMonitor tells from the round trips of injections whether the sweep's own load delays echoes.
+type LagMonitor struct {
+	// Jitter is the mean jitter of the network when it is quiet.
+	Jitter      time.Duration
+	releaseLags []time.Duration
+	layerTime   time.Duration
+}
+
+// AddResult takes the lags of a valid result.
+func (m *LagMonitor) AddResult(result *measurement.Result) {
+	var releaseLags, markerLags []time.Duration
+	for _, observation := range result.Observations {
+		releaseLags, markerLags = append(releaseLags, observation.ReleaseLag.Duration()), append(markerLags, observation.MarkerLag.Duration())
+	}
+	m.releaseLags = append(m.releaseLags, computeMedian(releaseLags))
+	if batch := result.Batch; batch.IsTiming() && m.isExcessive(computeMedian(markerLags)) {
+		m.layerTime = max(m.layerTime, time.Duration(slowdownFactor*float64(batch.MarkerWindow)/float64(max(1, len(batch.Layers)))))
+	}
+}
+
+// IsWaveLagging reports whether releases usually delay echoes by more than jitter explains.
+func (m *LagMonitor) IsWaveLagging() bool {
+	return m.isExcessive(computeMedian(slices.Clone(m.releaseLags)))
+}
+
+// GetLayerTime returns Request.LayerTime.
+func (m *LagMonitor) GetLayerTime() time.Duration {
+	return min(max(m.layerTime, minLayerTime), maxLayerTime)
+}
+
+func (m *LagMonitor) isExcessive(lag time.Duration) bool {
+	return lag > time.Duration(quartilePerJitter*float64(m.Jitter))+max(minToleratedLag, m.Jitter)
+}
+
+// computeMedian ignores zeros, returns 0 if nothing else is left, and modifies lags.
+func computeMedian(lags []time.Duration) time.Duration {
+	if lags = slices.DeleteFunc(lags, func(lag time.Duration) bool { return lag == 0 }); len(lags) == 0 {
+		return 0
+	}
+	slices.Sort(lags)
+	return lags[len(lags)/2]
+}

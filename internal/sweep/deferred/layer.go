@@ -1,0 +1,150 @@
+package deferred
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"gossipmap/internal/measurement"
+)
+
+const (
+	// overtakeMargin, in ms, is the least planned lead of a peer's marker over any other that
+	// could replace its decoy. It covers the probers' ticks and the errors of clocks and delays.
+	overtakeMargin = 40
+	// maxCandidateCount bounds the sinks that are tried for one star.
+	maxCandidateCount = 64
+	noSource          = peerIndex(-1)
+)
+
+// member is the role of one peer in the layer that is being built.
+type member struct {
+	// source is noSource for a blocker.
+	source peerIndex
+	// depth is the time from the injection of the marker to its arrival, in ms.
+	depth float32
+	level uint8
+}
+
+// layerBuilder builds layers of vertex-disjoint stars whose sinks are not adjacent.
+//
+// Markers are injected in order of level. A marker also replaces the adjacent decoys of its own
+// and lower levels, so a star gets a level at which those have been replaced before it arrives.
+type layerBuilder struct {
+	graph      *graph
+	random     *rand.Rand
+	roleLimits []int
+	isStrict   bool
+	// levelTime is the time between two levels, in ms.
+	levelTime float32
+	members   []member
+	// adjacentStars holds, for each peer, the source of the latest star with a sink next to it.
+	adjacentStars []peerIndex
+	candidates    []arc
+}
+
+func newLayerBuilder(request *Request, roleLimits []int, window time.Duration) *layerBuilder {
+	return &layerBuilder{
+		graph: newGraph(request), random: rand.New(rand.NewPCG(uint64(request.Batch), 0)), roleLimits: roleLimits,
+		isStrict: request.IsStrict, levelTime: float32(window.Milliseconds()) / levelCount,
+	}
+}
+
+func (b *layerBuilder) buildLayer() measurement.Layer {
+	b.members, b.adjacentStars = slices.Repeat([]member{{source: noSource}}, len(b.roleLimits)), slices.Repeat([]peerIndex{noSource}, len(b.roleLimits))
+	for _, minDemand := range []demand{demandProof, demandFirstSample, demandSecondSample} {
+		loads := b.graph.countLoads(minDemand)
+		order := slices.DeleteFunc(b.random.Perm(len(loads)), func(peer int) bool { return loads[peer] == 0 })
+		slices.SortFunc(order, func(x, y int) int { return cmp.Compare(loads[y], loads[x]) })
+		for _, index := range order {
+			if source := peerIndex(index); b.isFree(source) || b.members[source].source == source && !b.isStrict {
+				b.extendStar(source, b.listCandidates(source, minDemand, loads))
+			}
+		}
+	}
+	layer := measurement.Layer{IsDeferred: true}
+	for index, role := range b.members {
+		switch peer := peerIndex(index); role.source {
+		case noSource:
+			continue
+		case peer:
+			layer.Sources, layer.SourceLevels = append(layer.Sources, peer), append(layer.SourceLevels, role.level)
+		default:
+			layer.Sinks, layer.SinkLevels = append(layer.Sinks, peer), append(layer.SinkLevels, role.level)
+			layer.Targets = append(layer.Targets, measurement.Probe{Source: role.source, Sink: peer})
+		}
+		b.roleLimits[index]--
+	}
+	return layer
+}
+
+func (b *layerBuilder) isFree(peer peerIndex) bool {
+	return b.members[peer].source == noSource && b.roleLimits[peer] > 0
+}
+
+// listCandidates returns the arcs to the possible sinks of source, the most urgent first. The next call reuses the result.
+func (b *layerBuilder) listCandidates(source peerIndex, minDemand demand, loads []int32) []arc {
+	b.candidates = b.candidates[:0]
+	for _, outgoing := range b.graph.arcs[source] {
+		if outgoing.demand >= minDemand && b.isFree(outgoing.neighbor) {
+			outgoing.weight *= float32(loads[outgoing.neighbor])
+			b.candidates = append(b.candidates, outgoing)
+		}
+	}
+	slices.SortFunc(b.candidates, func(x, y arc) int { return cmp.Compare(y.weight, x.weight) })
+	return b.candidates[:min(len(b.candidates), maxCandidateCount)]
+}
+
+// extendStar adds to the star of source, which it starts if needed, each candidate for which a level remains.
+func (b *layerBuilder) extendStar(source peerIndex, candidates []arc) {
+	if len(candidates) == 0 {
+		return
+	}
+	levels := newLevelSet(b.members[source].level)
+	if b.members[source].source == noSource {
+		levels = b.restrictLevels(allLevels, source, source, 0)
+	}
+	for _, outgoing := range b.graph.arcs[source] {
+		if b.members[outgoing.neighbor].source == source {
+			b.markNeighbors(outgoing.neighbor, source)
+		}
+	}
+	sinks := candidates[:0]
+	for _, candidate := range candidates {
+		if b.adjacentStars[candidate.neighbor] == source || b.isStrict && len(sinks) > 0 {
+			continue
+		}
+		if remaining := b.restrictLevels(levels, source, candidate.neighbor, candidate.delay); remaining != (levelSet{}) {
+			levels, sinks = remaining, append(sinks, candidate)
+			b.markNeighbors(candidate.neighbor, source)
+		}
+	}
+	if len(sinks) == 0 {
+		return
+	}
+	level := levels.drawLevel(b.random)
+	b.members[source] = member{source: source, level: level}
+	for _, sink := range sinks {
+		b.members[sink.neighbor] = member{source, sink.delay, level}
+		b.graph.recordProbe(source, sink.neighbor)
+	}
+}
+
+// restrictLevels returns those of levels at which peer, at depth in the star of source, neither
+// overtakes the marker of a neighbor in another star nor is overtaken by it.
+func (b *layerBuilder) restrictLevels(levels levelSet, source, peer peerIndex, depth float32) levelSet {
+	for _, outgoing := range b.graph.arcs[peer] {
+		if other := b.members[outgoing.neighbor]; other.source != noSource && other.source != source {
+			lead, slack := other.depth-depth, outgoing.delay-overtakeMargin
+			levels.removeRange(int(other.level)-int(max(0, -lead-slack)/b.levelTime), int(other.level)+int(max(0, lead-slack)/b.levelTime))
+		}
+	}
+	return levels
+}
+
+func (b *layerBuilder) markNeighbors(sink, source peerIndex) {
+	for _, outgoing := range b.graph.arcs[sink] {
+		b.adjacentStars[outgoing.neighbor] = source
+	}
+}

@@ -1,0 +1,58 @@
+package deferred
+
+import "gossipmap/internal/measurement"
+
+const (
+	// maxSampleCount samples of a link are enough.
+	maxSampleCount = 2
+	// After maxFailureCount failed probes a link is left to ordinary batches, which can show it absent.
+	maxFailureCount = 2
+)
+
+type peerIndex = measurement.PeerIndex
+
+type linkKey [2]peerIndex
+
+func newLinkKey(a, b peerIndex) linkKey { return linkKey{min(a, b), max(a, b)} }
+
+type linkTally struct{ sampleCount, failureCount uint8 }
+
+// Tally counts the deferred probes of each link. The zero value is empty.
+type Tally struct {
+	links map[linkKey]linkTally
+	// OnceCount links have at least one sample, and TwiceCount at least two.
+	OnceCount, TwiceCount int
+}
+
+// AddResult counts the targets of a valid timing batch.
+func (t *Tally) AddResult(result *measurement.Result) {
+	if t.links == nil {
+		t.links = map[linkKey]linkTally{}
+	}
+	hitLayers := map[measurement.Probe]measurement.LayerMask{}
+	for _, observation := range result.Observations {
+		for _, hit := range observation.Hits {
+			hitLayers[measurement.Probe{Source: hit.Source, Sink: hit.Peer}] |= 1 << hit.Layer
+		}
+	}
+	for layerIndex, layer := range result.Batch.Layers {
+		for _, target := range layer.Targets {
+			t.addProbe(newLinkKey(target.Source, target.Sink), hitLayers[target].Contains(layerIndex))
+		}
+	}
+}
+
+func (t *Tally) addProbe(key linkKey, isHit bool) {
+	link := t.links[key]
+	switch {
+	case !isHit:
+		link.failureCount = min(link.failureCount+1, maxFailureCount)
+	case link.sampleCount == 0:
+		link.sampleCount++
+		t.OnceCount++
+	case link.sampleCount == 1:
+		link.sampleCount++
+		t.TwiceCount++
+	}
+	t.links[key] = link
+}
