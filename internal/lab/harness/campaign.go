@@ -21,6 +21,7 @@ var Generators = map[string]func(seed uint64) *scenario.Scenario{
 	"regular":   GenerateScenario,
 	"irregular": GenerateIrregularScenario,
 	"stress":    GenerateStressScenario,
+	"living":    GenerateLivingScenario,
 }
 
 // CampaignConfig describes the runs of RunCampaign.
