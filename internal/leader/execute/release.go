@@ -128,6 +128,7 @@ func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time
 	origins := b.Batch.Origins
 	b.Batch.Origins, b.Batch.PeerCount, b.Batch.ReleasedAt = nil, len(b.peers), r.anchor.Convert(now)
 	r.startSpreading(b, release, now)
+	r.scheduleMarkers(b)
 	if !r.sweep.Settings.Receipts { // a receipt test needs the planned origins
 		origins = r.chooseOrigins(b)
 	}
@@ -218,7 +219,7 @@ func (r *releaser) recordHits(b *batch, prober *fleet.Prober, update fleet.Updat
 		if !hit.WasStalled && b.peers[sink].isReleased && b.peers[hit.Probe.Source].isReleased {
 			timelyCount++
 		}
-		if b.state < batchSaving {
+		if b.state < batchSaving && sink != hit.Probe.Source {
 			b.earlyHits = append(b.earlyHits, hit.Probe)
 		}
 	}

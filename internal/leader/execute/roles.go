@@ -32,7 +32,7 @@ func newRoleTable(layers []measurement.Layer, bumps []int, lowestBump int) roleT
 		for _, source := range layer.Sources {
 			t.ranks[int(source)*len(layers)+index] = measurement.RoleSource.Rank(gossip.Rules{}, levels[source])
 		}
-		for _, sink := range layer.Sinks {
+		for _, sink := range listDecoyHolders(&layer) {
 			t.ranks[int(sink)*len(layers)+index] = measurement.RoleSink.Rank(gossip.Rules{ReplaceBumpPercent: max(1, bumps[sink])}, levels[sink])
 			t.sinkCounts[sink]++
 			t.copiedCount, sinkBumps[bumps[sink]] = max(t.copiedCount, int(t.sinkCounts[sink])), true
