@@ -7,7 +7,7 @@ import (
 	"gossipmap/internal/sweep/infer"
 )
 
-// remeasurementTimeout is the longest time that noisy timing adds to a sweep.
+// remeasurementTimeout is the longest time that links without a usable delay add to a sweep.
 const remeasurementTimeout = 10 * time.Second
 
 // continueRemeasurement starts the one pass over the links with imprecise delays, and reports
@@ -22,16 +22,11 @@ func (e *Engine) continueRemeasurement() bool {
 	return now.Sub(r.startedAt) < remeasurementTimeout && float64(len(r.listRequests(false))) > leftoverShare*float64(e.work.linkCount)
 }
 
-// listImpreciseLinks returns the proved links without a timed proof or with a changed delay, and
-// those with wide bounds if the timing was noisy.
+// listImpreciseLinks returns the proved links without a timed proof or with a changed delay.
 func (e *Engine) listImpreciseLinks() []*infer.History {
 	proved, err := e.collectProvedMap()
 	if err != nil {
 		return nil // BuildSnapshot reports it
 	}
-	if len(proved.delayReasons) > 0 {
-		return slices.Concat(proved.imprecise, proved.changed)
-	}
-	untimed := slices.DeleteFunc(slices.Clone(proved.imprecise), func(link *infer.History) bool { return e.sumTimingWeights(link) > 0 })
-	return append(untimed, proved.changed...)
+	return slices.Concat(proved.imprecise, proved.changed)
 }
