@@ -15,8 +15,11 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/fleet"
+	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
+	"gossipmap/internal/platform/codec"
+	"gossipmap/internal/sweep/calibrate"
 	"gossipmap/internal/timing"
 )
 
@@ -52,6 +55,9 @@ func newScript(t *testing.T) *script {
 		Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)), State: map[string][]byte{}, Anchor: clock.Anchor{Local: origin, Cluster: origin},
 		RosterChanges: []measurement.RosterChange{{Joined: make([]gossip.DirectoryEntry, peerCount)}}, Calibrations: []*measurement.Calibration{calibration},
 	}
+	var err error
+	s.config.State[state.CalibrationKey], err = codec.Marshal(calibrate.State{Sweep: 1, Truncation: calibrate.TruncationState{Frames: [2]measurement.BatchID{1, 1}}})
+	require.NoError(t, err)
 	s.changeLeader()
 	s.advanceTime(2 * time.Second)
 	return s
