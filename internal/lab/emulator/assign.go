@@ -24,13 +24,16 @@ func (d *Directory) assignPeers() {
 		assignments[host] = &control.Assignment{
 			Mesh:      mesh.Config{RunID: runID, Grid: grid, Index: index, Addresses: addresses},
 			StartedAt: d.startedAt.Sub(d.origin), HostTimeout: d.config.HostTimeout,
-			Seed: config.Seed, Delay: config.Network.Delay,
+			Seed: config.Seed, Delay: config.Network.Delay, AliasTargets: map[string]string{},
 			FloodLimit: config.Network.FloodLimit, MapperFloodLimit: config.GetMapperRules().FloodLimit,
 		}
 	}
 	for _, peer := range d.network.Peers {
 		assignment := assignments[d.getHost(peer.Index)]
 		assignment.Peers = append(assignment.Peers, peer)
+		if forwarder := d.findForwarder(&peer); forwarder != nil {
+			assignments[forwarder].AliasTargets[peer.Alias] = d.getHost(peer.Index).join.ProberAddress
+		}
 	}
 	for index, dead := range d.network.DeadEntries {
 		assignment := assignments[d.getHost(int32(index))]
@@ -53,6 +56,18 @@ func (d *Directory) getHost(peerIndex int32) *hostSession {
 	return d.hosts[control.GetHostIndex(peerIndex, len(d.hosts))]
 }
 
+func (d *Directory) getAliasHost(alias string) *hostSession {
+	return d.hosts[control.GetAliasHostIndex(alias, len(d.hosts))]
+}
+
+// findForwarder returns nil unless peer has an alias that is listed at another host.
+func (d *Directory) findForwarder(peer *network.Peer) *hostSession {
+	if peer == nil || peer.Alias == "" || d.getAliasHost(peer.Alias) == d.getHost(peer.Index) {
+		return nil
+	}
+	return d.getAliasHost(peer.Alias)
+}
+
 func (d *Directory) updateHosts() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -72,6 +87,10 @@ func (d *Directory) sendChurn() {
 	for _, event := range d.network.DrawEvents(time.Since(d.startedAt) + d.config.HostTimeout) {
 		for host := range d.findAffectedHosts(event) {
 			eventsByHost[host] = append(eventsByHost[host], event)
+		}
+		if forwarder := d.findForwarder(event.Joined); forwarder != nil {
+			targets := map[string]string{event.Joined.Alias: d.getHost(event.Joined.Index).join.ProberAddress}
+			forwarder.sendMessage(control.DirectoryMessage{Update: &control.Update{AliasTargets: targets}})
 		}
 	}
 	for host, events := range eventsByHost {

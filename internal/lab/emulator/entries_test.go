@@ -13,6 +13,7 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/lab/truth"
+	"gossipmap/protocol"
 	"gossipmap/protocol/native"
 )
 
@@ -87,4 +88,28 @@ func TestDelistedPeersRefuseProbersAndKeepTheirLinks(t *testing.T) {
 	}
 	// Every peer relays on all its links, except that all but the origin omit one.
 	l.waitUntil(func() bool { return l.getReport().Network.MessageCount == 1+2*200-(peerCount-1) })
+}
+
+func TestAliasAddressIsIndependentOfItsPeer(t *testing.T) {
+	t.Parallel()
+	const peerCount, hostCount = 90, 3
+	l := startLab(t, newScenario(t, peerCount, 0, "network.directory.alias_fraction=1"), hostCount)
+	entries := map[string]gossip.DirectoryEntry{}
+	for _, entry := range l.listPeers() {
+		entries[entry.ID] = entry
+	}
+	forwarded := slices.DeleteFunc(l.getTruth().Peers, func(row truth.Peer) bool { return entries[row.ID].Address == entries[row.Aliases[0]].Address })
+	require.InDelta(t, peerCount-peerCount/hostCount, len(forwarded), 15)
+
+	var clients []*client
+	for _, id := range slices.Repeat([]string{forwarded[0].ID, forwarded[0].Aliases[0]}, 2) {
+		connected, err := l.dialPeer("p0", entries[id])
+		require.NoError(t, err)
+		clients = append(clients, connected)
+	}
+	messages := newMessages(1, 1, 1)
+	clients[0].sendRequest(messages, messages...)
+	require.Equal(t, []bool{true}, clients[1].sendRequest(nil, messages...))
+	_, err := l.dialPeer("p0", entries[forwarded[0].Aliases[0]])
+	require.ErrorIs(t, err, protocol.ErrClosedByPeer, "both ids share the four prober slots")
 }

@@ -48,11 +48,15 @@ func (d *Directory) getListing() listing {
 }
 
 func (d *Directory) encodeListing(at time.Duration, peerIndexes []int32) listing {
-	directory := d.network.BuildDirectory(at, func(index int32, _ string) string {
-		if host := d.getHost(index); at < host.failedAt {
-			return host.join.ProberAddress
+	directory := d.network.BuildDirectory(at, func(index int32, id string) string {
+		listedHost := d.getHost(index)
+		if int(index) < len(d.network.Peers) && d.network.Peers[index].Alias == id {
+			listedHost = d.getAliasHost(id)
 		}
-		return ""
+		if at >= min(listedHost.failedAt, d.getHost(index).failedAt) {
+			return ""
+		}
+		return listedHost.join.ProberAddress
 	})
 	document, _ := json.Marshal(directory) // strings always encode
 	checksum := sha256.Sum256(document)

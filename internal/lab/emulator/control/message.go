@@ -4,6 +4,7 @@
 package control
 
 import (
+	"hash/crc32"
 	"time"
 
 	"gossipmap/internal/lab/emulator/mesh"
@@ -14,13 +15,19 @@ import (
 
 const (
 	// Version covers this protocol and the one between hosts.
-	Version = 2
+	Version = 3
 	// HeartbeatInterval is the period of a host's clock requests.
 	HeartbeatInterval = time.Second
 )
 
 // GetHostIndex returns the host of a peer.
 func GetHostIndex(peerIndex int32, hostCount int) int { return int(peerIndex) % hostCount }
+
+// GetAliasHostIndex returns the host whose address the directory lists for alias. It is
+// independent of the host of the alias's peer.
+func GetAliasHostIndex(alias string, hostCount int) int {
+	return int(crc32.ChecksumIEEE([]byte(alias)) % uint32(hostCount))
+}
 
 // HostMessage goes from a host to the directory. Exactly one field is set.
 type HostMessage struct {
@@ -64,12 +71,16 @@ type Assignment struct {
 	Peers                        []network.Peer
 	Links                        []network.Link
 	DeadEntries                  []network.DeadEntry
+	// AliasTargets holds, for each alias that this host forwards, the prober address of its peer's host.
+	AliasTargets map[string]string
 }
 
 // Update follows the Assignment.
 type Update struct {
 	// Events is future churn that involves the host.
 	Events []network.Event
+	// AliasTargets adds to Assignment.AliasTargets.
+	AliasTargets map[string]string
 	// Faults is nil if there is no new revision.
 	Faults *Faults
 }

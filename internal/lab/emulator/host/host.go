@@ -2,6 +2,7 @@ package host
 
 import (
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -31,6 +32,8 @@ type host struct {
 	peers          map[int32]*hostedPeer
 	reachablePeers map[string]*hostedPeer
 	deadEntries    map[string]network.Failure
+	// aliasTargets is control.Assignment.AliasTargets.
+	aliasTargets map[string]string
 	// linkEnds is indexed by linkEndID. An end that is closed or on another host is nil.
 	linkEnds         []*linkEnd
 	lastConnectionID peer.ConnectionID
@@ -66,7 +69,9 @@ func newHost(assignment *control.Assignment, clock *clock, reports chan<- *contr
 		remoteHosts:    make([]remoteHost, assignment.Mesh.Grid.HostCount),
 		meter:          peer.NewMeter(assignment.FloodLimit),
 		deadEntries:    map[string]network.Failure{},
+		aliasTargets:   map[string]string{},
 	}
+	maps.Copy(h.aliasTargets, assignment.AliasTargets)
 	h.events.Prefetch = h.prefetchEvent
 	h.meter.MapperLimit = assignment.MapperFloodLimit
 	for _, dead := range assignment.DeadEntries {
@@ -88,6 +93,7 @@ func (h *host) convertLocalTime(local time.Duration) time.Duration {
 func (h *host) getTime() time.Duration { return h.convertLocalTime(h.clock.getLocalTime()) }
 
 func (h *host) scheduleUpdate(update *control.Update) {
+	maps.Copy(h.aliasTargets, update.AliasTargets)
 	for _, churn := range update.Events {
 		h.scheduleAction(churn.At, func(time.Duration) { h.applyChurn(churn) })
 	}

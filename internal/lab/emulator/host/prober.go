@@ -54,6 +54,11 @@ func (c *proberConnection) HandleData(data []byte) (int, error) {
 	readAt := c.host.clock.convertKernelTime(c.socket.KernelTime, c.host.socketsEmptyAt)
 	for consumedSize := 0; ; {
 		size, err := wire.DecodeFrame(data[consumedSize:], &c.host.decodedFrame)
+		if size > 0 && !c.hasHello && c.host.decodedFrame.Type == wire.TypeHello {
+			if address, isAlias := c.host.aliasTargets[c.host.decodedFrame.Hello.PeerID]; isAlias {
+				return len(data), c.forwardConnection(address, data)
+			}
+		}
 		if size > 0 {
 			err = c.scheduleFrame(&c.host.decodedFrame, readAt)
 		}

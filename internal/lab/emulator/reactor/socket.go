@@ -3,6 +3,8 @@ package reactor
 import (
 	"errors"
 	"io"
+	"net"
+	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -114,6 +116,13 @@ func (s *Socket) closeWithError(err error) {
 	}
 }
 
+// Detach moves the connection out of the loop. It discards queued output.
+func (s *Socket) Detach() (net.Conn, error) {
+	file := os.NewFile(uintptr(s.releaseDescriptor()), "socket")
+	defer file.Close()
+	return net.FileConn(file)
+}
+
 // Reset is Close with a TCP reset.
 func (s *Socket) Reset() {
 	_ = unix.SetsockoptLinger(s.descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) // fails only after Close
@@ -122,13 +131,17 @@ func (s *Socket) Reset() {
 
 // Close discards queued output and closes the socket. It is idempotent.
 func (s *Socket) Close() {
-	if s.descriptor < 0 {
-		return
+	if s.descriptor >= 0 {
+		_ = unix.Close(s.releaseDescriptor())
 	}
-	s.loop.poller.removeDescriptor(s.descriptor)
-	delete(s.loop.sockets, s.descriptor)
-	_ = unix.Close(s.descriptor)
+}
+
+func (s *Socket) releaseDescriptor() int {
+	descriptor := s.descriptor
+	s.loop.poller.removeDescriptor(descriptor)
+	delete(s.loop.sockets, descriptor)
 	s.descriptor, s.output = -1, nil
+	return descriptor
 }
 
 func isTransient(err error) bool { return errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) }
