@@ -30,6 +30,8 @@ type Command struct {
 	Scope     *Scope `cbor:",omitempty"`
 	// Assignments describes the peers that are new in the next Shard.
 	Assignments []Assignment `cbor:",omitempty"`
+	// Live names the assigned entries that have accepted a connection of any prober.
+	Live []measurement.PeerIndex `cbor:",omitempty"`
 	// Shard holds all peers to which the prober keeps a connection.
 	Shard        *bitset.BitSet              `cbor:",omitempty"`
 	Watches      []*Watch                    `cbor:",omitempty"`
@@ -58,6 +60,8 @@ type Assignment struct {
 	_     struct{} `cbor:",toarray"`
 	Peer  measurement.PeerIndex
 	Entry gossip.DirectoryEntry
+	// IsDeferred is true if another prober dials the entry first, or has done so.
+	IsDeferred bool
 }
 
 // Watch makes the prober record the echoes of a batch on all its connections. A further
@@ -82,6 +86,8 @@ type Grant struct {
 	// Batch is 0 if the writes are exchanges, which take their content from Payloads.
 	Batch    measurement.BatchID
 	Payloads []*Payload `cbor:",omitempty"`
+	// The prober spreads the writes so that their answers arrive by AnswerBy, if that leaves time.
+	AnswerBy time.Duration `cbor:",omitempty"`
 	// No frame is sent before NotBefore, or after the lease ends at Deadline.
 	NotBefore, Deadline time.Duration
 	Writes              []Write
@@ -131,8 +137,8 @@ type Check struct {
 	// PeerCount and HorizonBatches are those of the batch.
 	PeerCount      int
 	HorizonBatches []measurement.BatchID
-	// Spread is the time over which the prober distributes its queries.
-	Spread time.Duration
+	// The prober spreads its queries so that their answers arrive within Spread after NotBefore.
+	NotBefore, Spread time.Duration
 }
 
 // split returns commands that have the effect of c, each with one element of its lists.
@@ -141,7 +147,7 @@ func (c *Command) split() []*Command {
 	for assignments := range slices.Chunk(c.Assignments, 1) {
 		parts = append(parts, &Command{Assignments: assignments})
 	}
-	parts = append(parts, &Command{Shard: c.Shard})
+	parts = append(parts, &Command{Live: c.Live, Shard: c.Shard})
 	for watches := range slices.Chunk(c.Watches, 1) {
 		parts = append(parts, &Command{Watches: watches})
 	}

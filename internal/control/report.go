@@ -11,7 +11,7 @@ import (
 )
 
 // ProtocolVersion is the version of the messages in this package.
-const ProtocolVersion = 3
+const ProtocolVersion = 4
 
 // RoundTripUnit is the resolution of Heartbeat.SlowPeers.
 const RoundTripUnit = 80 * time.Millisecond
@@ -68,8 +68,12 @@ type Heartbeat struct {
 	// SlowPeers is sent with Usable. It holds the least round trip, in units of RoundTripUnit,
 	// of the connections for which that is at least 1.
 	SlowPeers map[measurement.PeerIndex]uint8 `cbor:",omitempty"`
+	// AddressIndexes is sent with Usable. It holds the position, from 1, of each connected alternate address.
+	AddressIndexes map[measurement.PeerIndex]uint8 `cbor:",omitempty"`
 	// MaxLeg is the most that the prober subtracts from an echo's time.
 	MaxLeg time.Duration
+	// IsDialing is true while an entry that is not deferred awaits its first dial.
+	IsDialing bool `cbor:",omitempty"`
 	// DialErrors, if it changed, counts the unconnected peers by their last error.
 	DialErrors *map[string]int `cbor:",omitempty"`
 	Anomalies  *Anomalies      `cbor:",omitempty"`

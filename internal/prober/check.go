@@ -1,16 +1,31 @@
 package prober
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"github.com/bits-and-blooms/bitset"
 
 	"gossipmap/gossip"
 	"gossipmap/internal/control"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/timing"
 )
 
-// checkRotationCount is the number of batches after which the order of the queries repeats.
-const checkRotationCount = 16
+// runningCheck holds the queries of one check.
+type runningCheck struct {
+	batch *batchRecorder
+	sendWindow
+	// unsent holds the peers that have had no query, in the order of their due times.
+	unsent    []scheduledQuery
+	isQueried bitset.BitSet
+}
+
+type scheduledQuery struct {
+	peer  *peerConnection
+	dueAt time.Duration
+}
 
 // checkQuery is the check of one peer. It implements request.
 type checkQuery struct {
@@ -21,53 +36,113 @@ type checkQuery struct {
 
 type horizonDecoy struct{ recordIndex, layerIndex int }
 
+// combinedRequest is a frame of a write, whose query ends with that of a check from checkIndex on.
+type combinedRequest struct {
+	write      *write
+	check      *checkQuery
+	checkIndex int
+}
+
+func (r *combinedRequest) handleAnswer(stream *Stream, held []bool, roundTrip time.Duration, received Timestamp) {
+	r.check.handleAnswer(stream, held[r.checkIndex:], roundTrip, received)
+	r.write.handleAnswer(stream, held[:r.checkIndex], roundTrip, received)
+}
+
+func (r *combinedRequest) handleLoss(isClosedByPeer bool) {
+	r.check.handleLoss(isClosedByPeer)
+	r.write.handleLoss(isClosedByPeer)
+}
+
 func (p *Prober) applyCheck(check control.Check) {
-	batch := p.findBatch(check.Batch)
+	batch, now := p.findBatch(check.Batch), p.Runtime.ReadClock()
 	if batch == nil || batch.state != recorderWatching {
 		return
 	}
-	batch.state, batch.check, batch.checkedAt = recorderChecking, check, p.Runtime.ReadClock()
+	batch.state, batch.check = recorderChecking, check
 	for _, id := range check.HorizonBatches {
 		if found := p.findBatch(id); found != nil {
 			batch.horizonBatches = append(batch.horizonBatches, found)
 			batch.horizons = append(batch.horizons, measurement.HorizonRecord{Batch: id})
 		}
 	}
-	// Later queries wait behind earlier ones, so each connection gets an early position in some check.
-	start := int(check.Batch%checkRotationCount) * len(p.peers) / checkRotationCount
-	batch.checkPeers = slices.Concat(p.peers[start:], p.peers[:start])
-	p.advanceCheck(batch, batch.checkedAt)
+	running := &runningCheck{batch: batch, sendWindow: sendWindow{max(now, check.NotBefore), check.NotBefore + check.Spread}, unsent: make([]scheduledQuery, len(p.peers))}
+	for index, peer := range p.peers {
+		running.unsent[index] = scheduledQuery{peer, running.getDueTime(peer)}
+	}
+	slices.SortFunc(running.unsent, func(a, b scheduledQuery) int { return cmp.Compare(a.dueAt, b.dueAt) })
+	p.checks = append(p.checks, running)
+	p.sendDueQueries(running, now)
 	if batch.receipts != nil {
 		p.queryReceipts(batch)
 	}
 }
 
-// advanceCheck sends the queries of batch that are due.
-func (p *Prober) advanceCheck(batch *batchRecorder, now time.Duration) {
-	dueCount := len(batch.checkPeers)
-	if elapsed := now - batch.checkedAt; elapsed < batch.check.Spread {
-		dueCount = int(time.Duration(dueCount) * elapsed / batch.check.Spread)
-	}
-	for ; batch.checkedCount < dueCount; batch.checkedCount++ {
-		if peer := batch.checkPeers[batch.checkedCount]; peer.isUsable() && batch.hasPeer(peer.index) && peer.stream.canQuery(now) {
-			p.sendCheck(batch, peer)
+// advanceChecks sends the queries that are due, and spools the observations that are complete.
+func (p *Prober) advanceChecks(now time.Duration) {
+	p.checks = slices.DeleteFunc(p.checks, func(c *runningCheck) bool {
+		if !slices.Contains(p.batches, c.batch) {
+			return true
+		}
+		p.sendDueQueries(c, now)
+		isComplete := len(c.unsent)+c.batch.unansweredCount == 0 || now > max(c.startAt, c.answerBy)+timing.AnswerTimeout
+		if isComplete {
+			p.Runtime.SpoolObservation(c.batch.buildObservation(p.Hello, p.scope))
+		}
+		return isComplete
+	})
+}
+
+func (p *Prober) sendDueQueries(c *runningCheck, now time.Duration) {
+	for ; len(c.unsent) > 0; c.unsent = c.unsent[1:] {
+		peer := c.unsent[0].peer
+		if !c.needsQuery(peer) {
+			continue
+		}
+		if now < c.unsent[0].dueAt || !p.takeQuota() {
+			return
+		}
+		if peer.isUsable() && peer.stream.canQuery(now) {
+			query := p.buildCheckQuery(c.batch, peer, nil)
+			c.isQueried.Set(uint(peer.index))
+			c.batch.unansweredCount++
+			peer.stream.sendRequest(query, nil, p.queryBuffer)
 		}
 	}
 }
 
-func (p *Prober) sendCheck(batch *batchRecorder, peer *peerConnection) {
+func (c *runningCheck) needsQuery(peer *peerConnection) bool {
+	return !c.isQueried.Test(uint(peer.index)) && c.batch.hasPeer(peer.index)
+}
+
+// sendFrame sends a frame of w, together with a check that peer still needs. With an Indexer,
+// peers verify signed messages, which would lengthen the round trip that the check measures.
+func (p *Prober) sendFrame(w *write, peer *peerConnection, messages, query []gossip.Message, now time.Duration) {
+	index := slices.IndexFunc(p.checks, func(c *runningCheck) bool { return now >= c.startAt && c.needsQuery(peer) })
+	if index >= 0 && p.Indexer == nil {
+		c := p.checks[index]
+		if check := p.buildCheckQuery(c.batch, peer, query); len(p.queryBuffer) <= gossip.MaxVersionsPerQuery {
+			c.isQueried.Set(uint(peer.index))
+			c.batch.unansweredCount++
+			peer.stream.sendRequest(&combinedRequest{w, check, len(query)}, messages, p.queryBuffer)
+			return
+		}
+	}
+	peer.stream.sendRequest(w, messages, query)
+}
+
+// buildCheckQuery fills queryBuffer with prefix and then the versions of the check.
+func (p *Prober) buildCheckQuery(batch *batchRecorder, peer *peerConnection, prefix []gossip.Message) *checkQuery {
 	query := &checkQuery{batch: batch}
-	p.queryBuffer = batch.appendVersions(p.queryBuffer[:0], peer.index)
+	p.queryBuffer = batch.appendVersions(append(p.queryBuffer[:0], prefix...), peer.index)
 	for recordIndex, other := range batch.horizonBatches {
 		for layerIndex, rank := range other.ranks[peer.index] {
-			if rank < measurement.BlockerRank && len(p.queryBuffer) < gossip.MaxVersionsPerQuery {
+			if rank < measurement.BlockerRank && len(p.queryBuffer)-len(prefix) < gossip.MaxVersionsPerQuery {
 				p.queryBuffer = append(p.queryBuffer, other.NewRankedVersion(layerIndex, peer.index, rank))
 				query.decoys = append(query.decoys, horizonDecoy{recordIndex, layerIndex})
 			}
 		}
 	}
-	batch.unansweredCount++
-	peer.stream.sendRequest(query, nil, p.queryBuffer)
+	return query
 }
 
 func (q *checkQuery) handleAnswer(stream *Stream, held []bool, roundTrip time.Duration, received Timestamp) {

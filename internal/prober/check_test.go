@@ -10,9 +10,9 @@ import (
 	"gossipmap/internal/timing"
 )
 
-func TestObservationWaitsForTheLastQueryOfASpreadCheck(t *testing.T) {
+func TestObservationWaitsForTheLastQueryOfAScheduledCheck(t *testing.T) {
 	s := newScript(t)
-	s.sendCommand(control.Command{Checks: []control.Check{{Batch: 1, PeerCount: 9, Spread: time.Second}}})
+	s.sendCommand(control.Command{Checks: []control.Check{{Batch: 1, PeerCount: 9, NotBefore: s.now + time.Second}}})
 	s.advanceTime(time.Second - timing.ProberTick)
 	require.Empty(t, s.requests)
 	require.Empty(t, s.observations)

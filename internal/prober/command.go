@@ -18,11 +18,12 @@ func (p *Prober) applyCommand(command *control.Command) {
 		p.applyScope(*command.Scope)
 	}
 	for _, assignment := range command.Assignments {
-		if p.peersByIndex[assignment.Peer] == nil {
-			peer := &peerConnection{prober: p, index: assignment.Peer, entry: assignment.Entry, isAssigned: true}
-			p.peers, p.peersByIndex[peer.index] = append(p.peers, peer), peer
+		p.applyAssignment(assignment)
+	}
+	for _, index := range command.Live {
+		if peer := p.peersByIndex[index]; peer != nil {
+			peer.markLive()
 		}
-		p.peersByIndex[assignment.Peer].isAssigned = true
 	}
 	if command.Shard != nil {
 		p.applyShard(command.Shard)
@@ -44,9 +45,12 @@ func (p *Prober) applyCommand(command *control.Command) {
 func (p *Prober) applyScope(scope control.Scope) {
 	if scope.Sweep != p.scope.Sweep {
 		for _, peer := range p.peers {
-			peer.disconnect()
+			peer.removeFromProber()
 		}
-		clear(p.peersByIndex)
+		for _, peer := range p.peersByIndex { // the rest have no connection, so their order has no effect
+			peer.removeFromProber()
+		}
+		p.dials = newDialScheduler()
 		clear(p.windows) // the leader waits for the credits of an earlier sweep
 		p.peers, p.writes, p.usable, p.updates = nil, nil, bitset.New(0), updateLog{}
 		if p.Configurer != nil && scope.Sweep != 0 {
@@ -60,15 +64,35 @@ func (p *Prober) applyScope(scope control.Scope) {
 	maps.DeleteFunc(p.usedGrants, func(_ control.GrantID, deadline time.Duration) bool { return now-deadline > timing.GrantLifetime })
 }
 
+func (p *Prober) applyAssignment(assignment control.Assignment) {
+	peer, class := p.peersByIndex[assignment.Peer], dialFirst
+	if assignment.IsDeferred {
+		class = dialDeferred
+	}
+	if peer == nil {
+		peer = &peerConnection{prober: p, index: assignment.Peer, entry: assignment.Entry}
+		p.peersByIndex[peer.index] = peer
+	} else if peer.dialClass != dialDeferred {
+		class = peer.dialClass
+	}
+	peer.isAssigned = true
+	p.dials.scheduleDial(peer, class)
+}
+
 func (p *Prober) applyShard(shard *bitset.BitSet) {
-	for _, peer := range p.peers {
-		if peer.isAssigned && !shard.Test(uint(peer.index)) {
-			if peer.isAssigned, peer.lastBatch = false, nil; len(p.batches) > 0 {
-				peer.lastBatch = p.batches[len(p.batches)-1]
-			}
+	for index, peer := range p.peersByIndex {
+		if shard.Test(uint(index)) || !peer.isAssigned {
+			continue
+		}
+		if peer.isAssigned, peer.lastBatch = false, nil; peer.dialClass != dialLive {
+			peer.removeFromProber()
+		} else if len(p.batches) > 0 {
+			peer.lastBatch = p.batches[len(p.batches)-1]
 		}
 	}
-	p.maintainPeers(p.Runtime.ReadClock())
+	now := p.Runtime.ReadClock()
+	p.maintainPeers(now)
+	p.dials.startDials(now)
 }
 
 func (p *Prober) applyWatch(watch *control.Watch) {

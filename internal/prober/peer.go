@@ -12,10 +12,6 @@ import (
 	"gossipmap/internal/timing"
 )
 
-// maxDialsPerMaintenance keeps a new shard from delaying heartbeats, which would
-// make the leader move the shard again.
-const maxDialsPerMaintenance = 192
-
 // peerConnection keeps one connection to one peer.
 type peerConnection struct {
 	prober *Prober
@@ -28,7 +24,7 @@ type peerConnection struct {
 
 	// stream is the current connection or connection attempt, or nil.
 	stream         *Stream
-	hasConnected   bool
+	dialClass      dialClass
 	nextDialAt     time.Duration
 	redialInterval time.Duration
 	// dialFailureCount selects the address. dialError is empty after a successful dial.
@@ -45,8 +41,8 @@ func (c *peerConnection) isNeeded() bool {
 	return c.isAssigned || slices.Contains(c.prober.batches, last) && last.layerCount > 0 && last.state != recorderSubmitted
 }
 
-// runTimers pings or closes the connection as its timers require, and reports whether a dial is due.
-func (c *peerConnection) runTimers(now time.Duration) bool {
+// runTimers pings or closes the connection as its timers require.
+func (c *peerConnection) runTimers(now time.Duration) {
 	switch s := c.stream; {
 	case s != nil && len(s.pending) > 0:
 		// Counting calls excludes the time for which this process was paused.
@@ -54,54 +50,89 @@ func (c *peerConnection) runTimers(now time.Duration) bool {
 			c.disconnect()
 		}
 	case !c.isNeeded():
-		c.disconnect()
-		delete(c.prober.peersByIndex, c.index)
-	case s == nil:
-		return now >= c.nextDialAt
-	case s.connection != nil && now-s.lastSentAt > timing.KeepaliveInterval:
+		c.removeFromProber()
+	case s != nil && s.connection != nil && now-s.lastSentAt > timing.KeepaliveInterval:
 		s.sendRequest(keepalive{}, nil, nil)
 	}
-	return false
 }
 
-func (c *peerConnection) disconnect() {
+func (c *peerConnection) startDial(now time.Duration) *Stream {
+	c.prober.streamCount++
+	c.stream = &Stream{peer: c, number: c.prober.streamCount, lastSentAt: now}
+	c.prober.Runtime.DialPeer(c.entry.SelectAddress(c.dialFailureCount), c.stream)
+	return c.stream
+}
+
+// markLive records that the entry has accepted a connection of this or another prober.
+func (c *peerConnection) markLive() {
+	if c.dialClass != dialLive {
+		c.prober.peers, c.nextDialAt, c.redialInterval = append(c.prober.peers, c), 0, 0
+		c.prober.dials.scheduleDial(c, dialLive)
+	}
+}
+
+func (c *peerConnection) closeStream() {
 	if c.stream != nil {
 		c.stream.close(false)
 		c.stream = nil
 	}
-	limit := timing.DeadRedialInterval
-	if c.hasConnected {
-		limit = timing.MaxRedialInterval
-	}
-	if c.dialError == "" || c.dialFailureCount%(1+len(c.entry.AlternateAddresses)) == 0 { // otherwise an address is untried
+}
+
+// disconnect closes the connection and schedules the next dial.
+func (c *peerConnection) disconnect() {
+	c.closeStream()
+	class, limit := c.dialClass, timing.MaxRedialInterval
+	if c.dialError == "" || c.getAddressIndex() == 0 { // otherwise an address is untried
+		if class != dialLive {
+			if class = dialRetry; c.prober.Statistics.ConnectionCount > 0 { // otherwise the prober's own network may be down
+				limit = timing.DeadRedialInterval
+			}
+		}
 		c.redialInterval = min(max(2*c.redialInterval, timing.MinRedialInterval), limit)
 		c.nextDialAt = c.prober.Runtime.ReadClock() + c.redialInterval
 	}
+	c.prober.dials.scheduleDial(c, class)
+}
+
+func (c *peerConnection) removeFromProber() {
+	c.closeStream()
+	c.isAssigned = false
+	c.prober.dials.setError(c, "")
+	delete(c.prober.peersByIndex, c.index)
 }
 
 func (p *Prober) maintainPeers(now time.Duration) {
-	p.nextMaintenanceAt, p.usable, p.dialErrors = now+timing.MaintenanceInterval, bitset.New(0), map[string]int{}
-	p.maxLeg = 0
+	p.nextMaintenanceAt, p.usable, p.maxLeg = now+timing.MaintenanceInterval, bitset.New(0), 0
 	clear(p.slowPeers)
-	dialCount := 0
+	liveCount := 0
 	for _, peer := range p.peers {
-		if peer.runTimers(now) && dialCount < maxDialsPerMaintenance {
-			dialCount++
-			p.streamCount++
-			peer.stream = &Stream{peer: peer, number: p.streamCount, lastSentAt: now}
-			p.Runtime.DialPeer(peer.entry.SelectAddress(peer.dialFailureCount), peer.stream)
+		if peer.runTimers(now); !peer.isAssigned && p.peersByIndex[peer.index] != peer {
+			continue
 		}
+		p.peers[liveCount] = peer
+		liveCount++
 		if peer.isUsable() {
 			p.usable.Set(uint(peer.index))
 			if p.maxLeg = max(p.maxLeg, peer.stream.getLeg()); peer.stream.minRoundTrip >= control.RoundTripUnit {
 				p.slowPeers[peer.index] = uint8(min(peer.stream.minRoundTrip, maxRoundTrip) / control.RoundTripUnit)
 			}
-		} else if peer.dialError != "" {
-			p.dialErrors[peer.dialError]++
 		}
 	}
-	if len(p.peers) > len(p.peersByIndex) {
-		p.peers = slices.DeleteFunc(p.peers, func(peer *peerConnection) bool { return p.peersByIndex[peer.index] != peer })
-	}
+	p.peers = slices.Delete(p.peers, liveCount, len(p.peers))
 	p.Statistics.ConnectionCount = int(p.usable.Count())
+}
+
+func (c *peerConnection) getAddressIndex() int {
+	return c.dialFailureCount % (1 + len(c.entry.AlternateAddresses))
+}
+
+// listAddressIndexes returns control.Heartbeat.AddressIndexes.
+func (p *Prober) listAddressIndexes() map[measurement.PeerIndex]uint8 {
+	indexes := map[measurement.PeerIndex]uint8{}
+	for _, peer := range p.peers {
+		if peer.isUsable() && peer.getAddressIndex() > 0 {
+			indexes[peer.index] = uint8(peer.getAddressIndex())
+		}
+	}
+	return indexes
 }

@@ -68,7 +68,7 @@ type Prober struct {
 	term       uint64
 	termSeenAt time.Duration
 	scope      control.Scope
-	// peers holds the values of peersByIndex in a deterministic order.
+	// peers holds the live values of peersByIndex in a deterministic order.
 	peers        []*peerConnection
 	peersByIndex map[measurement.PeerIndex]*peerConnection
 	// usable holds the peers that were usable at the last maintenance. It is immutable.
@@ -82,11 +82,14 @@ type Prober struct {
 	// writes wait for their time or their credits. usedGrants holds the deadline of each grant.
 	writes     []*write
 	usedGrants map[control.GrantID]time.Duration
+	// checks have not been submitted.
+	checks []*runningCheck
+	// tickQuota is the number of paced requests that may still start in this tick.
+	tickQuota int
 	// windows outlast the connections, and even the shard membership, of their peers.
-	windows map[measurement.PeerIndex]*creditWindow
-	// dialErrors is immutable.
-	dialErrors map[string]int
-	anomalies  control.Anomalies
+	windows   map[measurement.PeerIndex]*creditWindow
+	dials     dialScheduler
+	anomalies control.Anomalies
 	// nextIndexAt is when the Indexer gets scope.StagedVersions again.
 	nextIndexAt time.Duration
 	// queryBuffer is reused for each request.
@@ -99,7 +102,8 @@ func New(config Config) *Prober {
 	config.Hello.NeedsAllRanks = config.Indexer != nil
 	return &Prober{
 		Config: config, peersByIndex: map[measurement.PeerIndex]*peerConnection{}, slowPeers: map[measurement.PeerIndex]uint8{},
-		usedGrants: map[control.GrantID]time.Duration{}, windows: map[measurement.PeerIndex]*creditWindow{},
+		usedGrants: map[control.GrantID]time.Duration{}, windows: map[measurement.PeerIndex]*creditWindow{}, dials: newDialScheduler(),
+		tickQuota: minTickQuota,
 	}
 }
 
@@ -110,12 +114,10 @@ func (p *Prober) HandleTick(lag time.Duration) {
 	if now >= p.nextMaintenanceAt {
 		p.maintainPeers(now)
 	}
+	p.refillQuota()
 	p.advanceWrites(now)
-	for _, batch := range p.batches {
-		if p.advanceCheck(batch, now); batch.isComplete(now) {
-			p.Runtime.SpoolObservation(batch.buildObservation(p.Hello, p.scope))
-		}
-	}
+	p.advanceChecks(now)
+	p.dials.startDials(now)
 	p.sendHeartbeat(now)
 }
 

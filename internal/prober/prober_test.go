@@ -239,5 +239,5 @@ func TestEveryAddressIsDialed(t *testing.T) {
 	s.stream.HandleDial(nil, errors.New("connection refused"))
 	s.advanceTime(time.Second)
 	require.Equal(t, []string{"first", "first", "second"}, s.dialed)
-	require.Equal(t, map[string]int{"connection refused": 1}, s.prober.dialErrors)
+	require.Equal(t, map[string]int{"connection refused": 1}, s.prober.dials.errorCounts)
 }

@@ -98,15 +98,16 @@ func (p *Prober) sendHeartbeat(now time.Duration) {
 	heartbeat := &control.Heartbeat{
 		Time: now, CommandSentAt: s.commandSentAt, CommandReceivedAt: s.commandReceivedAt,
 		ClockOrigin: p.scope.ClockOrigin, WallOrigins: p.Runtime.ReadWallOrigins(),
-		Lag: p.Statistics.Lag, MaxLeg: p.maxLeg, Sweep: p.scope.Sweep, Updates: p.updates.takeUnsent(),
+		Lag: p.Statistics.Lag, MaxLeg: p.maxLeg, Sweep: p.scope.Sweep, Updates: p.updates.takeUnsent(), IsDialing: p.dials.hasFirstDials(),
 	}
 	if !p.usable.Equal(s.reportedUsable) || !maps.Equal(p.slowPeers, s.reportedSlowPeers) {
 		s.reportedSlowPeers = maps.Clone(p.slowPeers)
-		heartbeat.SlowPeers = s.reportedSlowPeers
+		heartbeat.SlowPeers, heartbeat.AddressIndexes = s.reportedSlowPeers, p.listAddressIndexes()
 		heartbeat.Usable, s.reportedUsable = p.usable, p.usable
 	}
-	if !maps.Equal(p.dialErrors, s.reportedDialErrors) {
-		heartbeat.DialErrors, s.reportedDialErrors = new(p.dialErrors), p.dialErrors
+	if !maps.Equal(p.dials.errorCounts, s.reportedDialErrors) {
+		s.reportedDialErrors = maps.Clone(p.dials.errorCounts)
+		heartbeat.DialErrors = new(s.reportedDialErrors)
 	}
 	if p.anomalies != (control.Anomalies{}) {
 		heartbeat.Anomalies, p.anomalies = new(p.anomalies), control.Anomalies{}

@@ -88,15 +88,18 @@ func (s *Stream) sendRequest(purpose request, messages, query []gossip.Message) 
 // HandleDial reports the result of Runtime.DialPeer, exactly once.
 func (s *Stream) HandleDial(connection protocol.Connection, err error) {
 	switch {
+	case !s.isCurrent():
+		if err == nil {
+			_ = connection.Close()
+		}
 	case err != nil:
 		s.peer.dialFailureCount++
-		s.peer.dialError = describeCause(err)
+		s.peer.prober.dials.setError(s.peer, describeCause(err))
 		s.HandleClose(err)
-	case s.isCurrent():
-		s.connection, s.peer.hasConnected, s.peer.dialError = connection, true, ""
-		s.minRoundTrip = s.peer.prober.Runtime.ReadClock() - s.lastSentAt
 	default:
-		_ = connection.Close()
+		s.connection, s.minRoundTrip = connection, s.peer.prober.Runtime.ReadClock()-s.lastSentAt
+		s.peer.prober.dials.recordSuccess(s.peer)
+		s.peer.markLive()
 	}
 }
 

@@ -34,6 +34,8 @@ type write struct {
 	batch  *batchRecorder
 	window *creditWindow
 	unsent []gossip.Message
+	// dueAt is when the first frame may be sent.
+	dueAt time.Duration
 	// frame is the latest one.
 	frame *sentFrame
 }
@@ -48,12 +50,13 @@ func (p *Prober) applyGrant(grant *control.Grant) {
 		p.nextIndexAt = now + gossip.FloodWindow/2 // a connection reports only what was indexed after it opened
 		p.logProtocolError(p.Indexer.IndexVersions(p.scope.StagedVersions[0].Channel, p.scope.StagedVersions))
 	}
+	schedule := sendWindow{max(p.Runtime.ReadClock(), grant.NotBefore), grant.AnswerBy}
 	for _, granted := range grant.Writes {
 		if p.windows[granted.Peer] == nil {
 			p.windows[granted.Peer] = new(creditWindow)
 		}
 		w := &write{Write: granted, prober: p, grant: grant, batch: batch, window: p.windows[granted.Peer]}
-		switch {
+		switch w.dueAt = schedule.getDueTime(p.peersByIndex[w.Peer]); {
 		case batch != nil && batch.hasPeer(w.Peer):
 			w.unsent = batch.listGrantedMessages(grant, granted)
 		case batch == nil && w.PayloadIndex < len(grant.Payloads):
@@ -73,7 +76,7 @@ func (w *write) sendOrQueue() {
 }
 
 func (p *Prober) advanceWrites(now time.Duration) {
-	p.writes = slices.DeleteFunc(p.writes, func(w *write) bool { return now >= w.grant.NotBefore && w.trySend() })
+	p.writes = slices.DeleteFunc(p.writes, func(w *write) bool { return now >= w.dueAt && w.trySend() })
 }
 
 // trySend sends the next frame or ends the write. It returns false if the write must wait.
@@ -84,7 +87,9 @@ func (w *write) trySend() bool {
 	case now >= w.grant.Deadline || peer == nil || !peer.isUsable():
 		w.reportFailure()
 		return true
-	case now < w.grant.NotBefore || !isMarkerDue(w.grant, peer.stream, now) || count > 0 && w.window.countInUse(now)+count > w.Allowance || !peer.stream.canQuery(now):
+	case now < w.dueAt || !isMarkerDue(w.grant, peer.stream, now) || count > 0 && w.window.countInUse(now)+count > w.Allowance || !peer.stream.canQuery(now):
+		return false
+	case w.frame == nil && !w.Release && w.grant.Markers == nil && !p.takeQuota():
 		return false
 	}
 	messages, query := w.unsent[:count], []gossip.Message(nil)
@@ -97,7 +102,7 @@ func (w *write) trySend() bool {
 	if w.grant.DelaysRelease {
 		peer.stream.delayRelease(w.batch)
 	}
-	peer.stream.sendRequest(w, messages, query)
+	p.sendFrame(w, peer, messages, query, now)
 	return true
 }
 

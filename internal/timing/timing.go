@@ -58,7 +58,7 @@ const (
 	MinRedialInterval = 250 * time.Millisecond
 	MaxRedialInterval = time.Second
 	// DeadRedialInterval replaces MaxRedialInterval for an entry that has never accepted a connection.
-	DeadRedialInterval = 8 * time.Second
+	DeadRedialInterval = time.Minute
 	KeepaliveInterval  = gossip.IdleTimeout / 3
 	// AnswerTimeout is how long a query may stay unanswered before its connection is
 	// unusable. After CloseTimeout the connection is replaced.
@@ -104,6 +104,8 @@ const (
 	// WaveTime is how long staging and checks stay away from the start of a release. Their
 	// traffic would delay the echoes from which link delays are measured.
 	WaveTime = 250 * time.Millisecond
+	// MaxSendWindow limits the time over which staging and checks are spread after that.
+	MaxSendWindow = 700 * time.Millisecond
 	// A release is injected at the peers that have not echoed it once it is MinSpreadTime old
 	// and no echo has been reported for StragglerTimeout, and at MaxSpreadTime in any case.
 	MinSpreadTime    = 600 * time.Millisecond

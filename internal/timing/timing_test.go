@@ -15,6 +15,7 @@ func TestDurationsKeepTheirOrder(t *testing.T) {
 		"a working leader keeps its probers":         {CommandInterval, ReadinessTimeout, LeaderTimeout},
 		"an idle connection stays open":              {KeepaliveInterval + AnswerTimeout, gossip.IdleTimeout},
 		"a write can wait for its credits":           {gossip.FloodWindow, CreditReturn, WaveTime + CreditReturn + HeartbeatInterval, Lease},
+		"a paced write can wait for its credits":     {MaxSendWindow, WaveTime + MaxSendWindow + CreditReturn, Lease},
 		"a witness can repeat a stalled write":       {Lease + CreditReturn + TakeoverTimeout, StagingTimeout, MaxStagedTime},
 		"credits outlast a stalled connection":       {CloseTimeout, gossip.IdleTimeout, StalledWriteLifetime, GrantLifetime},
 		"a check with unanswered queries is awaited": {AnswerTimeout, ObservationTimeout},

@@ -52,7 +52,17 @@ func (s *socket) readInput(buffers *readBuffers, emptyAt time.Time) error {
 		}
 		start = next.end
 	}
+	s.acknowledgeInput()
 	return nil
+}
+
+// acknowledgeInput sends no packet if a write of the Handler has carried the acknowledgement.
+func (s *socket) acknowledgeInput() {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if !s.isClosed {
+		rawsocket.AcknowledgeInput(s.descriptor)
+	}
 }
 
 // readSegments reads each frame by itself, because a read returns only the time of its last
@@ -68,7 +78,6 @@ func (s *socket) readSegments(buffers *readBuffers) error {
 	if size == 0 {
 		return cmp.Or(err, io.EOF)
 	}
-	rawsocket.AcknowledgeInput(s.descriptor)
 	buffers.segments = buffers.segments[:0]
 	for end := 0; end < size; {
 		unread := buffers.data[end:size]

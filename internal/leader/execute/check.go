@@ -32,21 +32,21 @@ func (c checker) startChecks(now time.Time) {
 		hitTime = c.sweep.Settings.MaxLinkDelay
 	}
 	overdue := min(now.Sub(b.spreadEndAt), now.Sub(b.markers.endAt)) - hitTime - c.fleet.GetEchoUncertainty() - timing.HeartbeatInterval
-	if overdue > timing.MaxCheckDelay || overdue >= 0 && !c.isNearWave(now) {
-		c.startCheck(b, now)
+	window := c.findSendWindow(now)
+	isNearWave := window.NotBefore.Sub(now) > c.getReleaseLead() ||
+		len(c.listUnreleased()) > 0 && c.estimateNextStart(nil, now).Sub(now) < c.getReleaseLead()+timing.WaveTime
+	if overdue < 0 || isNearWave && overdue <= timing.MaxCheckDelay {
+		return
 	}
-}
-
-func (c checker) isNearWave(now time.Time) bool {
-	if queue := c.listUnreleased(); len(queue) > 0 && c.estimateNextStart(nil, now).Sub(now) < c.getReleaseLead()+timing.WaveTime {
-		return true
+	if b.Batch.IsQuiet {
+		window.ReportBy = now.Add(timing.QuietCheckTime)
 	}
-	return now.Sub(c.guard.Releases[len(c.guard.Releases)-1].StartAt) < timing.WaveTime
+	c.startCheck(b, window, now)
 }
 
 // startCheck sends the check to all probers at one moment, so that every
 // heartbeat received so far causally precedes all of its queries.
-func (c checker) startCheck(b *batch, now time.Time) {
+func (c checker) startCheck(b *batch, window fleet.SendWindow, now time.Time) {
 	b.enterState(batchChecking, now)
 	b.Batch.CheckedAt, b.Checks = c.anchor.Convert(now), map[string]checkRecord{}
 	for _, earlier := range c.batches {
@@ -62,7 +62,8 @@ func (c checker) startCheck(b *batch, now time.Time) {
 	for _, prober := range c.fleet.Probers {
 		if prober.IsHeardWithin(timing.ReassignTimeout, now) {
 			b.Checks[prober.Name] = checkRecord{Incarnation: prober.Incarnation, Cutoff: prober.Heartbeat.Time}
-			b.sendCheck(prober)
+			notBefore, answerBy := prober.ConvertWindow(window, now)
+			b.sendCheck(prober, notBefore, answerBy)
 		}
 	}
 	c.saveBatch(b)

@@ -6,7 +6,6 @@ import (
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/fleet"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/timing"
 )
 
 // synchronizeProbers queues what a new session lacks, and the ranks of the peers that have moved.
@@ -14,24 +13,24 @@ func (e *Executor) synchronizeProbers() {
 	for _, prober := range e.fleet.Probers {
 		peers, needsState := prober.AddedPeers, prober.NeedsState()
 		if prober.AddedPeers = nil; needsState {
-			peers, e.hasScopeChanged = listWatchedPeers(prober, len(e.rules.bumps)), true
+			peers, e.hasScopeChanged = listWatchedPeers(prober, e.placement), true
 			e.issuer.RepeatGrants(prober)
 			prober.MarkActive()
 		}
 		for _, b := range e.batches {
 			if b.state != batchQueued && (needsState || len(peers) > 0) {
 				b.sendWatch(prober, peers)
-				b.sendCheck(prober)
+				b.sendCheck(prober, 0, 0)
 			}
 		}
 	}
 }
 
-func listWatchedPeers(prober *fleet.Prober, peerCount int) []measurement.PeerIndex {
+func listWatchedPeers(prober *fleet.Prober, placement *fleet.Placement) []measurement.PeerIndex {
 	if !prober.NeedsAllRanks {
-		return prober.ListPeers()
+		return placement.ListPeers(prober)
 	}
-	peers := make([]measurement.PeerIndex, peerCount)
+	peers := make([]measurement.PeerIndex, len(placement.Roster.Peers))
 	for index := range peers {
 		peers[index] = measurement.PeerIndex(index)
 	}
@@ -62,15 +61,12 @@ func (b *batch) sendWatch(prober *fleet.Prober, peers []measurement.PeerIndex) {
 	})
 }
 
-func (b *batch) sendCheck(prober *fleet.Prober) {
+func (b *batch) sendCheck(prober *fleet.Prober, notBefore, answerBy time.Duration) {
 	if check, found := b.Checks[prober.Name]; found && check.Incarnation == prober.Incarnation && b.state == batchChecking {
-		var spread time.Duration
-		if b.Batch.IsQuiet {
-			spread = timing.QuietCheckTime
-		}
 		command := prober.GetCommand()
 		command.Checks = append(command.Checks, control.Check{
-			Batch: b.Batch.ID, Cutoff: check.Cutoff, PeerCount: b.Batch.PeerCount, HorizonBatches: b.Batch.HorizonBatches, Spread: spread,
+			Batch: b.Batch.ID, Cutoff: check.Cutoff, PeerCount: b.Batch.PeerCount, HorizonBatches: b.Batch.HorizonBatches,
+			NotBefore: notBefore, Spread: answerBy - notBefore,
 		})
 	}
 }

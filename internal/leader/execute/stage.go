@@ -61,7 +61,7 @@ func (s stager) startStaging(b *batch, now time.Time) {
 	}
 	for _, prober := range s.fleet.Probers {
 		if prober.IsActive() {
-			b.sendWatch(prober, listWatchedPeers(prober, len(b.peers)))
+			b.sendWatch(prober, listWatchedPeers(prober, s.placement))
 		}
 	}
 	s.hasScopeChanged = true
@@ -74,9 +74,7 @@ func (s stager) stagePeers(b *batch, now time.Time) bool {
 	}
 	// A prober in another region than its peer has no time to wait for the end of the wave.
 	near, far, isStaged := s.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now), s.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now), true
-	if count := len(s.guard.Releases); count > 0 {
-		near.NotBefore = s.guard.Releases[count-1].StartAt.Add(timing.WaveTime)
-	}
+	near.SendWindow = s.findSendWindow(now)
 	awaitedCapacity := min(len(b.Batch.Layers), s.issuer.GetCommonCapacity(s.placement))
 	b.waiting = slices.DeleteFunc(b.waiting, func(peer measurement.PeerIndex) bool {
 		progress := &b.peers[peer]

@@ -11,6 +11,7 @@ import (
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/fleet/shard"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/timing"
 )
 
@@ -34,6 +35,10 @@ type Placement struct {
 	hasRosterChanged, isSuspended bool
 	probers                       []shard.Prober
 	placements                    []shard.Placement
+	// live holds the entries that have been available. The others get no ranks, and are dialed slowly.
+	live bitset.BitSet
+	// The first dialedCount entries have had their first dial.
+	dialedCount int
 	// senders holds the probers that can write to each peer now, the preferred one first.
 	senders [][]*Prober
 	// lostAt holds the peers that became unavailable within timing.ReconnectTimeout.
@@ -60,7 +65,7 @@ func (f *Fleet) NewPlacement(sweep measurement.SweepID, changes []measurement.Ro
 	for index, prober := range f.Probers {
 		for peer := range prober.usable.EachSet() {
 			if prober.Heartbeat.Sweep == sweep && int(peer) < len(p.placements) {
-				p.placements[peer] = shard.Placement{index, p.placements[peer][0]}
+				p.placements[peer], p.dialedCount = shard.Placement{index, p.placements[peer][0]}, len(p.placements)
 				if peer%2 == 0 { // balances the owners
 					slices.Reverse(p.placements[peer][:])
 				}
@@ -142,6 +147,9 @@ func (p *Placement) Update(now time.Time) {
 	p.assignShards(now)
 	for _, prober := range p.fleet.Probers {
 		p.applyConnections(prober, now)
+		if prober.Heartbeat.IsDialing && prober.preference > 0 && !p.connectDeadline.IsZero() {
+			p.connectDeadline = clock.GetLater(p.connectDeadline, now.Add(timing.ConnectTimeout))
+		}
 	}
 	lostCount := 0
 	for peer, lostAt := range p.lostAt {
@@ -161,6 +169,9 @@ func (p *Placement) Update(now time.Time) {
 	}
 	if !p.connectDeadline.IsZero() && p.Available.Any() && (now.After(p.connectDeadline) || int(p.Available.Count()) >= p.Roster.CountListed()) {
 		p.connectDeadline = time.Time{}
+	}
+	if p.connectDeadline.IsZero() {
+		p.dialedCount = len(p.placements)
 	}
 }
 
@@ -202,10 +213,31 @@ func (p *Placement) sendShard(prober *Prober, peers *bitset.BitSet) {
 	command := prober.GetCommand()
 	for peer := range peers.Difference(prober.shard).EachSet() {
 		added := control.Assignment{Peer: measurement.PeerIndex(peer), Entry: p.Roster.Peers[peer]}
-		added.Entry.Attributes = nil
-		command.Assignments, prober.AddedPeers = append(command.Assignments, added), append(prober.AddedPeers, added.Peer)
+		added.Entry.Attributes, added.Entry.AlternateDescriptions = nil, nil
+		added.IsDeferred = int(peer) < p.dialedCount || p.fleet.Probers[p.placements[peer][0]] != prober
+		if command.Assignments = append(command.Assignments, added); p.live.Test(peer) {
+			prober.addLivePeer(added.Peer)
+		}
 	}
 	command.Shard, prober.shard = peers, peers
+}
+
+// ListPeers returns the live peers of the shard of prober, and those to which it is still connected.
+func (p *Placement) ListPeers(prober *Prober) []measurement.PeerIndex {
+	var peers []measurement.PeerIndex
+	for peer := range prober.shard.Intersection(&p.live).Union(prober.appliedUsable).EachSet() {
+		peers = append(peers, measurement.PeerIndex(peer))
+	}
+	return peers
+}
+
+func (p *Placement) markLive(peer measurement.PeerIndex) {
+	p.live.Set(uint(peer))
+	for _, prober := range p.fleet.Probers {
+		if prober.shard.Test(uint(peer)) {
+			prober.addLivePeer(peer)
+		}
+	}
 }
 
 // applyConnections updates the senders of the peers whose connection to prober has changed.
@@ -261,7 +293,9 @@ func (p *Placement) updateAvailability(peer measurement.PeerIndex, connectDeadli
 	default:
 		delete(p.lostAt, peer)
 	}
-	p.Available.Flip(uint(peer))
+	if p.Available.Flip(uint(peer)); !p.live.Test(uint(peer)) {
+		p.markLive(peer)
+	}
 }
 
 // sortSenders puts the owner before the witness, and that before a prober from which the

@@ -34,11 +34,11 @@ const (
 type Prober struct {
 	control.Hello
 	Heartbeat control.Heartbeat
-	// Updates and AddedPeers, the new peers of the shard, are for the executor to take.
+	// Updates and AddedPeers, the new live peers of the shard, are for the executor to take.
 	Updates    []Update
 	AddedPeers []measurement.PeerIndex
-	// SlowPeers is the latest control.Heartbeat.SlowPeers.
-	SlowPeers map[measurement.PeerIndex]uint8
+	// SlowPeers and AddressIndexes are the latest of control.Heartbeat. They refer to Heartbeat.Sweep.
+	SlowPeers, AddressIndexes map[measurement.PeerIndex]uint8
 	// OutageEndAt is when the prober was last heard after a silence.
 	OutageEndAt time.Time
 
@@ -80,7 +80,7 @@ func (p *Prober) handleHeartbeat(heartbeat *control.Heartbeat, commandSentAt, re
 		p.clockOrigin, p.sampledAt, p.roundTrip = receivedAt.Add(-roundTrip/2-heartbeat.Time), receivedAt, roundTrip
 	}
 	if heartbeat.Usable != nil {
-		p.usable, p.SlowPeers = heartbeat.Usable, heartbeat.SlowPeers
+		p.usable, p.SlowPeers, p.AddressIndexes = heartbeat.Usable, heartbeat.SlowPeers, heartbeat.AddressIndexes
 	}
 	if heartbeat.DialErrors != nil {
 		p.dialErrors = *heartbeat.DialErrors
@@ -117,6 +117,23 @@ func (p *Prober) GetEarliestTime(reading time.Duration) time.Time {
 // EstimateReading is the inverse of EstimateTime.
 func (p *Prober) EstimateReading(at time.Time) time.Duration { return at.Sub(p.clockOrigin) }
 
+// SendWindow is a period over which probers spread their requests. The zero value means at once.
+type SendWindow struct {
+	// NotBefore delays the requests. ReportBy is when the leader should have the answers.
+	NotBefore, ReportBy time.Time
+}
+
+// ConvertWindow returns control.Grant.NotBefore and AnswerBy. A time that has passed becomes 0.
+func (p *Prober) ConvertWindow(window SendWindow, now time.Time) (notBefore, answerBy time.Duration) {
+	if window.NotBefore.After(now) {
+		notBefore = p.EstimateReading(window.NotBefore)
+	}
+	if window.ReportBy.After(now) {
+		answerBy = p.EstimateReading(window.ReportBy) - p.roundTrip/2
+	}
+	return notBefore, answerBy
+}
+
 // NeedsState reports whether the prober is ready for the sweep's state and lacks it.
 func (p *Prober) NeedsState() bool {
 	return (p.state == sessionNew || p.state == sessionIdle) && !p.lastHeartbeatAt.IsZero()
@@ -128,13 +145,8 @@ func (p *Prober) MarkActive() { p.state = sessionActive }
 // IsActive reports whether the prober has the sweep's state, and so can take changes of it.
 func (p *Prober) IsActive() bool { return p.state == sessionActive }
 
-// ListPeers returns the peers of the shard, and those to which the prober is still connected.
-func (p *Prober) ListPeers() []measurement.PeerIndex {
-	var peers []measurement.PeerIndex
-	for peer := range p.shard.Union(p.appliedUsable).EachSet() {
-		peers = append(peers, measurement.PeerIndex(peer))
-	}
-	return peers
+func (p *Prober) addLivePeer(peer measurement.PeerIndex) {
+	p.GetCommand().Live, p.AddedPeers = append(p.GetCommand().Live, peer), append(p.AddedPeers, peer)
 }
 
 func (p *Prober) updateSpeed(medianLag time.Duration, now time.Time) {

@@ -14,8 +14,8 @@ const maxPayloadCount = 512
 
 // Group collects related writes of one step into grants. It takes one write for each peer.
 type Group struct {
-	// NotBefore, unless zero, delays the writes. They must still start within the lease.
-	NotBefore time.Time
+	// SendWindow must end within the lease.
+	fleet.SendWindow
 
 	issuer  *Issuer
 	batch   measurement.BatchID
@@ -83,8 +83,6 @@ func (g *Group) newGrant(sender *fleet.Prober) *Grant {
 		},
 		leaseEnd: g.now.Add(sender.GetLease()), open: map[measurement.PeerIndex]*openWrite{}, handler: g.handler,
 	}
-	if g.NotBefore.After(g.now) {
-		grant.NotBefore = sender.EstimateReading(g.NotBefore)
-	}
+	grant.NotBefore, grant.AnswerBy = sender.ConvertWindow(g.SendWindow, g.now)
 	return grant
 }
