@@ -41,7 +41,7 @@ func (b *batch) describeRelay() channel.Relay {
 // recordChannelRelease runs once, before the release of b is saved.
 func (r *releaser) recordChannelRelease(b *batch, now time.Time) {
 	if b.Batch.Channel = (&measurement.ChannelHistory{Slot: b.Slot}); b.providesChannel {
-		r.pool.AddChannel(measurement.Slot{Channel: b.Slot.Channel, ReleaseSequence: 1 + uint32(len(b.Batch.Layers))}, now)
+		r.pool.AddChannel(measurement.Slot{Channel: b.Slot.Channel, ReleaseSequence: b.Slot.ReleaseSequence + 1 + uint32(len(b.Batch.Layers))}, now)
 		b.providesChannel = false
 	}
 	if b.channel == nil {
