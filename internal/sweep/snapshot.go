@@ -48,12 +48,12 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 		},
 		Coverage: coverage,
 		Peers:    e.buildPeers(),
-		Links:    e.buildLinks(proved.links),
 	}
+	result.Links = buildLinks(proved.links, result.Peers)
 	e.describeCoverage(result, proved.links)
 	result.Quality = e.gradeSnapshot(result, proved)
 	if len(uncertain) > 0 {
-		result.UncertainLinks, result.Quality.Grade = e.buildLinks(uncertain), snapshot.GradeDegraded
+		result.UncertainLinks, result.Quality.Grade = buildLinks(uncertain, result.Peers), snapshot.GradeDegraded
 		result.Quality.Reasons = append(result.Quality.Reasons, fmt.Sprintf(
 			"%d proved links may have closed and reopened around the instant, and are in uncertain_links to keep within max_false_links (%g)",
 			len(uncertain), e.record.Settings.MaxFalseLinks))
@@ -61,8 +61,8 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 	return result, nil
 }
 
-func (e *Engine) buildLinks(proved []provedLink) []snapshot.Link {
-	links, peers := make([]snapshot.Link, len(proved)), e.state.GetRoster().Peers
+func buildLinks(proved []provedLink, peers []snapshot.Peer) []snapshot.Link {
+	links := make([]snapshot.Link, len(proved))
 	for index, link := range proved {
 		if failpoint.IsActive("one-probe") {
 			link.evidence = link.evidence[:1]
@@ -74,18 +74,12 @@ func (e *Engine) buildLinks(proved []provedLink) []snapshot.Link {
 
 // buildPeers returns the roster with the results of calibration, and without statuses.
 func (e *Engine) buildPeers() []snapshot.Peer {
-	entries := e.state.GetRoster().Peers
-	peers := make([]snapshot.Peer, len(entries))
-	for index, entry := range entries {
-		peer := &peers[index]
-		peer.ID, peer.Region, peer.Attributes = entry.ID, entry.Region, entry.Attributes
-		switch tested := e.state.GetCalibration(measurement.PeerIndex(index)); {
-		case tested == nil:
-		case tested.AliasOf == nil:
-			peer.Rules = tested.Rules
-		default:
-			peer.AliasOf = entries[*tested.AliasOf].ID
-			peers[*tested.AliasOf].Aliases = append(peers[*tested.AliasOf].Aliases, entry.ID)
+	identities := e.state.GetRoster().ResolveIdentities(e.state.GetCalibration)
+	peers := make([]snapshot.Peer, len(identities))
+	for index, identity := range identities {
+		peers[index] = snapshot.Peer{ID: identity.ID, Region: identity.Region, Attributes: identity.Attributes, Aliases: identity.Aliases, AliasOf: identity.AliasOf}
+		if tested := e.state.GetCalibration(measurement.PeerIndex(index)); tested != nil && tested.AliasOf == nil {
+			peers[index].Rules = tested.Rules
 		}
 	}
 	return peers
