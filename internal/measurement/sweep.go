@@ -101,11 +101,15 @@ type Event struct {
 type Progress struct {
 	Phase string `json:"phase"`
 	// Fraction estimates the elapsed share of the sweep's duration, from 0 to 1.
-	Fraction       float64          `json:"fraction"`
-	PeerCount      int              `json:"peer_count"`
-	UndecidedPairs int64            `json:"undecided_pairs"`
-	CandidateLinks int              `json:"candidate_links"`
-	ProvedOnce     int              `json:"proved_once"`
-	ProvedTwice    int              `json:"proved_twice"`
-	Directory      *DirectoryStatus `json:"directory,omitempty"`
+	Fraction float64 `json:"fraction"`
+	// RemainingSeconds estimates the time left, and is 0 while there is no estimate. ProbingSeconds is
+	// the part of the elapsed time in which batches ran.
+	RemainingSeconds float64          `json:"remaining_seconds,omitempty"`
+	ProbingSeconds   float64          `json:"probing_seconds,omitempty"`
+	PeerCount        int              `json:"peer_count"`
+	UndecidedPairs   int64            `json:"undecided_pairs"`
+	CandidateLinks   int              `json:"candidate_links"`
+	ProvedOnce       int              `json:"proved_once"`
+	ProvedTwice      int              `json:"proved_twice"`
+	Directory        *DirectoryStatus `json:"directory,omitempty"`
 }
