@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"gossipmap/client"
-	"gossipmap/internal/directory"
 	"gossipmap/internal/serve/query"
 	"gossipmap/snapshot"
 )
@@ -55,33 +54,6 @@ func (call *invocation) decodeIndex(ctx context.Context, reference string, decod
 		return index.WithWithdrawal(call.withdrawals[content.Number]), nil
 	}
 	return index, nil
-}
-
-func addAttributesFlag(command *cobra.Command, path *string) {
-	command.Flags().StringVar(path, "attributes-file", "", "CSV file with the column id and further peer attributes")
-}
-
-// loadLabelledIndex loads the snapshot of the optional argument, with the attributes in attributesPath unless that is empty.
-func (call *invocation) loadLabelledIndex(ctx context.Context, attributesPath string) (*query.Index, error) {
-	index, err := call.loadIndex(ctx, call.getOptionalArgument())
-	if err != nil || attributesPath == "" {
-		return index, err
-	}
-	file, err := os.Open(attributesPath)
-	if err != nil {
-		return nil, fmt.Errorf("--attributes-file: %w", err)
-	}
-	defer file.Close()
-	attributes, err := directory.ReadAttributes(file)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", attributesPath, err)
-	}
-	index, unlistedIDs, err := index.WithAttributes(attributes)
-	if len(unlistedIDs) > 0 {
-		fmt.Fprintf(call.stderr, "Warning: the snapshot does not list %d of the %d ids in %s, such as %q\n",
-			len(unlistedIDs), len(attributes), attributesPath, unlistedIDs[0])
-	}
-	return index, err
 }
 
 func (call *invocation) readDocument(ctx context.Context, reference string) ([]byte, error) {

@@ -10,15 +10,13 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"gossipmap/internal/serve/export"
+	"gossipmap/internal/serve/export/convert"
 	"gossipmap/snapshot"
 )
 
 const zstdContentType = "application/zstd"
 
 func (s *server) getSnapshot(w http.ResponseWriter, r *http.Request, manifest snapshot.Manifest) error {
-	if err := checkParameterNames(r, "format", "table", "compression"); err != nil {
-		return err
-	}
 	options, err := export.ParseOptions(r.URL.Query().Get("format"), r.URL.Query().Get("table"))
 	if err != nil {
 		return err
@@ -84,5 +82,5 @@ func (s *server) writeExport(ctx context.Context, w io.Writer, manifest snapshot
 	if err != nil {
 		return err
 	}
-	return export.Write(w, index.Snapshot, index.Withdrawal, options)
+	return convert.Write(w, index.Snapshot, index.Withdrawal, options)
 }

@@ -71,14 +71,6 @@ func (s *server) resolveReference(ctx context.Context, reference string) (snapsh
 	return s.Archive.GetManifest(ctx, number)
 }
 
-func (s *server) listSnapshots(w http.ResponseWriter, r *http.Request) error {
-	manifests, err := s.Archive.ListManifests(r.Context())
-	if err != nil {
-		return err
-	}
-	return writeJSON(w, http.StatusOK, map[string]any{"snapshots": append([]snapshot.Manifest{}, manifests...)})
-}
-
 func getManifest(w http.ResponseWriter, _ *http.Request, manifest snapshot.Manifest) error {
 	return writeJSON(w, http.StatusOK, manifest)
 }

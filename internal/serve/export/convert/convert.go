@@ -1,0 +1,46 @@
+// Package convert writes a snapshot as CSV, GraphML or Parquet. The three
+// formats take their columns from the row types in rows.go.
+package convert
+
+import (
+	"io"
+	"iter"
+
+	"gossipmap/internal/serve/export"
+	"gossipmap/snapshot"
+)
+
+// Write writes the valid snapshot s to w. The output is deterministic. All formats but JSON
+// state withdrawal, which may be zero.
+func Write(w io.Writer, s *snapshot.Snapshot, withdrawal snapshot.Withdrawal, options export.Options) error {
+	common := newSnapshotColumns(s, withdrawal)
+	options, err := export.ParseOptions(string(options.Format), string(options.Table))
+	switch {
+	case err != nil:
+		return err
+	case options.Format == export.FormatJSON:
+		return snapshot.WriteDocument(w, s)
+	case options.Format == export.FormatGraphML:
+		return writeGraphML(w, s, common)
+	case options.Table == export.TablePeers:
+		peers := listDistinctPeers(s)
+		extend := newAttributeExtender[peerRow](peers)
+		return writeTable(w, options.Format, extend(peerRow{}, nil), mapRows(peers, func(peer snapshot.Peer) any {
+			return extend(peerRow{peer.ID, newPeerColumns(peer), common, newAliasColumn(peer)}, peer.Attributes)
+		}))
+	case options.Table == export.TableEvidence:
+		return writeTable(w, options.Format, evidenceRow{}, iterateEvidenceRows(s, common))
+	case options.Table == export.TableUndecided:
+		return writeTable(w, options.Format, undecidedRow{}, iterateUndecidedRows(s, common))
+	default:
+		return writeTable(w, options.Format, linkRow{}, iterateLinkRows(s, common))
+	}
+}
+
+// writeTable takes the columns from zeroRow, whose dynamic type all rows must have.
+func writeTable[Row any](w io.Writer, format export.Format, zeroRow Row, rows iter.Seq[Row]) error {
+	if format == export.FormatCSV {
+		return writeCSV(w, zeroRow, rows)
+	}
+	return writeParquet(w, zeroRow, rows)
+}

@@ -1,0 +1,44 @@
+package convert
+
+import (
+	"bytes"
+	"encoding/csv"
+	"io"
+	"iter"
+	"strings"
+)
+
+// escapedPrefixes are the characters with which a spreadsheet formula can start,
+// and the apostrophe, which makes the escape reversible.
+const escapedPrefixes = "=+-@ \t\r\n'"
+
+// escapeFormula makes a spreadsheet display text that it would otherwise evaluate.
+func escapeFormula(text string) string {
+	if text != "" && strings.IndexByte(escapedPrefixes, text[0]) >= 0 {
+		return "'" + text
+	}
+	return text
+}
+
+func writeCSV[Row any](w io.Writer, zeroRow Row, rows iter.Seq[Row]) error {
+	formatter := newTextFormatter(zeroRow, escapeFormula)
+	header := make([]string, len(formatter.columns))
+	for i, c := range formatter.columns {
+		header[i] = c.name
+	}
+	if err := csv.NewWriter(w).WriteAll([][]string{header}); err != nil {
+		return err
+	}
+	return writeBatches(w, batchRows(rows), func(text *bytes.Buffer, batch []Row) error { return formatCSVRows(text, zeroRow, batch) })
+}
+
+func formatCSVRows[Row any](text *bytes.Buffer, zeroRow Row, rows []Row) error {
+	formatter, writer := newTextFormatter(zeroRow, escapeFormula), csv.NewWriter(text)
+	for _, row := range rows {
+		if err := writer.Write(formatter.formatRow(row)); err != nil {
+			return err
+		}
+	}
+	writer.Flush()
+	return writer.Error()
+}
