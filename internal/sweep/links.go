@@ -30,7 +30,7 @@ type provedMap struct {
 	links []provedLink
 	// candidateCount is the number of links that the sweep has tried to prove.
 	candidateCount int
-	// imprecise holds the proved links with no delay or with wide bounds, and changed those that
+	// imprecise holds the proved links with no delay, and changed those that
 	// are withheld for a changed delay. A stalled echo looks like such a change.
 	imprecise, changed []*infer.History
 	// delayReasons is empty unless the delays degrade the map.
@@ -67,7 +67,7 @@ func (e *Engine) collectProvedMap() (*provedMap, error) {
 		isAccepted := estimate.Status == delay.StatusMeasured || estimate.Status == delay.StatusSuspect && acceptsSuspects
 		if !isAccepted && estimate.Status != delay.StatusUnmeasured {
 			proved.changed = append(proved.changed, link.History)
-		} else if estimate.IsWide || !isAccepted {
+		} else if !isAccepted {
 			proved.imprecise = append(proved.imprecise, link.History)
 		}
 		if link.delay = estimate.Delay; isAccepted {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/sweep/delay"
 	"gossipmap/internal/sweep/infer"
 	"gossipmap/internal/sweep/plan"
 )
@@ -135,7 +134,7 @@ func (*finishPhase) chooseNext(s *sequencer) phase {
 }
 
 func (*finishPhase) listDemand(s *sequencer) demand {
-	return demand{requests: s.remeasurement.listRequests(s.record.Settings.ExclusiveChannels), idleTime: unlimitedIdleTime, isQuiet: true}
+	return demand{requests: s.remeasurement.listRequests(s.record.Settings.ExclusiveChannels), idleTime: unlimitedIdleTime}
 }
 
 // repetition is a pass that probes proved links once more.
@@ -152,12 +151,4 @@ func (r *repetition) listRequests(needsExclusiveBatch bool) []request {
 		requests[index] = request{Proof: newReversedProof(link, false), probeCount: 1, needsExclusiveBatch: needsExclusiveBatch}
 	}
 	return requests
-}
-
-func (e *Engine) sumTimingWeights(link *infer.History) (weight float64) {
-	for _, proof := range e.state.AppendProofs(nil, link) {
-		batch, layer := proof.GetLayer()
-		weight += e.estimator.GetWeight(delay.Transit{Batch: batch, Layer: layer, Source: proof.Source, Sink: proof.Sink})
-	}
-	return weight
 }

@@ -22,8 +22,8 @@ type demand struct {
 	optional []request
 	// idleTime is batchSlot.idleTime.
 	idleTime time.Duration
-	// awaitsHorizon asks for a batch even if it has no probe, and isQuiet is Plan.IsQuiet.
-	awaitsHorizon, isQuiet bool
+	// awaitsHorizon asks for a batch even if it has no probe.
+	awaitsHorizon bool
 }
 
 // objective determines which proofs the links need. The phases restart when it changes.
