@@ -3,7 +3,7 @@ package sweep
 import (
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/calibrate"
-	"gossipmap/internal/sweep/infer"
+	"gossipmap/internal/sweep/carrier"
 )
 
 // The codes of the engine's refusals, besides measurement.RefusalEvidence.
@@ -45,11 +45,11 @@ func (e *Engine) checkMeasurements() error {
 		return measurement.NewRefusal(RefusalReceipts, "%v", err)
 	}
 	listedCount := e.countPeers(e.isListedPeer)
-	for condition, description := range map[infer.Condition]string{ // at most one has a majority
-		infer.Unreachable: "answer no prober", infer.Silent: "have stopped relaying", infer.Excluded: "have shown no replacement",
+	for condition, description := range map[carrier.Condition]string{ // at most one has a majority
+		carrier.Unreachable: "answer no prober", carrier.Silent: "have stopped relaying", carrier.Excluded: "have shown no replacement",
 	} {
 		count := e.countPeers(func(peer measurement.PeerIndex) bool {
-			return e.isListedPeer(peer) && e.state.GetCondition(peer) == condition && (condition != infer.Silent || e.state.HasEchoed(peer))
+			return e.isListedPeer(peer) && e.state.GetCondition(peer) == condition && (condition != carrier.Silent || e.state.HasEchoed(peer))
 		})
 		if 2*count > listedCount {
 			return measurement.NewRefusal(measurement.RefusalEvidence, "%d of the %d listed peers %s", count, listedCount, description)

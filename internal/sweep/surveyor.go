@@ -6,6 +6,7 @@ import (
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/parallel"
+	"gossipmap/internal/sweep/carrier"
 	"gossipmap/internal/sweep/infer"
 	"gossipmap/internal/sweep/pairs"
 	"gossipmap/snapshot"
@@ -109,7 +110,7 @@ func (v *surveyor) surveyWork(s *sequencer, isNewObjective bool) *work {
 	survey := linkSurvey{
 		Engine:   s.Engine,
 		surveyor: v,
-		missing:  state.SelectPeers(func(peer measurement.PeerIndex) bool { return state.GetCondition(peer) == infer.Missing }),
+		missing:  state.SelectPeers(func(peer measurement.PeerIndex) bool { return state.GetCondition(peer) == carrier.Missing }),
 		awaited:  v.selectAwaitedPeers(state),
 		usable:   s.selectUsableMembers(),
 	}

@@ -65,7 +65,9 @@ func (v *Verifier) applyRosterChange(change *measurement.RosterChange) error {
 		v.peers[peer].leftAt = change.At
 	}
 	for _, peer := range change.Returned {
-		v.addUnseenPeer(peer, v.peers[peer].leftAt)
+		if v.peers[peer].isPeer() {
+			v.addUnseenPeer(peer, v.peers[peer].leftAt)
+		}
 		v.peers[peer].leftAt = time.Time{}
 	}
 	return nil

@@ -40,7 +40,7 @@ func newArchive(t *testing.T) archive {
 // sweepNetwork returns an error if the map is refused.
 func sweepNetwork(t *testing.T, network *sweeptest.Network) (archive, error) {
 	t.Helper()
-	record := sweeptest.NewCalibratedRecord()
+	record := sweeptest.NewRecord()
 	record.Settings.MaxFalseLinks = 1
 	run, err := sweeptest.NewRun(network, record, nil, 1)
 	require.NoError(t, err)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/carrier"
 )
 
 // Churn does not explain more closures than closureAllowance plus maxClosureRate, 20 an
@@ -26,7 +27,7 @@ func (s *State) requestControlProbes(applied *batch) {
 	s.controlRound++
 	stride := 1 + len(s.failedPairs)/len(s.peers)
 	for history := range s.failedPairs {
-		isUsable := s.IsMember(history.A) && s.IsMember(history.B) && s.GetCondition(history.A) == Responsive && s.GetCondition(history.B) == Responsive
+		isUsable := s.IsMember(history.A) && s.IsMember(history.B) && s.GetCondition(history.A) == carrier.Responsive && s.GetCondition(history.B) == carrier.Responsive
 		if isUsable && (int(history.A)+s.controlRound)%stride == 0 {
 			s.requestAbsence(history.A, history.B)
 		}
@@ -61,7 +62,7 @@ func (s *State) checkFailedPairs() {
 	for peer, count := range intermittentCounts {
 		if s.exceedsChurn(measurement.PeerIndex(peer), count) {
 			s.exclusionError = fmt.Errorf("%d pairs of peer %q passed only some probes in exclusive batches, so a hidden relay has kept a channel that should have expired",
-				count, s.roster.Peers[peer].ID)
+				count, s.GetRoster().Peers[peer].ID)
 		}
 	}
 }
@@ -84,7 +85,7 @@ func (s *State) isIntermittentWithExclusivePass(history *History) bool {
 			changeCount++
 		}
 		hasPass = hasPass || slices.ContainsFunc(passes.trials, func(pass trial) bool {
-			return pass.layer.batch.isExclusive() && pass.isSoleHolder && s.isProof(&pass, nil) && !s.hasAdjacentCarrier(&pass)
+			return pass.layer.batch.isExclusive() && pass.isSoleHolder && s.isProof(&pass, nil) && !s.hasAdjacentCarrier(&pass, absenceRule{})
 		})
 	}
 	for index := range history.failedRuns {

@@ -1,12 +1,14 @@
 package infer_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/carrier"
 	"gossipmap/internal/sweep/infer"
 	"gossipmap/internal/sweep/pairs"
 )
@@ -14,7 +16,9 @@ import (
 // newCalibratedFixture lists three entries, and calibrates those in tested.
 func newCalibratedFixture(t *testing.T, tested ...peerIndex) *fixture {
 	t.Helper()
-	f := newConfiguredFixture(t, 3, measurement.Settings{Calibrated: true})
+	f := newFixture(t, 0)
+	f.hasManualCalibration = true
+	f.joinPeers(3)
 	for _, peer := range tested {
 		f.calibratePeer(measurement.PeerCalibration{Peer: peer, Rules: measurement.PeerRules{ReplaceBumpPercent: 10}})
 	}
@@ -28,12 +32,7 @@ func (f *fixture) calibratePeer(tested measurement.PeerCalibration) {
 func TestDepartedPeerWithFewUndecidedPairsVoidsOpenProof(t *testing.T) {
 	const peerCount, departed = 32, 2
 	for decidedCount, expected := range map[int]infer.ProofStatus{1: infer.ProvedOnce, peerCount - 3: infer.Unproved} {
-		f := newConfiguredFixture(t, peerCount, measurement.Settings{Calibrated: true})
-		var all peers
-		for peer := range peerIndex(peerCount) {
-			f.calibratePeer(measurement.PeerCalibration{Peer: peer, Rules: measurement.PeerRules{ReplaceBumpPercent: 10}})
-			all = append(all, peer)
-		}
+		f, all := newFixture(t, peerCount), slices.Collect(pairs.NewFullSet(peerCount).All())
 		f.showAbsent(departed, all[peerCount-decidedCount:]...)
 		f.changeRoster(measurement.RosterChange{Left: peers{departed}})
 		f.passProbe(0, 1, dropAnswers(departed))
@@ -53,7 +52,7 @@ func TestDeadEntryAndAliasVoidNothingAndAreNoRelays(t *testing.T) {
 			f.passProbe(0, 1, makeExclusive(), dropAnswers(2))
 		}
 		assert.Equal(t, infer.ProvedExclusively, f.getStatus(0, 1))
-		assert.Equal(t, infer.Excluded, f.GetCondition(2))
+		assert.Equal(t, carrier.Excluded, f.GetCondition(2))
 		assert.False(t, f.IsRelayDetected())
 	}
 }

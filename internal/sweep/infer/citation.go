@@ -78,7 +78,7 @@ func (s *State) BuildEvidence(citation Citation) snapshot.Evidence {
 		ReleasedAt:    releasedAt,
 		ObservedAt:    min(releasedAt+snapshot.Time(max(citation.sighting.observedAt, 0)), snapshot.NewTime(applied.checkedAt)),
 		Layer:         citation.trial.layer.index,
-		Source:        s.roster.Peers[citation.Source].ID,
+		Source:        s.GetRoster().Peers[citation.Source].ID,
 		Kind:          kind,
 	}
 }

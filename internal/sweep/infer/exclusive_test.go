@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/carrier"
 	"gossipmap/internal/sweep/infer"
 )
 
@@ -30,7 +31,7 @@ func TestOnlyMembersVoidAnExclusiveProof(t *testing.T) {
 	for range 12 { // an open batch would exempt the peer by now
 		f.passProbe(0, 1, makeExclusive(), dropAnswers(2))
 	}
-	assert.Equal(t, infer.Unreachable, f.GetCondition(2))
+	assert.Equal(t, carrier.Unreachable, f.GetCondition(2))
 	assert.Equal(t, infer.Unproved, f.getStatus(0, 1))
 
 	f.passProbe(0, 1, makeExclusive(2), dropAnswers(2))
@@ -44,5 +45,5 @@ func TestPeerThatIgnoresExclusiveBatchesStaysResponsive(t *testing.T) {
 	for range 20 {
 		f.passProbe(0, 1, makeExclusive(2), ignoreBatch)
 	}
-	assert.Equal(t, infer.Responsive, f.GetCondition(2))
+	assert.Equal(t, carrier.Responsive, f.GetCondition(2))
 }

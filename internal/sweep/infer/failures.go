@@ -41,9 +41,9 @@ func (s *State) hasUnexplainedPass(passes *run, filter passFilter) bool {
 		return false
 	}
 	for index := range passes.trials {
-		pass := s.refreshTrial(&passes.trials[index])
+		pass := &passes.trials[index]
 		isSelected := (!filter.strictOnly || pass.isSoleHolder) && pass.layer.batch.number < filter.batchCount
-		if isSelected && pass.isDirect && pass.sightings.count > 0 && s.isCleared(pass) {
+		if isSelected && pass.isDirect && pass.sightings.count > 0 && !s.hasCarrierPath(pass, absenceRule{}) {
 			return true
 		}
 	}

@@ -56,6 +56,7 @@ func (s *State) addTrial(added trial) {
 		history = &History{A: min(source, added.sink), B: max(source, added.sink)}
 	}
 	s.changes.addHistory(history)
+	added.source, added.layer.batch.histories = source, append(added.layer.batch.histories, history)
 	if history.IsOpen() {
 		s.linkSeconds += added.layer.batch.releasedAt.Sub(history.GetLatestTrialTime()).Seconds()
 		history.addTrial(added, false)
@@ -73,7 +74,7 @@ func (s *State) addAbsence(history *History, applied *batch) {
 		s.linkSeconds += applied.releasedAt.Sub(history.GetLatestTrialTime()).Seconds()
 	}
 	for index := range history.current.trials {
-		tested := s.refreshTrial(&history.current.trials[index])
+		tested := &history.current.trials[index]
 		tested.isDirect = tested.isDirect || s.isAbsentWithHolders(tested, nil)
 	}
 	if history.addAbsence(applied); wasOpen {
@@ -81,9 +82,8 @@ func (s *State) addAbsence(history *History, applied *batch) {
 	}
 }
 
-// rebuildHistories undoes the effect of the retracted verdicts of sinks on their histories,
-// and reports whether one of those had a verdict.
-func (s *State) rebuildHistories(sinks pairs.Set) (hasRebuilt bool) {
+// rebuildHistories undoes the effect of the retracted verdicts of sinks on their histories.
+func (s *State) rebuildHistories(sinks pairs.Set) {
 	for sink := range sinks.All() {
 		for _, entry := range slices.Clone(s.peers[sink].histories) {
 			isRebuilt := entry.partner < sink && sinks.Contains(entry.partner)
@@ -92,11 +92,9 @@ func (s *State) rebuildHistories(sinks pairs.Set) (hasRebuilt bool) {
 				s.changes.addHistory(history)
 				history.replayVerdicts(s.layers)
 				s.indexHistory(history, wasOpen)
-				hasRebuilt = true
 			}
 		}
 	}
-	return hasRebuilt
 }
 
 // indexHistory updates the table, the counts and the indexes after history has changed.

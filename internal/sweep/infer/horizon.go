@@ -71,7 +71,7 @@ func (s *State) isAbsenceConfirmed(a, b measurement.PeerIndex) bool {
 func (s *State) updateUnconfirmedPeers() {
 	s.unconfirmedPeers = pairs.NewSet(len(s.peers))
 	for _, pending := range s.pending {
-		addMembers(s.unconfirmedPeers, pending.decidedPeers)
+		s.unconfirmedPeers.AddAll(pending.decidedPeers)
 	}
 }
 
@@ -87,16 +87,14 @@ func (s *State) applyHorizons(result *measurement.Result) {
 				affected.Add(sink)
 			}
 		}
-		addMembers(partners, settled.decidedPeers)
+		partners.AddAll(settled.decidedPeers)
 		s.pending = s.pending[1:]
 	}
 	if retracted.Count() == 0 {
 		return
 	}
-	s.retractionCount++
-	if isRebuilt := s.rebuildHistories(retracted); isRebuilt || affected.Count() > 0 {
-		s.generation++ // otherwise only a recheck can be lost, and its link is not confirmed
-	}
+	s.rebuildHistories(retracted)
+	s.invalidateDependents(retracted)
 	if affected.Count() > 0 {
 		s.restoreUndecidedPairs(pairs.NewSet(len(s.peers), slices.Collect(retracted.Common(partners))...), partners)
 	}
@@ -153,17 +151,10 @@ func (s *State) restoreUndecidedPairs(sinks, partners pairs.Set) {
 				decided.Add(sink)
 				pendingMutex.Lock()
 				pending.decidedPeers = append(pending.decidedPeers, make(pairs.Set, len(decided)-len(pending.decidedPeers))...)
-				addMembers(pending.decidedPeers, decided)
+				pending.decidedPeers.AddAll(decided)
 				pending.decidedPairCount += int64(count)
 				pendingMutex.Unlock()
 			}
 		}
 	})
-}
-
-// addMembers adds to set, which must not be shorter, the members of added.
-func addMembers(set, added pairs.Set) {
-	for index, word := range added {
-		set[index] |= word
-	}
 }

@@ -14,7 +14,9 @@ import (
 )
 
 func newHorizonFixture(t require.TestingT, peerCount int) *fixture {
-	return newConfiguredFixture(t, peerCount, measurement.Settings{AbsenceHorizon: 10 * time.Second})
+	f := newConfiguredFixture(t, peerCount, measurement.Settings{AbsenceHorizon: 10 * time.Second})
+	f.hasManualHorizons = true
+	return f
 }
 
 // addHorizon makes a result the horizon of batch, at which sinks still hold their decoys.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/carrier"
 	"gossipmap/internal/sweep/pairs"
 )
 
@@ -14,6 +15,8 @@ type batch struct {
 	releasedAt, checkedAt time.Time
 	observers             []observer
 	layers                []*layer
+	// histories holds the pairs with a trial in the batch.
+	histories []*History
 	// firstLayerNumber is the position of its first layer in State.layers.
 	firstLayerNumber int
 	// members is nil for an open batch.
@@ -32,19 +35,8 @@ type layer struct {
 	batch    *batch
 	index    int
 	verdicts verdicts
-	// unaccounted holds the peers that may have held any marker unseen. It grows
-	// when the directory lists a peer that had already joined.
-	unaccounted      pairs.Set
-	unaccountedCount int32
-}
-
-func (l *layer) addUnaccounted(peer measurement.PeerIndex) {
-	if grown := pairs.NewSet(int(peer) + 1); len(grown) > len(l.unaccounted) {
-		copy(grown, l.unaccounted)
-		l.unaccounted = grown
-	}
-	l.unaccounted.Add(peer)
-	l.unaccountedCount++
+	// carriers is nil if every peer is accounted for.
+	carriers *carrierSet
 }
 
 // marker is the outcome of one probe.
@@ -69,9 +61,9 @@ type holding struct {
 
 // layerOutcome is the working data with which one layer is applied.
 type layerOutcome struct {
-	layer          *layer
-	sources, sinks pairs.Set
-	markers        []*marker
+	layer                       *layer
+	sources, sinks, unaccounted pairs.Set
+	markers                     []*marker
 	// holdingIndexes maps a peer to its element of holdings, or to the empty element 0.
 	holdingIndexes []int32
 	holdings       []holding
@@ -87,6 +79,7 @@ func newLayerOutcome(applied *layer, roles *measurement.Layer, peerCount int, hi
 		layer:          applied,
 		sources:        pairs.NewSet(peerCount, roles.Sources...),
 		sinks:          pairs.NewSet(peerCount, roles.Sinks...),
+		unaccounted:    pairs.NewSet(peerCount),
 		holdingIndexes: make([]int32, peerCount),
 		holdings:       make([]holding, 1, 1+len(roles.Sinks)),
 	}
@@ -123,7 +116,7 @@ func (o *layerOutcome) addHit(held *marker, echo hit) {
 	holding := o.getHolding(echo.peer)
 	if holding.marker != held {
 		// Markers do not replace each other, so the peer lost its state in between.
-		o.layer.addUnaccounted(echo.peer)
+		o.unaccounted.Add(echo.peer)
 		return
 	}
 	holding.relayedAt = min(holding.relayedAt, echo.relayedAt)
@@ -133,16 +126,16 @@ func (o *layerOutcome) addHit(held *marker, echo hit) {
 	}
 }
 
-// findUnaccounted adds to the layer each peer of present that showed neither a
+// findUnaccounted adds each peer of present that showed neither a
 // marker nor its own final version. A sink's echo of its decoy is not final.
-func (o *layerOutcome) findUnaccounted(present pairs.Set, responses []response) {
+func (o *layerOutcome) findUnaccounted(present pairs.Set, responses []carrier.Response) {
 	for peer := range present.All() {
-		shown := responses[peer].held
+		shown := responses[peer].Held
 		if !o.sinks.Contains(peer) {
-			shown |= responses[peer].echoed
+			shown |= responses[peer].Echoed
 		}
 		if !shown.Contains(o.layer.index) && o.holdingIndexes[peer] == 0 {
-			o.layer.addUnaccounted(peer)
+			o.unaccounted.Add(peer)
 		}
 	}
 }
@@ -150,15 +143,15 @@ func (o *layerOutcome) findUnaccounted(present pairs.Set, responses []response) 
 // findAbsences returns the sinks that kept their decoy and the sources that echoed
 // their marker in time. A source must still hold it, or it may have left or evicted
 // the marker before every neighbor had received it. Only a sink in replaceable counts.
-func (o *layerOutcome) findAbsences(responses []response, replaceable, unconfirmed pairs.Set) (sinks, sources pairs.Set) {
+func (o *layerOutcome) findAbsences(responses []carrier.Response, replaceable, unconfirmed pairs.Set) (sinks, sources pairs.Set) {
 	sinks, sources = pairs.NewSet(len(responses)), pairs.NewSet(len(responses))
 	for sink := range o.sinks.Common(replaceable) {
-		if responses[sink].held.Contains(o.layer.index) && o.holdingIndexes[sink] == 0 {
+		if responses[sink].Held.Contains(o.layer.index) && o.holdingIndexes[sink] == 0 {
 			sinks.Add(sink)
 		}
 	}
 	for source := range o.sources.All() {
-		if (responses[source].echoed & responses[source].held).Contains(o.layer.index) {
+		if (responses[source].Echoed & responses[source].Held).Contains(o.layer.index) {
 			sources.Add(source)
 		}
 	}

@@ -100,3 +100,40 @@ func checkSoundness(t *testing.T, f *fixture, graph *adjacencyMatrix, seed uint6
 		}
 	}
 }
+
+// A reader that updates only the changed histories must never overstate a status, although
+// horizons retract absences, and peers join late.
+func TestEveryLostProofIsReportedAsAChange(t *testing.T) {
+	lossCount := 0
+	for seed := range uint64(150) {
+		random, graph := rand.New(rand.NewPCG(seed, 1)), &adjacencyMatrix{}
+		for _, pair := range listPairs() {
+			isLinked := random.IntN(4) == 0
+			graph[pair[0]][pair[1]], graph[pair[1]][pair[0]] = isLinked, isLinked
+		}
+		f, known := newHorizonFixture(t, modelPeerCount), map[*infer.History]infer.ProofStatus{}
+		for range 30 {
+			var roles [12]peers // unobserved peers, two shares of sources, six of sinks, blockers
+			for peer := range peerIndex(modelPeerCount) {
+				role := random.IntN(len(roles))
+				roles[role] = append(roles[role], peer)
+			}
+			sources, sinks := slices.Concat(roles[1:3]...), slices.Concat(roles[3:9]...)
+			horizon := addHorizon(max(f.lastBatch, 5)-5, slices.Concat(roles[2:]...)...)
+			f.runLayer(sources, sinks, spreadMarkers(graph, sources, slices.Concat(roles[0], sinks), random), dropAnswers(roles[0]...), horizon)
+			f.joinPeers(random.IntN(10) / 9)
+			changed, _ := f.TakeChangedHistories()
+			replayed := f.replayEvents()
+			for history := range f.Histories() {
+				actual := replayed.getStatus(history.A, history.B)
+				require.Equal(t, actual, f.GetProofStatus(history), "seed %d", seed)
+				if actual < known[history] {
+					require.Contains(t, changed, history, "seed %d", seed)
+					lossCount++
+				}
+				known[history] = actual
+			}
+		}
+	}
+	assert.Greater(t, lossCount, 20)
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/carrier"
 	"gossipmap/internal/sweep/pairs"
 )
 
@@ -62,7 +63,7 @@ func (s *State) detectRelays() {
 	if s.isRelayDetected {
 		return
 	}
-	settledCount := sort.Search(len(s.batches)-len(s.pending), func(number int) bool { return s.now.Sub(s.batches[number].releasedAt) < joinLag })
+	settledCount := sort.Search(len(s.batches)-len(s.pending), func(number int) bool { return s.now.Sub(s.batches[number].releasedAt) < carrier.JoinLag })
 	s.isRelayDetected = s.hasRelaySigns(settledCount) || s.SelectPeers(s.WasUnreachable).Count() > 0
 	s.isRelaySuspected = !s.isRelayDetected && s.hasRelaySigns(len(s.batches))
 	if s.GetRequiredFirstStatus() == ProvedExclusively {

@@ -71,6 +71,8 @@ func TestIntermittentPairsInExclusiveBatchesRevealRelay(t *testing.T) {
 		require.NoError(t, f.CheckExclusion())
 		f.showAbsent(0, sink+1)
 	}
+	require.NoError(t, f.CheckExclusion(), "the last absence awaits its horizon")
+	f.runLayer(nil, nil, nil)
 	require.ErrorContains(t, f.CheckExclusion(), `3 pairs of peer "0"`)
 }
 

@@ -17,23 +17,30 @@ func (s *State) applyResult(result *measurement.Result) error {
 	record := result.Batch
 	s.applyHorizons(result)
 	responses, hits := mergeObservations(result, len(s.peers))
-	s.updateConditions(record, responses)
+	s.tracker.ApplyResponses(record, responses)
+	s.addUnseenPeers()
+	if peer, found := s.tracker.FindRelayingNonMember(record, responses); found && s.exclusionError == nil {
+		s.exclusionError = fmt.Errorf("peer %q relayed batch %d on a channel that should have expired there; "+
+			"if peers do not expire channels, set exclusive_channels to false, which waives the defense against hidden relays", s.GetRoster().Peers[peer].ID, record.ID)
+	}
 	applied := s.addBatch(result)
-	present, replaceable := s.selectPresentPeers(record), s.SelectPeers(s.CanShowAbsence)
+	present, replaceable := s.tracker.SelectPresentPeers(record, &s.table), s.SelectPeers(s.CanShowAbsence)
 	unconfirmed := pairs.NewSet(len(s.peers), record.Unconfirmed...)
 	outcomes, absences := make([]*layerOutcome, len(record.Layers)), make([]layerAbsences, len(record.Layers))
+	unaccounted := make([]pairs.Set, len(outcomes))
 	parallel.ProcessIndexes(len(outcomes), func(index int) {
 		outcomes[index] = newLayerOutcome(applied.layers[index], &record.Layers[index], len(responses), hits[index])
 		outcomes[index].findUnaccounted(present, responses)
+		unaccounted[index] = outcomes[index].unaccounted
 		sinks, sources := outcomes[index].findAbsences(responses, replaceable, unconfirmed)
 		levels := record.Layers[index].GetLevels(len(s.peers))
 		applied.layers[index].verdicts, absences[index] = newVerdicts(sinks, sources, levels), s.collectAbsences(sinks, sources, levels)
 	})
+	applied.assignCarriers(unaccounted)
+	s.indexStars(outcomes)
 	// All absences come first, because they narrow the choice of candidates.
-	if pending := s.applyAbsences(applied, absences); s.settings.AbsenceHorizon > 0 {
-		s.pending = append(s.pending, pending)
-		s.updateUnconfirmedPeers()
-	}
+	s.pending = append(s.pending, s.applyAbsences(applied, absences))
+	s.updateUnconfirmedPeers()
 	trials := make([][]trial, len(outcomes))
 	parallel.ProcessIndexes(len(outcomes), func(index int) { trials[index] = s.selectTrials(outcomes[index]) })
 	for _, layerTrials := range trials {
@@ -41,10 +48,22 @@ func (s *State) applyResult(result *measurement.Result) error {
 			s.addTrial(added)
 		}
 	}
+	s.discardCaches()
 	s.detectRelays()
 	s.checkFailedPairs()
 	s.requestControlProbes(applied)
 	return nil
+}
+
+func (s *State) indexStars(outcomes []*layerOutcome) {
+	for _, outcome := range outcomes {
+		for _, held := range outcome.markers {
+			for index := 0; len(held.holders) > 1 && index < len(held.holders); index++ {
+				holder := &s.peers[held.holders[index]]
+				holder.starSources = append(holder.starSources, held.source)
+			}
+		}
+	}
 }
 
 // ValidateResult returns the error with which Apply would reject result, or nil.
@@ -97,7 +116,6 @@ func (s *State) addBatch(result *measurement.Result) *batch {
 		releasedAt: record.ReleasedAt, checkedAt: record.CheckedAt, members: record.Members,
 	}
 	if applied.isExclusive() {
-		s.members = record.Members
 		s.exclusiveBatchCount++
 	}
 	for _, observation := range result.Observations {

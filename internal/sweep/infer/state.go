@@ -12,15 +12,17 @@ import (
 	"time"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/carrier"
 	"gossipmap/internal/sweep/pairs"
 )
 
 // State is what a sweep has learned. A query updates the caches of the History that it is
 // given, so queries may be concurrent only if their histories differ.
 type State struct {
+	*carrier.Peers
 	settings measurement.Settings
-	roster   measurement.Roster
-	peers    []peerState
+	tracker  *carrier.Tracker
+	peers    []peerPairs
 	table    pairs.Table
 	// failedPairs holds the histories with a failed run. openPairCount counts the open ones.
 	failedPairs   map[*History]struct{}
@@ -33,8 +35,6 @@ type State struct {
 	// pending holds the last batches, and unconfirmedPeers the union of their decidedPeers.
 	pending          []*pendingBatch
 	unconfirmedPeers pairs.Set
-	// members is that of the latest exclusive batch, or nil.
-	members *measurement.Membership
 	// exclusionError describes the first relay of an exclusive batch by a peer that is no member.
 	exclusionError error
 	closureError   error
@@ -45,19 +45,34 @@ type State struct {
 	controlRound                      int
 	jitter                            time.Duration
 	instant, now                      time.Time
-	// generation counts the events that could void earlier proofs, and retractionCount
-	// the events that retracted an absence.
-	generation, retractionCount int32
+	// generation counts the events that can change the status of every pair.
+	generation int32
+	eventCount int
+}
+
+// peerPairs indexes the pairs of one peer.
+type peerPairs struct {
+	// histories holds the pairs that have one, in ascending order of partner.
+	histories     []historyEntry
+	openPairCount int
+	// starSources holds the source of each marker that the peer held together with another peer.
+	starSources []measurement.PeerIndex
+	// undecided caches selectUndecided.
+	undecided *ruleCache[pairs.Set]
+	// hasFailedRun and hasRecheckRequest are true if a pair of the peer has ever had one.
+	hasFailedRun, hasRecheckRequest bool
 }
 
 // NewState returns the state of a sweep before its first event.
 func NewState(settings measurement.Settings) *State {
-	return &State{settings: settings, failedPairs: make(map[*History]struct{})}
+	tracker := &carrier.Tracker{}
+	return &State{Peers: &tracker.Peers, tracker: tracker, settings: settings, failedPairs: make(map[*History]struct{})}
 }
 
 // Apply adds the next event. It rejects a malformed event and then changes nothing. A
 // result that reveals a hidden relay withdraws the instant.
 func (s *State) Apply(event measurement.Event) error {
+	defer s.discardCaches()
 	switch {
 	case event.Roster != nil:
 		return s.applyRosterChange(event.Roster)
@@ -73,6 +88,42 @@ func (s *State) Apply(event measurement.Event) error {
 	s.setInstant(*event.Instant)
 	return nil
 }
+
+func (s *State) discardCaches() { s.eventCount++ }
+
+func (s *State) applyRosterChange(change *measurement.RosterChange) error {
+	if err := checkPeerIndexes(len(s.peers), change.Left, change.Returned); err != nil {
+		return fmt.Errorf("roster change at %s: %w", change.At.UTC(), err)
+	}
+	s.tracker.ApplyRosterChange(change)
+	s.table.Grow(s.GetPeerCount())
+	for range change.Joined {
+		s.peers = append(s.peers, peerPairs{undecided: &ruleCache[pairs.Set]{}})
+	}
+	s.addUnseenPeers()
+	s.advanceTime(change.At)
+	return nil
+}
+
+func (s *State) applyCalibration(calibration *measurement.Calibration) error {
+	var named []measurement.PeerIndex
+	for _, tested := range calibration.Peers {
+		if named = append(named, tested.Peer); tested.AliasOf != nil {
+			named = append(named, *tested.AliasOf)
+		}
+	}
+	if err := checkPeerIndexes(len(s.peers), named); err != nil {
+		return fmt.Errorf("calibration at %s: %w", calibration.At.UTC(), err)
+	}
+	s.tracker.ApplyCalibration(calibration)
+	s.addUnseenPeers()
+	s.jitter = calibration.Jitter
+	s.advanceTime(calibration.At)
+	return nil
+}
+
+// GetJitter returns the mean jitter of the latest Calibration, or 0.
+func (s *State) GetJitter() time.Duration { return s.jitter }
 
 func (s *State) setInstant(instant time.Time) {
 	s.instant = instant
@@ -105,12 +156,6 @@ func (s *State) Hints() iter.Seq[measurement.Probe] {
 
 // GetTable returns the state of all pairs. The caller must not modify it.
 func (s *State) GetTable() *pairs.Table { return &s.table }
-
-// GetRoster returns the roster. The caller must not modify it.
-func (s *State) GetRoster() *measurement.Roster { return &s.roster }
-
-// GetPeerCount returns the length of the roster.
-func (s *State) GetPeerCount() int { return len(s.peers) }
 
 // GetBatchCount returns the number of applied results.
 func (s *State) GetBatchCount() int { return len(s.batches) }

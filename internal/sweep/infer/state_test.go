@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/carrier"
 	"gossipmap/internal/sweep/infer"
 	"gossipmap/internal/sweep/pairs"
 )
@@ -71,19 +72,19 @@ func TestIntermittenceExcludesOneOpeningOrClosing(t *testing.T) {
 func TestConditionsFollowResponses(t *testing.T) {
 	const silent, missing = 0, 1
 	f := newFixture(t, 2)
-	runBatches := func(count int) [2]infer.Condition {
+	runBatches := func(count int) [2]carrier.Condition {
 		for range count {
 			f.runLayer(nil, nil, nil, dropAnswers(missing), changeRecords(silent, func(record *measurement.PeerRecord) { record.EchoAt, record.Echoed = 0, 0 }))
 		}
-		return [2]infer.Condition{f.GetCondition(silent), f.GetCondition(missing)}
+		return [2]carrier.Condition{f.GetCondition(silent), f.GetCondition(missing)}
 	}
-	assert.Equal(t, [2]infer.Condition{infer.Responsive, infer.Missing}, runBatches(1))
+	assert.Equal(t, [2]carrier.Condition{carrier.Responsive, carrier.Missing}, runBatches(1))
 	f.now = f.now.Add(time.Hour) // a pause of the cluster alone makes no peer unreachable
-	assert.Equal(t, [2]infer.Condition{infer.Silent, infer.Missing}, runBatches(2))
-	assert.Equal(t, [2]infer.Condition{infer.Silent, infer.Unreachable}, runBatches(7))
+	assert.Equal(t, [2]carrier.Condition{carrier.Silent, carrier.Missing}, runBatches(2))
+	assert.Equal(t, [2]carrier.Condition{carrier.Silent, carrier.Unreachable}, runBatches(7))
 
 	f.runLayer(nil, nil, nil)
-	assert.Equal(t, [2]infer.Condition{infer.Responsive, infer.Responsive}, runBatches(0))
+	assert.Equal(t, [2]carrier.Condition{carrier.Responsive, carrier.Responsive}, runBatches(0))
 	assert.True(t, f.WasUnreachable(missing))
 }
 
@@ -95,16 +96,16 @@ func TestEchoesLostInProberRestartMakeNoPeerSilent(t *testing.T) {
 		}
 	}
 	f := newFixture(t, 2)
-	runBatches := func(count int, changes ...func(*measurement.Result)) infer.Condition {
+	runBatches := func(count int, changes ...func(*measurement.Result)) carrier.Condition {
 		for range count {
 			f.runLayer(nil, nil, nil, changes...)
 		}
 		return f.GetCondition(0)
 	}
-	assert.Equal(t, infer.Responsive, runBatches(4, dropEchoes, startAfterRelease), "before the first echo")
+	assert.Equal(t, carrier.Responsive, runBatches(4, dropEchoes, startAfterRelease), "before the first echo")
 	runBatches(1)
-	assert.Equal(t, infer.Responsive, runBatches(4, dropEchoes), "after the first echo")
-	assert.Equal(t, infer.Silent, runBatches(12, dropEchoes), "the peer has stopped relaying")
+	assert.Equal(t, carrier.Responsive, runBatches(4, dropEchoes), "after the first echo")
+	assert.Equal(t, carrier.Silent, runBatches(12, dropEchoes), "the peer has stopped relaying")
 }
 
 func TestMalformedEventsAreRejected(t *testing.T) {

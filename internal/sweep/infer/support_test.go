@@ -11,6 +11,7 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/infer"
+	"gossipmap/internal/sweep/pairs"
 )
 
 type (
@@ -26,6 +27,10 @@ type fixture struct {
 	t         require.TestingT
 	now       time.Time
 	lastBatch measurement.BatchID
+	settings  measurement.Settings
+	events    []measurement.Event
+	// By default a joiner is calibrated at once, and each batch confirms the absences of the previous one.
+	hasManualCalibration, hasManualHorizons bool
 }
 
 func newFixture(t require.TestingT, peerCount int) *fixture {
@@ -33,9 +38,23 @@ func newFixture(t require.TestingT, peerCount int) *fixture {
 }
 
 func newConfiguredFixture(t require.TestingT, peerCount int, settings measurement.Settings) *fixture {
-	f := &fixture{State: infer.NewState(settings), t: t, now: time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)}
+	f := &fixture{State: infer.NewState(settings), settings: settings, t: t, now: time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)}
 	f.joinPeers(peerCount)
 	return f
+}
+
+func (f *fixture) Apply(event measurement.Event) error {
+	f.events = append(f.events, event)
+	return f.State.Apply(event)
+}
+
+// replayEvents returns a state of the same events that has had no query.
+func (f *fixture) replayEvents() *fixture {
+	replayed := &fixture{State: infer.NewState(f.settings)}
+	for _, event := range f.events {
+		require.NoError(f.t, replayed.Apply(event))
+	}
+	return replayed
 }
 
 func (f *fixture) changeRoster(change measurement.RosterChange) {
@@ -49,6 +68,11 @@ func (f *fixture) joinPeers(count int) {
 		change.Joined = append(change.Joined, gossip.DirectoryEntry{ID: strconv.Itoa(f.GetPeerCount() + index)})
 	}
 	f.changeRoster(change)
+	calibration := &measurement.Calibration{At: f.now}
+	for peer := f.GetPeerCount() - count; peer < f.GetPeerCount() && !f.hasManualCalibration; peer++ {
+		calibration.Peers = append(calibration.Peers, measurement.PeerCalibration{Peer: peerIndex(peer), Rules: measurement.PeerRules{ReplaceBumpPercent: 10}})
+	}
+	require.NoError(f.t, f.Apply(measurement.Event{Calibration: calibration}))
 }
 
 func (f *fixture) commitInstant() {
@@ -75,6 +99,9 @@ func (f *fixture) runLayer(sources, sinks peers, hits holders, changes ...func(*
 			})
 		}
 		result.Observations = append(result.Observations, observation)
+	}
+	if !f.hasManualHorizons {
+		addHorizon(f.lastBatch-1, slices.Collect(pairs.NewFullSet(f.GetPeerCount()).All())...)(result)
 	}
 	for _, change := range changes {
 		change(result)

@@ -22,8 +22,8 @@ func NewCoverage(sinks, sources Set, levels []uint8) *Coverage {
 	}
 	c.sourcesFrom, c.sinksUpTo = splitByLevel(sources, levels, levelCount), splitByLevel(sinks, levels, levelCount)
 	for level := 1; level < levelCount; level++ {
-		c.sinksUpTo[level].addAll(c.sinksUpTo[level-1])
-		c.sourcesFrom[levelCount-1-level].addAll(c.sourcesFrom[levelCount-level])
+		c.sinksUpTo[level].AddAll(c.sinksUpTo[level-1])
+		c.sourcesFrom[levelCount-1-level].AddAll(c.sourcesFrom[levelCount-level])
 	}
 	return c
 }

@@ -23,7 +23,7 @@ func (t *Table) MarkUndecided(peers Set, fillPartners func(peer measurement.Peer
 			}
 			undecided := &t.undecided[peer]
 			undecided.expand(t.GetPeerCount())
-			undecided.bitmap.addAll(partners)
+			undecided.bitmap.AddAll(partners)
 			undecided.count = undecided.bitmap.Count()
 		}
 	})

@@ -128,8 +128,8 @@ func (s Set) addRange(first, end int) {
 	}
 }
 
-// addAll inserts the members of other, which has the same length.
-func (s Set) addAll(other Set) {
+// AddAll inserts the members of other, which must not be longer.
+func (s Set) AddAll(other Set) {
 	for index, word := range other {
 		s[index] |= word
 	}

@@ -107,6 +107,13 @@ func (t *Table) UndecidedAmong(peer measurement.PeerIndex, within Set) iter.Seq[
 	return t.undecided[peer].common(within)
 }
 
+// CopyUndecided returns a new set of the peers whose pair with peer is undecided.
+func (t *Table) CopyUndecided(peer measurement.PeerIndex) Set {
+	partners := NewSet(t.GetPeerCount(), t.undecided[peer].list...)
+	copy(partners, t.undecided[peer].bitmap)
+	return partners
+}
+
 // CountUndecidedAmong returns the number of members of within whose pair with peer is undecided.
 func (t *Table) CountUndecidedAmong(peer measurement.PeerIndex, within Set) int {
 	count := t.undecided[peer].bitmap.CountCommon(within)
