@@ -24,15 +24,6 @@ type Engine interface {
 	BuildSnapshot(end time.Time) (*snapshot.Snapshot, error)
 }
 
-// NewSweepEngine is sweep.New as a Runtime.NewEngine.
-func NewSweepEngine(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (Engine, error) {
-	engine, err := sweep.New(record, previous, seed)
-	if err != nil {
-		return nil, err
-	}
-	return engine, nil
-}
-
 // engineView is what the event loop knows of the engine.
 type engineView struct {
 	step                  sweep.Step

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/platform/failpoint"
 	"gossipmap/snapshot"
 )
 
@@ -64,9 +63,6 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 func buildLinks(proved []provedLink, peers []snapshot.Peer) []snapshot.Link {
 	links := make([]snapshot.Link, len(proved))
 	for index, link := range proved {
-		if failpoint.IsActive("one-probe") {
-			link.evidence = link.evidence[:1]
-		}
 		links[index] = snapshot.Link{A: peers[link.A].ID, B: peers[link.B].ID, Delay: link.delay, Evidence: link.evidence}
 	}
 	return links
