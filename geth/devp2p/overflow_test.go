@@ -24,11 +24,11 @@ func TestSinkThatRefusedMarkerInFullPoolDoesNotShowDecoy(t *testing.T) {
 		slot := measurement.Slot{Channel: channel}
 		return []gossip.Message{slot.NewRelease(), slot.NewVersion(rules, 0, 0, measurement.RoleSink, 0)}
 	}
-	earlier, batch, later := newBatch(1), newBatch(2), newBatch(3)
+	earlier, batch, later := []gossip.Message{newBatch(1)[0], newBatch(4)[0]}, newBatch(2), newBatch(3)
 	require.Equal(t, []bool{true, true}, prober.sendRequest(t, earlier, earlier...))
 	require.Equal(t, []bool{false, true}, prober.sendRequest(t, batch[1:], batch...))
 
-	for index := range uint32(poolSize - 2) { // the last one evicts the earlier release
+	for index := range uint32(poolSize - 2) { // the last one evicts an earlier release
 		require.NoError(t, node.Transfer(keyring.GetKey(10+index), common.Address{}, 1))
 	}
 	marker := measurement.Slot{Channel: 2}.NewVersion(rules, 0, 1, measurement.RoleSource, 0)

@@ -147,7 +147,8 @@ func (d *deployment) checkSettlement(t *testing.T, reportedGas uint64) {
 	minedGas := node.SumGas(addresses) - d.fundingGas
 	t.Logf("mined %d gas", minedGas)
 	assert.LessOrEqual(t, minedGas, reportedGas)
-	assert.Greater(t, minedGas, reportedGas/2, "only unreleased batches cost nothing")
+	const maxBatchGas = 10 * chain.GasPerKey
+	assert.LessOrEqual(t, reportedGas-minedGas, min(reportedGas/2, 2*maxBatchGas), "only the two queued batches can cost nothing")
 }
 
 func (d *deployment) scoreSnapshot(t *testing.T, number uint64) *score.Report {
