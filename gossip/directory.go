@@ -76,7 +76,7 @@ type DirectoryOmissions struct {
 	SkipReason   string `json:"skip_reason,omitempty"`
 	// OptOutCount is the number of ids that the opt-out list has removed.
 	OptOutCount int `json:"opt_out_count"`
-	// DroppedAttributeCount is the number of attributes beyond the limits of size or count.
+	// DroppedAttributeCount is the number of attributes beyond the limit of size.
 	DroppedAttributeCount int `json:"dropped_attribute_count"`
 }
 

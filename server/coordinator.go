@@ -60,7 +60,7 @@ func NewCoordinatorCommand(capabilities protocol.Capabilities, newPreparer func(
 	flags.BoolVar(&o.leaderConfig.Provenance.Simulated, "simulated-network", false, "record in snapshots that the measured network is not a real one")
 	flags.BoolVar(&o.publicRead, "public-read", false, "serve maps without a token")
 	flags.StringVar(&o.directory.Location, "directory-url", "", "URL or path of the peer directory, in JSON or CSV (required)")
-	flags.StringVar(&o.directory.OptOutPath, "opt-out-file", "", "file with the ids, hosts and networks that are never dialed")
+	addDirectoryFlags(flags, &o.directory, capabilities)
 	for _, name := range []string{"data-directory", "members", "directory-url"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}

@@ -1,14 +1,14 @@
 package directory
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
+
+	"gossipmap/internal/directory/attribute"
 )
 
 // maxAttributeFileSize bounds the memory for a file of attributes.
@@ -16,10 +16,12 @@ const maxAttributeFileSize = 32 << 20
 
 // attributeTable collects the rows of a file of attributes.
 type attributeTable struct {
-	columns        []string
-	keyColumn      string
-	idColumn       int
-	attributesByID map[string]map[string]string
+	// columns holds the names in header, as results of attribute.Fold.
+	header, columns []string
+	valueCount      int
+	keyColumn       string
+	idColumn        int
+	attributesByID  map[string]map[string]string
 }
 
 // ReadAttributes reads a CSV file whose header has the column id, and returns the nonempty
@@ -30,20 +32,14 @@ func ReadAttributes(file io.Reader) (map[string]map[string]string, error) {
 
 // ReadAttributeFile is ReadAttributes with the ids in keyColumn, or in id if that is empty.
 func ReadAttributeFile(file io.Reader, keyColumn string) (map[string]map[string]string, error) {
-	document, err := io.ReadAll(io.LimitReader(file, maxAttributeFileSize+1))
+	text, err := readLimited(file, maxAttributeFileSize)
+	if err == nil {
+		text, err = decodeText(text, maxAttributeFileSize)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if len(document) > maxAttributeFileSize {
-		return nil, fmt.Errorf("the file exceeds the limit of %d bytes", maxAttributeFileSize)
-	}
-	text, err := normalizeText(document)
-	if err != nil {
-		return nil, err
-	}
-	reader := csv.NewReader(bytes.NewReader(text))
-	reader.Comma, reader.Comment, reader.FieldsPerRecord = detectSeparator(text), '#', -1
-	reader.TrimLeadingSpace = reader.Comma != '\t'
+	reader := newCSVReader(text)
 	table := attributeTable{keyColumn: cmp.Or(keyColumn, "id"), attributesByID: map[string]map[string]string{}}
 	for {
 		row, line, err := readRow(reader)
@@ -56,7 +52,7 @@ func ReadAttributeFile(file io.Reader, keyColumn string) (map[string]map[string]
 			return table.attributesByID, nil
 		case table.columns == nil:
 			err = table.setHeader(row)
-		case !slices.Equal(row, table.columns): // concatenated files repeat the header
+		case !slices.Equal(row, table.header): // concatenated files repeat the header
 			err = table.addRow(row)
 		}
 		if err != nil {
@@ -66,13 +62,13 @@ func ReadAttributeFile(file io.Reader, keyColumn string) (map[string]map[string]
 }
 
 func (t *attributeTable) setHeader(row []string) error {
-	t.columns, t.idColumn = row, slices.IndexFunc(row, func(name string) bool { return strings.EqualFold(name, t.keyColumn) })
-	if t.idColumn < 0 || len(row) < 2 || len(row) > 1+maxAttributeCount {
-		return fmt.Errorf("%.100q is not a header with the column id and 1 to %d attribute names", strings.Join(row, ","), maxAttributeCount)
+	t.header, t.columns = row, foldNames(row)
+	if t.idColumn = slices.Index(t.columns, attribute.Fold(t.keyColumn)); t.idColumn < 0 || len(row) < 2 || len(row) > 1+maxAttributeNameCount {
+		return fmt.Errorf("%.100q is not a header with the key column %q and 1 to %d attribute names", strings.Join(row, ","), t.keyColumn, maxAttributeNameCount)
 	}
-	for index, name := range row {
-		if name != "" && hasColumn(row[:index], name) {
-			return fmt.Errorf("the header has the column %q twice", name)
+	for index, name := range t.columns {
+		if name != "" && slices.Contains(t.columns[:index], name) {
+			return fmt.Errorf("the header has the column %q twice", row[index])
 		}
 	}
 	return nil
@@ -92,15 +88,15 @@ func (t *attributeTable) addRow(row []string) error {
 	if t.attributesByID[id] == nil {
 		t.attributesByID[id] = map[string]string{}
 	}
-	if len(t.attributesByID) > MaxEntryCount {
-		return fmt.Errorf("the file exceeds the limit of %d ids", MaxEntryCount)
+	if t.valueCount += len(row) - 1; len(t.attributesByID) > MaxEntryCount || t.valueCount > maxAttributeValueCount {
+		return fmt.Errorf("the file exceeds the limit of %d ids or %d values", MaxEntryCount, maxAttributeValueCount)
 	}
 	for index, value := range row {
 		name := t.columns[index]
 		if index == t.idColumn || name == "" || value == "" {
 			continue
 		}
-		if previous, exists := t.attributesByID[id][name]; exists && previous != value {
+		if previous, exists := t.attributesByID[id][name]; exists && attribute.Fold(previous) != attribute.Fold(value) {
 			return fmt.Errorf("id %q has the %s %q, but an earlier row has %q", id, name, value, previous)
 		}
 		t.attributesByID[id][name] = value

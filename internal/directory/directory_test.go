@@ -17,14 +17,14 @@ import (
 	"gossipmap/internal/platform/codec"
 )
 
-func writeFile(t *testing.T, content string) string {
+func writeFile(t testing.TB, content string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "peers")
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
 }
 
-func readListing(t *testing.T, reader Reader) gossip.Directory {
+func readListing(t testing.TB, reader Reader) gossip.Directory {
 	t.Helper()
 	listing, err := reader.ReadListing(t.Context())
 	require.NoError(t, err)
@@ -60,6 +60,8 @@ func TestInvalidEntriesAreSkippedAndIDsMerged(t *testing.T) {
 		ID: "a", Address: "h:1", Region: "asia", AlternateAddresses: []string{"h:5", "h:6"},
 		Attributes: map[string]string{"client": "geth", "port": "30303"},
 	}
+	moved := gossip.PeerDescription{Region: "asia", Attributes: map[string]string{"client": "besu", "port": "30303"}}
+	entry.AlternateDescriptions = []gossip.PeerDescription{moved, moved}
 	require.Equal(t, gossip.Directory{
 		Peers:     []gossip.DirectoryEntry{entry},
 		Omissions: gossip.DirectoryOmissions{SkippedCount: 6, SkipReason: "entry 1 has no address", DroppedAttributeCount: 1},

@@ -2,12 +2,10 @@ package directory
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"gossipmap/gossip"
 )
@@ -16,134 +14,166 @@ import (
 const MaxEntryCount = 125_000
 
 const (
-	maxFieldSize      = 512
-	maxAddressCount   = 16
-	maxAttributeCount = 32
+	maxFieldSize           = 512
+	maxAddressCount        = 16
+	maxAttributeNameCount  = 1024
+	maxAttributeValueCount = 32 * MaxEntryCount
 )
 
-// record is one entry of the document, before validation.
-type record struct {
-	id, region string
-	addresses  []string
-	attributes map[string]string
+func isOversized(text string) bool { return len(text) > maxFieldSize }
+
+// listedPeer holds the records of one id.
+type listedPeer struct {
+	id string
+	// descriptions is parallel to addresses.
+	addresses    []string
+	descriptions []gossip.PeerDescription
 }
 
-func (r *record) setField(name, value string) {
-	if value == "" {
-		return
-	}
-	switch strings.ToLower(name) {
-	case "id":
-		r.id = value
-	case "address":
-		r.addresses = append(r.addresses, value)
-	case "region":
-		r.region = value
-	case "":
-	default:
-		if r.attributes == nil {
-			r.attributes = map[string]string{}
-		}
-		r.attributes[name] = value
-	}
-}
-
-func isOversized(field string) bool { return len(field) > maxFieldSize }
-
-// listingBuilder merges the records of each id.
+// listingBuilder merges the records of each id, over all pages of a directory.
 type listingBuilder struct {
-	gossip.Directory
+	*Reader
+	mapping   fieldMapping
 	optOut    optOutList
+	peers     []listedPeer
 	indexByID map[string]int
 	optedOut  map[string]bool
-	// unit names what the position of a record counts.
-	unit string
+	spellings spellingCounter
+	omissions gossip.DirectoryOmissions
+	// entryCount includes the invalid entries.
+	entryCount, attributeValueCount int
 }
 
-func parseListing(document []byte, optOut optOutList) (gossip.Directory, error) {
-	text, err := normalizeText(document)
-	if err != nil {
-		return gossip.Directory{}, err
+func (r *Reader) newListingBuilder() (b *listingBuilder, err error) {
+	b = &listingBuilder{Reader: r, indexByID: map[string]int{}, optedOut: map[string]bool{}, spellings: spellingCounter{}}
+	if b.mapping, err = newFieldMapping(r.Fields); err != nil {
+		return nil, err
 	}
-	builder := listingBuilder{optOut: optOut, indexByID: map[string]int{}, optedOut: map[string]bool{}}
+	if b.optOut, err = readOptOutList(r.OptOutPath, r.ResolveAddress); err != nil {
+		return nil, fmt.Errorf("opt-out list: %w", err)
+	}
+	return b, nil
+}
+
+// addDocument returns the fields around the entries of a JSON document.
+func (b *listingBuilder) addDocument(document []byte) (envelope []field, err error) {
+	text, err := decodeText(document, maxUncompressedSize)
 	switch trimmed := bytes.TrimSpace(text); {
+	case err != nil:
+		return nil, err
 	case len(trimmed) == 0:
-		err = errors.New("the document is empty")
+		return nil, errors.New("the document is empty")
 	case trimmed[0] == '<':
-		err = errors.New("the document is HTML or XML, expected JSON or CSV")
-	case trimmed[0] == '{' || trimmed[0] == '[':
-		builder.unit = "entry"
-		err = builder.addJSON(trimmed)
+		return nil, errors.New("the document is HTML or XML, expected JSON or CSV")
+	case jsonStartPattern.Match(trimmed):
+		return b.addJSON(trimmed)
 	default:
-		builder.unit = "line"
-		err = builder.addCSV(text)
-	}
-	if err == nil && len(builder.Peers) == 0 && builder.Omissions.SkippedCount > 0 {
-		err = fmt.Errorf("all %d entries are invalid: %s", builder.Omissions.SkippedCount, builder.Omissions.SkipReason)
-	}
-	builder.Omissions.OptOutCount = len(builder.optedOut)
-	builder.Peers = slices.DeleteFunc(builder.Peers, func(entry gossip.DirectoryEntry) bool { return builder.optedOut[entry.ID] })
-	return builder.Directory, err
-}
-
-func (b *listingBuilder) skipRecord(position int, reason string) {
-	if b.Omissions.SkippedCount++; b.Omissions.SkippedCount == 1 {
-		b.Omissions.SkipReason = fmt.Sprintf("%s %d %s", b.unit, position, reason)
+		return nil, b.addCSV(text)
 	}
 }
 
-func (b *listingBuilder) addRecord(position int, r record) error {
-	switch {
-	case r.id == "":
-		b.skipRecord(position, "has no id")
-	case len(r.addresses) == 0:
-		b.skipRecord(position, "has no address")
-	case isOversized(r.id) || isOversized(r.region) || slices.ContainsFunc(r.addresses, isOversized):
-		b.skipRecord(position, fmt.Sprintf("has an id, address or region over %d bytes", maxFieldSize))
-	default:
-		b.mergeRecord(position, r)
+// addEntry skips an invalid entry. unit names what position counts.
+func (b *listingBuilder) addEntry(unit string, position int, fields []field) error {
+	b.entryCount++
+	r, err := b.mapping.buildRecord(fields)
+	if err == nil {
+		err = b.addRecord(r)
 	}
-	if len(b.Peers) > MaxEntryCount {
+	if err != nil {
+		b.skipEntry(unit, position, err)
+	}
+	if len(b.peers) > MaxEntryCount {
 		return fmt.Errorf("the directory lists more than the limit of %d ids", MaxEntryCount)
+	}
+	if len(b.spellings) > maxAttributeNameCount || b.attributeValueCount > maxAttributeValueCount {
+		return fmt.Errorf("the directory has more than the limit of %d attribute names or %d values: name the attributes to keep in --directory-fields",
+			maxAttributeNameCount, maxAttributeValueCount)
 	}
 	return nil
 }
 
-func (b *listingBuilder) mergeRecord(position int, r record) {
-	index, found := b.indexByID[r.id]
-	if !found {
-		index = len(b.Peers)
-		b.indexByID[r.id] = index
-		b.Peers = append(b.Peers, gossip.DirectoryEntry{ID: r.id, Address: r.addresses[0]})
-	}
-	if b.optOut.containsName(r.id) || slices.ContainsFunc(r.addresses, b.optOut.containsAddress) {
-		b.optedOut[r.id] = true
-	}
-	entry := &b.Peers[index]
-	entry.Region = cmp.Or(entry.Region, r.region)
-	b.mergeAttributes(entry, r.attributes)
-	for _, address := range r.addresses {
-		if address == entry.Address || slices.Contains(entry.AlternateAddresses, address) {
-			continue
-		}
-		if 1+len(entry.AlternateAddresses) == maxAddressCount {
-			b.skipRecord(position, fmt.Sprintf("exceeds the limit of %d addresses for one id", maxAddressCount))
-			return
-		}
-		entry.AlternateAddresses = append(entry.AlternateAddresses, address)
+func (b *listingBuilder) skipEntry(unit string, position int, reason error) {
+	if b.omissions.SkippedCount++; b.omissions.SkippedCount == 1 {
+		b.omissions.SkipReason = fmt.Sprintf("%s %d %v", unit, position, reason)
 	}
 }
 
-func (b *listingBuilder) mergeAttributes(entry *gossip.DirectoryEntry, attributes map[string]string) {
-	for _, name := range slices.Sorted(maps.Keys(attributes)) {
-		switch value := attributes[name]; {
-		case entry.Attributes[name] != "":
-		case isOversized(name) || isOversized(value) || len(entry.Attributes) == maxAttributeCount:
-			b.Omissions.DroppedAttributeCount++
-		case entry.Attributes == nil:
-			entry.Attributes = map[string]string{name: value}
-		default:
-			entry.Attributes[name] = value
+// addRecord returns an error that continues the sentence "entry 5".
+func (b *listingBuilder) addRecord(r record) (err error) {
+	switch {
+	case r.id == "":
+		return errors.New("has no id")
+	case len(r.addresses) == 0:
+		return errors.New("has no address")
+	case isOversized(r.id) || isOversized(r.Region) || slices.ContainsFunc(r.addresses, isOversized):
+		return fmt.Errorf("has an id, address or region over %d bytes", maxFieldSize)
+	}
+	for index := 0; b.ResolveAddress != nil && index < len(r.addresses); index++ {
+		if r.addresses[index], err = b.ResolveAddress(r.addresses[index]); err != nil {
+			return fmt.Errorf("has an invalid address: %w", err)
 		}
 	}
+	if b.optOut.contains(r.id) || slices.ContainsFunc(r.addresses, b.optOut.contains) {
+		b.optedOut[r.id] = true
+	}
+	attributeCount := len(r.Attributes)
+	maps.DeleteFunc(r.Attributes, func(name, value string) bool { return isOversized(name) || isOversized(value) })
+	b.omissions.DroppedAttributeCount += attributeCount - len(r.Attributes)
+	b.attributeValueCount += len(r.Attributes)
+	b.spellings.addDescription(r.PeerDescription)
+	return b.mergeRecord(r)
+}
+
+func (b *listingBuilder) mergeRecord(r record) error {
+	peerIndex, found := b.indexByID[r.id]
+	if !found {
+		peerIndex = len(b.peers)
+		b.indexByID[r.id], b.peers = peerIndex, append(b.peers, listedPeer{id: r.id})
+	}
+	peer, isUsed := &b.peers[peerIndex], false
+	for _, address := range r.addresses {
+		if index := slices.Index(peer.addresses, address); index >= 0 {
+			peer.descriptions[index], isUsed = peer.descriptions[index].AddDefaults(r.PeerDescription), true
+		} else if len(peer.addresses) < maxAddressCount {
+			peer.addresses, peer.descriptions, isUsed = append(peer.addresses, address), append(peer.descriptions, r.PeerDescription), true
+		}
+	}
+	if !isUsed {
+		return fmt.Errorf("exceeds the limit of %d addresses for one id", maxAddressCount)
+	}
+	return nil
+}
+
+func (b *listingBuilder) buildListing() (*gossip.Directory, error) {
+	if len(b.peers) == 0 && b.omissions.SkippedCount > 0 {
+		return nil, fmt.Errorf("all %d entries are invalid: %s; --directory-fields can name the fields", b.omissions.SkippedCount, b.omissions.SkipReason)
+	}
+	listing, chosen := &gossip.Directory{Omissions: b.omissions}, b.spellings.chooseSpellings()
+	if optOut, optedOut := b.optOut, b.optedOut; b.OptOutPath != "" {
+		listing.Omissions.OptOutCount, listing.IsOptedOut = len(optedOut), func(id string) bool { return optedOut[id] || optOut.contains(id) }
+	}
+	for _, peer := range b.peers {
+		if !b.optedOut[peer.id] {
+			listing.Peers = append(listing.Peers, peer.buildEntry(chosen))
+		}
+	}
+	return listing, nil
+}
+
+// buildEntry describes each address by its own rows, and by the others where those have no value.
+func (p listedPeer) buildEntry(chosen chosenSpellings) gossip.DirectoryEntry {
+	for index := range p.descriptions {
+		chosen.applyTo(&p.descriptions[index])
+	}
+	first, alternates := p.descriptions[0], p.descriptions[1:]
+	for _, description := range alternates {
+		first = first.AddDefaults(description)
+	}
+	entry := gossip.DirectoryEntry{ID: p.id, Address: p.addresses[0], Region: first.Region, Attributes: first.Attributes}
+	for index, description := range alternates {
+		if entry.AlternateAddresses, alternates[index] = p.addresses[1:], description.AddDefaults(first); !alternates[index].Equal(first) {
+			entry.AlternateDescriptions = alternates
+		}
+	}
+	return entry
 }

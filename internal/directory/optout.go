@@ -1,93 +1,145 @@
 package directory
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
-	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"gossipmap/internal/directory/attribute"
+)
+
+var (
+	// addressPattern matches the key and the endpoint of [SCHEME://][KEY@]ENDPOINT[/PATH][?QUERY].
+	addressPattern = regexp.MustCompile(`^(?:[a-z][a-z0-9+.-]*://)?(?:([^@/?]*)@)?([^/?]*)`)
+	// multiaddrPattern matches the host, the port and the key of a libp2p address.
+	multiaddrPattern    = regexp.MustCompile(`^/(?:ip[46]|dns[^/]*)/([^/]+)(?:/(?:tcp|udp)/(\d+))?(?:.*/p2p/([^/]+))?`)
+	leadingZerosPattern = regexp.MustCompile(`\b0+(\d)`)
 )
 
 // optOutList names the peers that are never dialed. The zero value is empty.
 type optOutList struct {
-	// names holds ids, addresses and host names, in lower case.
+	// names holds ids, keys, endpoints and hosts, each in the form of parsedAddress.
 	names    map[string]bool
 	prefixes []netip.Prefix
 }
 
-func readOptOutList(path string) (optOutList, error) {
+// parsedAddress holds the parts of an address or id, each with one text for all its spellings.
+// A part that the address lacks is empty.
+type parsedAddress struct {
+	key, host string
+	// endpoint is the host, with the port if there is one.
+	endpoint string
+	ip       netip.Addr
+}
+
+func parseAddress(address string) (parsed parsedAddress) {
+	address, port := attribute.Fold(address), ""
+	if parsed.host = address; strings.HasPrefix(address, "/") {
+		if match := multiaddrPattern.FindStringSubmatch(address); match != nil {
+			parsed.host, port, parsed.key = match[1], match[2], match[3]
+		}
+	} else if strings.Contains(address, "@") || strings.Contains(address, "://") {
+		match := addressPattern.FindStringSubmatch(address)
+		parsed.key, parsed.host = match[1], match[2]
+	}
+	if host, suffix, err := net.SplitHostPort(parsed.host); err == nil {
+		parsed.host, port = host, suffix
+	}
+	literal := strings.Trim(parsed.host, "[]")
+	if strings.HasPrefix(literal, "0") || strings.Contains(literal, ".0") {
+		literal = leadingZerosPattern.ReplaceAllString(literal, "$1")
+	}
+	if ip, err := netip.ParseAddr(literal); err == nil {
+		parsed.ip = ip.Unmap().WithZone("")
+		parsed.host = parsed.ip.String()
+	}
+	parsed.host = strings.TrimSuffix(parsed.host, ".")
+	if parsed.endpoint = parsed.host; port != "" {
+		parsed.endpoint = net.JoinHostPort(parsed.host, strings.TrimLeft(port, "0"))
+	}
+	return parsed
+}
+
+// readOptOutList takes Reader.OptOutPath and Reader.ResolveAddress.
+func readOptOutList(path string, resolveAddress func(string) (string, error)) (optOutList, error) {
 	list := optOutList{names: map[string]bool{}}
 	if path == "" {
 		return list, nil
 	}
 	text, err := readFile(path)
 	if err == nil {
-		text, err = normalizeText(text)
+		text, err = decodeText(text, maxDocumentSize)
 	}
 	if err != nil {
 		return list, err
 	}
 	for index, line := range strings.Split(string(text), "\n") {
-		if err := list.addLine(line); err != nil {
-			return list, fmt.Errorf("line %d of %s: %w", index+1, path, err)
+		for _, name := range splitOptOutLine(line) {
+			if resolveAddress != nil {
+				if resolved, err := resolveAddress(name); err == nil {
+					name = resolved
+				}
+			}
+			if err := list.addName(name); err != nil {
+				return list, fmt.Errorf("line %d of %s: %w", index+1, path, err)
+			}
 		}
 	}
+	delete(list.names, "")
 	return list, nil
 }
 
-func (l *optOutList) addLine(line string) error {
-	for field := range strings.FieldsFuncSeq(line, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`,;"`, r) }) {
-		if strings.HasPrefix(field, "#") {
-			break
-		}
-		if !utf8.ValidString(field) || strings.ContainsRune(field, 0) {
-			return fmt.Errorf("%.100q is not UTF-8 text", field)
-		}
-		host, _, hasLength := strings.Cut(field, "/")
-		if _, err := netip.ParseAddr(host); err != nil || !hasLength {
-			l.names[normalizeName(field)] = true
-			continue
-		}
-		prefix, err := netip.ParsePrefix(field)
-		if err != nil {
-			return err
-		}
-		l.prefixes = append(l.prefixes, prefix)
+// splitOptOutLine returns the fields of line, and also the whole line, because an id can contain separators.
+func splitOptOutLine(line string) []string {
+	names := strings.FieldsFunc(line, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`,;"`, r) })
+	if index := slices.IndexFunc(names, func(name string) bool { return name[0] == '#' }); index >= 0 {
+		names = names[:index]
 	}
-	id, _, _ := strings.Cut(line, " #") // an id can contain the field separators
-	l.names[normalizeName(strings.TrimSpace(id))] = true
-	delete(l.names, "")
+	if whole, _, _ := strings.Cut(line, " #"); len(names) > 1 && !isNetwork(names[0]) {
+		names = append(names, strings.Trim(whole, "\" \t"))
+	}
+	return names
+}
+
+func isNetwork(name string) bool {
+	host, _, hasLength := strings.Cut(name, "/")
+	return hasLength && parseAddress(host).ip.IsValid()
+}
+
+// addName returns errors without the name, because they become the public reason of a refusal.
+func (l *optOutList) addName(name string) error {
+	if !utf8.ValidString(name) || strings.ContainsRune(name, 0) {
+		return errors.New("it is not UTF-8 text")
+	}
+	if !isNetwork(name) {
+		parsed := parseAddress(name)
+		l.names[parsed.key], l.names[parsed.endpoint] = true, true
+		return nil
+	}
+	prefix, err := netip.ParsePrefix(leadingZerosPattern.ReplaceAllString(name, "$1"))
+	if err != nil {
+		return errors.New("the network is not in CIDR notation")
+	}
+	const mappedPrefixLength = 96
+	if prefix.Addr().Is4In6() {
+		prefix = netip.PrefixFrom(prefix.Addr().Unmap(), max(0, prefix.Bits()-mappedPrefixLength))
+	}
+	l.prefixes = append(l.prefixes, prefix)
 	return nil
 }
 
-// normalizeName gives the spellings of one name or IP address the same text.
-func normalizeName(name string) string {
-	if address, err := netip.ParseAddr(strings.Trim(name, "[]")); err == nil {
-		return address.Unmap().String()
+// contains takes an id or an address.
+func (l *optOutList) contains(name string) bool {
+	if len(l.names)+len(l.prefixes) == 0 {
+		return false
 	}
-	return strings.ToLower(name)
-}
-
-func (l *optOutList) containsName(id string) bool {
-	return len(l.names) > 0 && l.names[normalizeName(id)]
-}
-
-// containsAddress accepts host:port and URLs, such as enode://key@host:port.
-func (l *optOutList) containsAddress(address string) bool {
-	endpoint := address
-	if strings.Contains(address, "://") {
-		if parsed, err := url.Parse(address); err == nil {
-			endpoint = parsed.Host
-		}
-	}
-	host, _, err := net.SplitHostPort(endpoint)
-	if err != nil {
-		host = endpoint
-	}
-	ip, _ := netip.ParseAddr(host) // no prefix contains the zero value
-	return l.containsName(address) || l.containsName(endpoint) || l.containsName(host) ||
-		slices.ContainsFunc(l.prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(ip.Unmap().WithZone("")) })
+	parsed := parseAddress(name)
+	return l.names[parsed.key] || l.names[parsed.endpoint] || l.names[parsed.host] ||
+		slices.ContainsFunc(l.prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(parsed.ip) })
 }

@@ -3,162 +3,111 @@
 package directory
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"net/url"
-	"os"
 	"strings"
 	"time"
 	"unicode/utf8"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"gossipmap/gossip"
 )
 
-const (
-	readTimeout     = 10 * time.Second
-	maxDocumentSize = 64 << 20
-)
-
-var errTooLarge = fmt.Errorf("the size exceeds the limit of %d bytes", maxDocumentSize)
+// pagedReadInterval is the least time between two readings of a directory with several pages.
+const pagedReadInterval = 30 * time.Second
 
 // Reader reads one directory repeatedly. It is not safe for concurrent use.
 type Reader struct {
 	// Location is an http, https or file URL, or a path.
 	Location string
+	// EntriesPath, if not empty, is the field of a JSON document that has the entries.
+	EntriesPath string
+	// Fields maps id, address, port, region and the names of attributes to their paths in an entry.
+	Fields map[string]string
 	// OptOutPath, if not empty, is the file that names the peers to leave out.
 	OptOutPath string
+	// ResolveAddress is that of protocol.Capabilities.
+	ResolveAddress func(address string) (string, error)
 
-	// etag and digest identify the document of the last directory returned.
-	etag   string
-	digest [sha256.Size]byte
+	// etag and digest identify the document of the last directory returned, if it had one page.
+	etag       string
+	digest     [sha256.Size]byte
+	nextReadAt time.Time
 }
 
-// Validate checks the syntax of Location and the content of the opt-out list.
+// Validate checks the syntax of Location and Fields, and the content of the opt-out list.
 func (r *Reader) Validate() error {
 	if _, err := parseLocation(r.Location); err != nil {
-		return fmt.Errorf("directory-url is %q, %w", r.Location, err)
+		return err
 	}
-	if _, err := readOptOutList(r.OptOutPath); err != nil {
-		return fmt.Errorf("opt-out-file: %w", err)
-	}
-	return nil
+	_, err := r.newListingBuilder()
+	return err
 }
 
-func parseLocation(location string) (*url.URL, error) {
-	if location != "" && !strings.Contains(location, "://") {
-		return &url.URL{Scheme: "file", Path: location}, nil
-	}
-	parsed, err := url.Parse(location)
-	if err == nil && (parsed.Scheme == "http" || parsed.Scheme == "https" || parsed.Scheme == "file" && parsed.Host == "") {
-		return parsed, nil
-	}
-	return nil, errors.New("expected an http or https URL, a file:/// URL or a path")
-}
-
-// ReadListing returns the directory, or nil if it equals the last one returned.
-// The text of an error is valid UTF-8, so that it can be stored.
+// ReadListing returns the directory, or nil if it equals the last one returned. The text of an
+// error is valid UTF-8 and has no credential of Location, so that it can be stored and published.
 func (r *Reader) ReadListing(ctx context.Context) (*gossip.Directory, error) {
-	listing, err := r.readChangedListing(ctx)
+	location, err := parseLocation(r.Location)
+	if err != nil || time.Now().Before(r.nextReadAt) {
+		return nil, err
+	}
+	listing, err := r.readChangedListing(ctx, location)
 	if err != nil {
-		return nil, errors.New(strings.ToValidUTF8(err.Error(), string(utf8.RuneError)))
+		return nil, errors.New(strings.ToValidUTF8(removeCredentials(err.Error(), location), string(utf8.RuneError)))
 	}
 	return listing, nil
 }
 
-func (r *Reader) readChangedListing(ctx context.Context) (*gossip.Directory, error) {
-	document, etag, err := r.readDocument(ctx)
-	if err != nil || document == nil {
+func (r *Reader) readChangedListing(ctx context.Context, location *url.URL) (*gossip.Directory, error) {
+	first, err := readPage(ctx, location, r.etag)
+	if err != nil || first == nil {
 		return nil, err
 	}
-	digest := sha256.Sum256(document)
-	if digest == r.digest {
+	digest := sha256.Sum256(first.content)
+	if digest == r.digest && !nextLinkPattern.MatchString(first.header.Get("Link")) {
 		return nil, nil
 	}
-	optOut, err := readOptOutList(r.OptOutPath)
-	if err != nil {
-		return nil, fmt.Errorf("opt-out list: %w", err)
-	}
-	listing, err := parseListing(document, optOut)
-	if err == nil {
-		r.etag, r.digest = etag, digest
-	}
-	return &listing, err
-}
-
-// readDocument returns a nil document if the server reports that it has not changed.
-func (r *Reader) readDocument(ctx context.Context) (document []byte, etag string, err error) {
-	location, err := parseLocation(r.Location)
-	if err != nil {
-		return nil, "", err
-	}
-	if location.Scheme == "file" {
-		document, err = readFile(location.Path)
-		return document, "", err
-	}
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.Location, nil)
-	if err != nil {
-		return nil, "", err
-	}
-	if r.etag != "" {
-		request.Header.Set("If-None-Match", r.etag)
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil, "", err
-	}
-	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode == http.StatusNotModified && r.etag != "" {
-		return nil, "", nil
-	}
-	if response.StatusCode != http.StatusOK {
-		return nil, "", fmt.Errorf("GET %s returned %.100s", location.Redacted(), response.Status)
-	}
-	document, err = readLimited(response.Body, response.ContentLength)
-	return document, response.Header.Get("ETag"), err
-}
-
-func readFile(path string) ([]byte, error) {
-	info, err := os.Stat(path)
+	builder, err := r.newListingBuilder()
 	if err != nil {
 		return nil, err
 	}
-	if !info.Mode().IsRegular() { // opening a pipe would block
-		return nil, fmt.Errorf("%s is not a regular file", path)
+	pageCount, err := builder.addPages(ctx, first)
+	if r.etag, r.digest = "", [sha256.Size]byte{}; pageCount > 1 {
+		r.nextReadAt = time.Now().Add(pagedReadInterval)
 	}
-	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { _ = file.Close() }()
-	return readLimited(file, info.Size())
+	listing, err := builder.buildListing()
+	if err == nil && pageCount == 1 {
+		r.etag, r.digest = first.header.Get("ETag"), digest
+	}
+	return listing, err
 }
 
-func readLimited(source io.Reader, declaredSize int64) ([]byte, error) {
-	if declaredSize > maxDocumentSize {
-		return nil, errTooLarge
+// addPages adds current and the pages after it.
+func (b *listingBuilder) addPages(ctx context.Context, current *page) (pageCount int, err error) {
+	isVisited, size := map[string]bool{}, 0
+	for {
+		if isVisited[current.location.String()], size = true, size+len(current.content); size > maxDocumentSize {
+			return len(isVisited), newSizeError(maxDocumentSize)
+		}
+		previousCount := b.entryCount
+		envelope, err := b.addDocument(current.content)
+		if err != nil || b.entryCount == previousCount { // some servers give every page a successor
+			return len(isVisited), err
+		}
+		next, err := findNextPage(current.location, current.header, envelope, b.entryCount)
+		if next == nil {
+			return len(isVisited), err
+		}
+		if isVisited[next.String()] {
+			return len(isVisited), fmt.Errorf("page %d links to an earlier page", len(isVisited))
+		}
+		if current, err = readPage(ctx, next, ""); err != nil {
+			return 1 + len(isVisited), fmt.Errorf("page %d: %w", 1+len(isVisited), err)
+		}
 	}
-	document, err := io.ReadAll(io.LimitReader(source, maxDocumentSize+1))
-	if len(document) > maxDocumentSize {
-		return nil, errTooLarge
-	}
-	return document, err
-}
-
-// normalizeText removes a byte order mark, converts UTF-16 and makes every line end a line feed.
-func normalizeText(document []byte) ([]byte, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), document)
-	if err != nil {
-		return nil, err
-	}
-	return bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n")), nil
 }

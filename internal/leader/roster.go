@@ -7,8 +7,10 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/directory"
+	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/timing"
+	"gossipmap/snapshot"
 )
 
 // directoryPoller is the state of the directory's readings during one run.
@@ -20,6 +22,27 @@ type directoryPoller struct {
 	// unapplied is the latest reading while it lacks a peer that the roster still lists.
 	unapplied *gossip.Directory
 	omissions gossip.DirectoryOmissions
+	history   directory.History
+}
+
+// historyKey is the key of directory.History in the leader's state.
+const historyKey = "directory/v1/history"
+
+// loadHistory adds latest, the latest map or nil, to the history in saved, and saves the result.
+func (d *directoryPoller) loadHistory(ctx context.Context, store Store, saved map[string][]byte, latest *snapshot.Snapshot) error {
+	if err := state.DecodeValue(saved, historyKey, &d.history); err != nil || latest == nil {
+		return err
+	}
+	manifest, err := store.GetLatestManifest(ctx)
+	if err != nil {
+		return err
+	}
+	d.history.AddMap(manifest, latest.Peers)
+	changes, err := state.Changes{historyKey: d.history}.TakeEncoded()
+	if err != nil {
+		return err
+	}
+	return store.SaveState(ctx, changes)
 }
 
 func (r *sweepRun) pollDirectory(now time.Time) {
@@ -33,10 +56,12 @@ func (r *sweepRun) pollDirectory(now time.Time) {
 	var listing *gossip.Directory
 	r.startJob(nil, JobNetwork, func(ctx context.Context) error { // isBusy keeps the roster and unapplied from changing
 		if listing, readError = d.read(ctx); listing != nil {
+			listing = new(d.history.RemoveOptedOut(*listing))
 			d.unapplied = listing
 		}
 		if d.unapplied != nil {
 			change = r.roster.Compare(*d.unapplied, time.Time{})
+			change.KnownPeers = d.history.FindKnownPeers(change.Joined)
 		}
 		return nil
 	}, func(now time.Time) {
@@ -85,7 +110,12 @@ func (r *sweepRun) saveRosterChange(change measurement.RosterChange, now time.Ti
 	if len(change.Left) == unlistedCount {
 		r.directory.unapplied = nil
 	}
-	if change.IsEmpty() {
+	omissions := r.directory.omissions
+	summary := measurement.DirectorySummary{SkippedCount: omissions.SkippedCount, OptOutCount: omissions.OptOutCount}
+	if summary.BaselinePeerCount = r.directory.history.GetBaseline(&r.record); r.roster.Summary == nil || *r.roster.Summary != summary {
+		change.Summary = &summary
+	}
+	if change.Descriptions = r.findAnsweringDescriptions(); change.IsEmpty() {
 		return
 	}
 	change.At, r.directory.isBusy = r.readClusterTime(now), true
@@ -94,4 +124,24 @@ func (r *sweepRun) saveRosterChange(change measurement.RosterChange, now time.Ti
 		r.peerCount, r.directory.isBusy = r.roster.CountListed(), false
 		r.executor.ApplyRosterChange(change)
 	})
+}
+
+// findAnsweringDescriptions returns measurement.RosterChange.Descriptions. Probers try addresses
+// in order, so the last one in use follows those that have failed.
+func (r *sweepRun) findAnsweringDescriptions() map[measurement.PeerIndex]gossip.PeerDescription {
+	addressIndexes := map[measurement.PeerIndex]uint8{}
+	for _, prober := range r.fleet.Probers {
+		for peer, index := range prober.AddressIndexes {
+			if prober.Heartbeat.Sweep == r.record.ID && peer >= 0 && int(peer) < len(r.roster.Peers) {
+				addressIndexes[peer] = max(addressIndexes[peer], index)
+			}
+		}
+	}
+	descriptions := map[measurement.PeerIndex]gossip.PeerDescription{}
+	for peer, index := range addressIndexes {
+		if entry := r.roster.Peers[peer]; !entry.GetDescription(int(index)).Equal(entry.GetDescription(0)) {
+			descriptions[peer] = entry.GetDescription(int(index))
+		}
+	}
+	return descriptions
 }

@@ -33,7 +33,7 @@ type RosterChange struct {
 // DirectorySummary holds the figures by which the completeness of a directory is graded.
 type DirectorySummary struct {
 	SkippedCount, OptOutCount int
-	// BaselinePeerCount is the number of mapped peers in the latest good map, or 0.
+	// BaselinePeerCount is the number of mapped peers in the latest map that was not degraded for missing peers, or 0.
 	BaselinePeerCount int
 }
 

@@ -1,7 +1,9 @@
 package sweep
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"gossipmap/internal/measurement"
 	"gossipmap/snapshot"
@@ -13,40 +15,66 @@ const (
 	maxUnknownPeerShare = 0.1
 	// maxUnprovedLinkShare is a share of the candidate links between listed peers.
 	maxUnprovedLinkShare = 0.05
-	// minPreviousPeerShare is a share of the peers that the previous map has mapped.
-	minPreviousPeerShare = 0.75
+	// minBaselinePeerShare is a share of measurement.DirectorySummary.BaselinePeerCount.
+	minBaselinePeerShare = 0.75
+	// maxSkippedEntryShare is a share of the directory's entries.
+	maxSkippedEntryShare = 0.1
 )
+
+// The results that each kind of weakness affects.
+var (
+	missingPeers    = []snapshot.ResultKind{snapshot.ResultConnectivity, snapshot.ResultChurn}
+	missingLinks    = []snapshot.ResultKind{snapshot.ResultConnectivity}
+	falseLinks      = []snapshot.ResultKind{snapshot.ResultLinks}
+	impreciseDelays = []snapshot.ResultKind{snapshot.ResultDelays}
+)
+
+// degradeQuality adds a reason to quality.
+func degradeQuality(quality *snapshot.Quality, weakened []snapshot.ResultKind, format string, arguments ...any) {
+	quality.Grade, quality.Reasons = snapshot.GradeDegraded, append(quality.Reasons, fmt.Sprintf(format, arguments...))
+	quality.Weakens = slices.Compact(slices.Sorted(slices.Values(append(quality.Weakens, weakened...))))
+}
+
+// gradeDirectory also records in result what the directory's reader has left out.
+func (e *Engine) gradeDirectory(result *snapshot.Snapshot, quality *snapshot.Quality) {
+	roster := e.state.GetRoster()
+	summary := cmp.Or(roster.Summary, new(measurement.DirectorySummary))
+	result.Coverage.SkippedEntryCount, result.Coverage.OptOutCount = summary.SkippedCount, summary.OptOutCount
+	if entryCount := summary.SkippedCount + roster.CountListed(); float64(summary.SkippedCount) > maxSkippedEntryShare*float64(entryCount) {
+		degradeQuality(quality, missingPeers, "%d of the %d directory entries are invalid and were skipped", summary.SkippedCount, entryCount)
+	}
+	baseline := max(summary.BaselinePeerCount, e.previousPeerCount)
+	if count := result.CountMappedPeers(); float64(count) < minBaselinePeerShare*float64(baseline) {
+		degradeQuality(quality, missingPeers, "the directory gave %d mapped peers, against %d in the previous map with a complete directory", count, baseline)
+	}
+}
 
 // gradeSnapshot returns the quality of result, whose links are those of proved.
 func (e *Engine) gradeSnapshot(result *snapshot.Snapshot, proved *provedMap) snapshot.Quality {
 	quality := snapshot.Quality{Grade: snapshot.GradeGood, Reasons: []string{}}
-	addReason := func(format string, arguments ...any) {
-		quality.Grade, quality.Reasons = snapshot.GradeDegraded, append(quality.Reasons, fmt.Sprintf(format, arguments...))
-	}
 	peerCount := e.countPeers(e.isListedPeer)
 	unknownCount := e.countPeers(func(peer measurement.PeerIndex) bool {
 		return e.isListedPeer(peer) && result.Peers[peer].UndecidedByDefault
 	})
 	if float64(unknownCount) > maxUnknownPeerShare*float64(peerCount) {
-		addReason("%d of the %d listed peers that answered are unknown or undecided by default", unknownCount, peerCount)
+		degradeQuality(&quality, missingPeers, "%d of the %d listed peers that answered are unknown or undecided by default", unknownCount, peerCount)
 	}
 	if count := proved.candidateCount - len(result.Links); float64(count) > maxUnprovedLinkShare*float64(proved.candidateCount) {
-		addReason("%d of the %d candidate links are undecided", count, proved.candidateCount)
+		degradeQuality(&quality, missingLinks, "%d of the %d candidate links are undecided", count, proved.candidateCount)
 	}
-	if count := result.CountMappedPeers(); float64(count) < minPreviousPeerShare*float64(e.previousPeerCount) {
-		addReason("the directory gave %d mapped peers, against %d in the previous map", count, e.previousPeerCount)
-	}
+	e.gradeDirectory(result, &quality)
 	for _, reason := range proved.delayReasons {
-		addReason("%s", reason)
+		degradeQuality(&quality, impreciseDelays, "%s", reason)
 	}
 	if count := len(e.receipts.ListFailedPeers()); count > 0 {
-		addReason("%d peers failed the receipt test, so their links are undecided", count)
+		degradeQuality(&quality, missingLinks, "%d peers failed the receipt test, so their links are undecided", count)
 	}
 	if e.isExclusionDoubtful(proved) {
-		addReason("pairs that had failed passed again in exclusive batches: peers redial, or a hidden relay keeps channels longer than measured")
+		degradeQuality(&quality, falseLinks,
+			"pairs that had failed passed again in exclusive batches: peers redial, or a hidden relay keeps channels longer than measured")
 	}
 	if e.isDefenseWaived() {
-		addReason("the defense against hidden relays was waived, so a path through one can appear as a link")
+		degradeQuality(&quality, falseLinks, "the defense against hidden relays was waived, so a path through one can appear as a link")
 	}
 	return quality
 }

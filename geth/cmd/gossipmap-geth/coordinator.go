@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"gossipmap/geth/devp2p"
 	"gossipmap/geth/wallet"
 	"gossipmap/protocol"
 	"gossipmap/server"
@@ -14,15 +15,18 @@ import (
 // maxLinkDelay allows for an announced transaction, which crosses its link 3 times and waits in queues.
 const maxLinkDelay = 5 * time.Second
 
+// getCapabilities selects receipts instead of exclusive channels, because a pending transaction never expires.
+func getCapabilities() protocol.Capabilities {
+	return protocol.Capabilities{Receipts: true, RelayModel: "push-or-announce", MaxLinkDelay: maxLinkDelay, ResolveAddress: devp2p.ResolveAddress}
+}
+
 func newCoordinatorCommand() *cobra.Command {
 	var (
 		command    *cobra.Command
 		config     wallet.Config
 		readSecret func() ([]byte, error)
 	)
-	// A pending transaction never expires, so receipts take the place of exclusive channels.
-	capabilities := protocol.Capabilities{Receipts: true, RelayModel: "push-or-announce", MaxLinkDelay: maxLinkDelay}
-	command = server.NewCoordinatorCommand(capabilities, func() (protocol.Preparer, error) {
+	command = server.NewCoordinatorCommand(getCapabilities(), func() (protocol.Preparer, error) {
 		if config.URL == "" {
 			if flags := command.Flags(); flags.Changed("min-tip") || flags.Changed("settlement-tip") || flags.Changed("max-gas") {
 				return nil, errors.New("--min-tip, --settlement-tip and --max-gas require --rpc-url")

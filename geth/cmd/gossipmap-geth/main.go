@@ -9,5 +9,6 @@ import (
 )
 
 func main() {
-	os.Exit(server.Execute("gossipmap-geth", newCoordinatorCommand(), newProberCommand(), newGenesisCommand(), newAccountsCommand(), newEnodesCommand()))
+	os.Exit(server.Execute("gossipmap-geth", newCoordinatorCommand(), newProberCommand(), server.NewDirectoryCommand(getCapabilities()),
+		newGenesisCommand(), newAccountsCommand(), newEnodesCommand()))
 }

@@ -1,0 +1,136 @@
+package directory
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+
+	"gossipmap/gossip"
+	"gossipmap/internal/directory/attribute"
+)
+
+// The names of the fields that are no attributes.
+const (
+	nameID         = "id"
+	nameAddress    = "address"
+	namePort       = "port"
+	nameRegion     = "region"
+	nameAlternates = "alternate_addresses"
+)
+
+const (
+	// keyPath is the path of an entry's key in a JSON object of entries.
+	keyPath = "@key"
+	// addressPath, as the path of the id, selects the first address with its port.
+	addressPath = "@address"
+)
+
+// field is one nonempty value of an entry. The elements of a JSON array share a path.
+type field struct {
+	// path is a result of attribute.Fold.
+	path, value string
+	isElement   bool
+}
+
+// record is one entry of the document, before validation.
+type record struct {
+	id        string
+	addresses []string
+	gossip.PeerDescription
+}
+
+// fieldMapping assigns names to the paths of an entry.
+type fieldMapping struct {
+	pathsByName map[string]string
+	namesByPath map[string][]string
+	// keepsOthers is true if each path without a name is an attribute.
+	keepsOthers bool
+}
+
+// newFieldMapping takes Reader.Fields.
+func newFieldMapping(fields map[string]string) (fieldMapping, error) {
+	m := fieldMapping{pathsByName: map[string]string{}, namesByPath: map[string][]string{}, keepsOthers: true}
+	standardNames := []string{nameID, nameAddress, nameRegion, nameAlternates}
+	for _, name := range standardNames {
+		m.pathsByName[name] = name
+	}
+	for name, path := range fields {
+		if name, path = attribute.Fold(name), attribute.Fold(path); name == "" || path == "" {
+			return m, fmt.Errorf("directory-fields has %q, expected NAME=PATH", name+"="+path)
+		}
+		m.pathsByName[name], m.keepsOthers = path, m.keepsOthers && (name == namePort || slices.Contains(standardNames, name))
+	}
+	for name, path := range m.pathsByName {
+		m.namesByPath[path] = append(m.namesByPath[path], name)
+	}
+	return m, nil
+}
+
+// isPositional reports whether the address is a column number, so that rows have no header.
+func (m fieldMapping) isPositional() bool {
+	return strings.Trim(m.pathsByName[nameAddress], "0123456789") == ""
+}
+
+// buildRecord returns an error that continues the sentence "entry 5".
+func (m fieldMapping) buildRecord(fields []field) (r record, err error) {
+	var key, port string
+	var alternates []string
+	for _, f := range fields {
+		names := m.namesByPath[f.path]
+		if f.path == keyPath {
+			key = f.value
+		} else if names == nil && m.keepsOthers {
+			r.addAttribute(f.path, f.value)
+		}
+		for _, name := range names {
+			switch name {
+			case nameID:
+				if f.isElement || r.id != "" && r.id != f.value {
+					return r, fmt.Errorf("has a field %q that is not one string", f.path)
+				}
+				r.id = f.value
+			case nameAddress:
+				r.addresses = append(r.addresses, f.value)
+			case nameAlternates:
+				alternates = append(alternates, f.value)
+			case namePort:
+				port = f.value
+			case nameRegion:
+				r.Region = cmp.Or(r.Region, f.value)
+			default:
+				r.addAttribute(name, f.value)
+			}
+		}
+	}
+	r.id = cmp.Or(r.id, key)
+	r.addresses, err = m.joinPort(r.addresses, port)
+	if r.addresses = append(r.addresses, alternates...); m.pathsByName[nameID] == addressPath && len(r.addresses) > 0 {
+		r.id = r.addresses[0]
+	}
+	return r, err
+}
+
+func (m fieldMapping) joinPort(hosts []string, port string) ([]string, error) {
+	path := m.pathsByName[namePort]
+	if path != "" && port == "" {
+		return nil, fmt.Errorf("has no port in the field %q", path)
+	}
+	for index := 0; path != "" && index < len(hosts); index++ {
+		hosts[index] = net.JoinHostPort(strings.Trim(hosts[index], "[]"), strings.TrimSuffix(port, ".0")) // pandas can write a column as floats
+	}
+	return hosts, nil
+}
+
+// addAttribute joins the distinct values of one name with commas, until they are oversized.
+func (r *record) addAttribute(name, value string) {
+	switch previous := r.Attributes[name]; {
+	case r.Attributes == nil:
+		r.Attributes = map[string]string{name: value}
+	case previous == "":
+		r.Attributes[name] = value
+	case previous != value && !isOversized(previous):
+		r.Attributes[name] = previous + "," + value
+	}
+}

@@ -1,0 +1,137 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"gossipmap/gossip"
+	"gossipmap/internal/measurement"
+	"gossipmap/snapshot"
+)
+
+const (
+	// baselineLifetime is the time after which a network that has really shrunk gets good maps again.
+	baselineLifetime = 7 * 24 * time.Hour
+	// maxHistorySize keeps the text of a History within one transaction of the store.
+	maxHistorySize = 8 << 20
+)
+
+// History is what earlier maps have shown about the directory. It is stored as CBOR, keyed by field name.
+type History struct {
+	// BaselinePeerCount is the number of mapped peers in the latest map that was not degraded for
+	// missing peers. That map ended at BaselineAt.
+	BaselinePeerCount int
+	BaselineAt        time.Time
+	// BaselineNetwork is the network name of that map.
+	BaselineNetwork string
+	// Peers holds those that have had several ids, the most recently mapped first.
+	Peers []AliasedPeer
+}
+
+// AliasedPeer is a peer with all ids under which it has answered or was published.
+type AliasedPeer struct {
+	measurement.KnownPeer
+	IDs []string
+}
+
+// AddMap adds the latest map. It is idempotent.
+func (h *History) AddMap(manifest snapshot.Manifest, peers []snapshot.Peer) {
+	if quality := manifest.Quality; quality.Grade != snapshot.GradeDegraded || len(quality.Weakens) > 0 && !slices.Contains(quality.Weakens, snapshot.ResultChurn) {
+		count := (&snapshot.Snapshot{Peers: peers}).CountMappedPeers()
+		h.BaselinePeerCount, h.BaselineAt, h.BaselineNetwork = count, manifest.Window.End.Time(), manifest.Provenance.Network
+	}
+	answering := slices.DeleteFunc(slices.Clone(peers), func(peer snapshot.Peer) bool { return peer.Status == snapshot.StatusUnknown && len(peer.Aliases) == 0 })
+	isAssigned := map[string]bool{}
+	for _, peer := range answering {
+		for _, id := range listIDs(peer) {
+			isAssigned[id] = true
+		}
+	}
+	earlierByID, earlierPeers := h.indexPeers(), h.Peers
+	h.Peers = nil
+	for _, peer := range answering {
+		ids := listIDs(peer)
+		for _, id := range listIDs(peer) {
+			ids = appendUnassigned(ids, earlierByID[id].IDs, isAssigned)
+		}
+		h.addPeer(measurement.KnownPeer{ID: peer.ID, PeerDescription: gossip.PeerDescription{Region: peer.Region, Attributes: peer.Attributes}}, ids)
+	}
+	for _, peer := range earlierPeers {
+		h.addPeer(peer.KnownPeer, appendUnassigned(nil, peer.IDs, isAssigned))
+	}
+	h.limitSize()
+}
+
+func listIDs(peer snapshot.Peer) []string { return append([]string{peer.ID}, peer.Aliases...) }
+
+func appendUnassigned(ids, candidates []string, isAssigned map[string]bool) []string {
+	for _, id := range candidates {
+		if !isAssigned[id] {
+			ids, isAssigned[id] = append(ids, id), true
+		}
+	}
+	return ids
+}
+
+func (h *History) addPeer(known measurement.KnownPeer, ids []string) {
+	if len(ids) > 1 {
+		h.Peers = append(h.Peers, AliasedPeer{known, ids})
+	}
+}
+
+func (h *History) limitSize() {
+	size := 0
+	h.Peers = slices.DeleteFunc(h.Peers, func(peer AliasedPeer) bool {
+		for _, text := range append([]string{peer.ID, peer.Region}, peer.IDs...) {
+			size += len(text)
+		}
+		for name, value := range peer.Attributes {
+			size += len(name) + len(value)
+		}
+		return size > maxHistorySize
+	})
+}
+
+func (h *History) indexPeers() map[string]AliasedPeer {
+	peersByID := map[string]AliasedPeer{}
+	for _, peer := range h.Peers {
+		for _, id := range peer.IDs {
+			peersByID[id] = peer
+		}
+	}
+	return peersByID
+}
+
+// RemoveOptedOut returns listing without the known aliases of the peers that have opted out.
+func (h *History) RemoveOptedOut(listing gossip.Directory) gossip.Directory {
+	if listing.IsOptedOut == nil {
+		return listing
+	}
+	optedOut := History{Peers: slices.DeleteFunc(slices.Clone(h.Peers), func(peer AliasedPeer) bool { return !slices.ContainsFunc(peer.IDs, listing.IsOptedOut) })}
+	peersByID := optedOut.indexPeers()
+	kept := slices.DeleteFunc(slices.Clone(listing.Peers), func(entry gossip.DirectoryEntry) bool { return peersByID[entry.ID].IDs != nil })
+	listing.Peers, listing.Omissions.OptOutCount = kept, listing.Omissions.OptOutCount+len(listing.Peers)-len(kept)
+	return listing
+}
+
+// FindKnownPeers returns measurement.RosterChange.KnownPeers for entries.
+func (h *History) FindKnownPeers(entries []gossip.DirectoryEntry) map[string]measurement.KnownPeer {
+	if len(entries) == 0 || len(h.Peers) == 0 {
+		return nil
+	}
+	known, peersByID := map[string]measurement.KnownPeer{}, h.indexPeers()
+	for _, entry := range entries {
+		if peer, found := peersByID[entry.ID]; found {
+			known[entry.ID] = peer.KnownPeer
+		}
+	}
+	return known
+}
+
+// GetBaseline returns measurement.DirectorySummary.BaselinePeerCount for sweep.
+func (h *History) GetBaseline(sweep *measurement.Sweep) int {
+	if sweep.StartedAt.Sub(h.BaselineAt) > baselineLifetime || sweep.Provenance.Network != h.BaselineNetwork {
+		return 0
+	}
+	return h.BaselinePeerCount
+}

@@ -1,0 +1,77 @@
+package server
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"gossipmap/gossip"
+	"gossipmap/internal/directory"
+	"gossipmap/protocol"
+)
+
+func addDirectoryFlags(flags *pflag.FlagSet, reader *directory.Reader, capabilities protocol.Capabilities) {
+	reader.ResolveAddress = capabilities.ResolveAddress
+	flags.StringVar(&reader.EntriesPath, "directory-entries", "", "`path` of the entries in a JSON object, or . for the object itself (default: peers)")
+	flags.StringToStringVar(&reader.Fields, "directory-fields", nil, "`NAME=PATH` of the id, address, port, region and attributes in an entry")
+	flags.StringVar(&reader.OptOutPath, "opt-out-file", "", "file with the ids, hosts and networks that are never dialed")
+}
+
+// NewDirectoryCommand returns the command that reads a directory as a coordinator would.
+func NewDirectoryCommand(capabilities protocol.Capabilities) *cobra.Command {
+	var reader directory.Reader
+	command := &cobra.Command{Use: "directory PATH|URL", Short: "Check a peer directory, without a cluster and without dialing a peer", Args: cobra.ExactArgs(1)}
+	addDirectoryFlags(command.Flags(), &reader, capabilities)
+	printsJSON := command.Flags().Bool("json", false, "print the entries as a directory in the default format")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		reader.Location = arguments[0]
+		listing, err := reader.ReadListing(command.Context())
+		if err != nil {
+			return err
+		}
+		if *printsJSON {
+			err = json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"peers": listing.Peers, "omissions": listing.Omissions})
+		} else {
+			_, err = fmt.Fprint(command.OutOrStdout(), formatListing(listing))
+		}
+		if err == nil && len(listing.Peers) < 2 {
+			err = fmt.Errorf("the directory lists %d peers, and a map needs at least 2", len(listing.Peers))
+		}
+		return err
+	}
+	return command
+}
+
+func formatListing(listing *gossip.Directory) string {
+	var text strings.Builder
+	table, omissions := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0), listing.Omissions
+	addRow := func(format string, arguments ...any) { _, _ = fmt.Fprintf(table, format+"\n", arguments...) } // a strings.Builder cannot fail
+	addRow("Peers\t%d", len(listing.Peers))
+	if len(listing.Peers) > 0 {
+		addRow("First peer\t%q at %q", listing.Peers[0].ID, listing.Peers[0].Address)
+	}
+	if addRow("Skipped entries\t%d", omissions.SkippedCount); omissions.SkippedCount > 0 {
+		addRow("First skipped entry\t%s", omissions.SkipReason)
+	}
+	addRow("Opted out\t%d\nOversized attributes\t%d\n\nFIELD\tPEERS\tFIRST VALUE", omissions.OptOutCount, omissions.DroppedAttributeCount)
+	peerCounts, firstValues := map[string]int{}, map[string]string{}
+	for _, entry := range slices.Backward(listing.Peers) {
+		if entry.Region != "" {
+			peerCounts["region"], firstValues["region"] = peerCounts["region"]+1, entry.Region
+		}
+		for name, value := range entry.Attributes {
+			peerCounts[name], firstValues[name] = peerCounts[name]+1, value
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(peerCounts)) {
+		addRow("%q\t%d\t%.60q", name, peerCounts[name], firstValues[name])
+	}
+	_ = table.Flush()
+	return text.String()
+}
