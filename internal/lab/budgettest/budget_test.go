@@ -129,7 +129,10 @@ func runSchedule(t *testing.T, seed uint64, exclusiveChannels bool, asymmetry fl
 	defer network.mutex.Unlock()
 	counters := network.meter.Counters
 	t.Logf("limit %d", limit)
-	assert.Zero(t, network.unlistedExclusiveRelayCount)
+	assert.Equal(t, exclusiveChannels, len(leader.exclusiveSlots) > 0)
+	for slot := range leader.exclusiveSlots {
+		assert.False(t, network.unlistedRelays[slot], "an unlisted peer relayed the exclusive release %+v", slot)
+	}
 	assert.Zero(t, counters.FloodDrops)
 	assert.LessOrEqual(t, counters.PeakConnectionRate, limit)
 	assert.LessOrEqual(t, counters.PeakInjectionRate, limit)

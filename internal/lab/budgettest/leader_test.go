@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader"
+	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/storage/memory"
 	"gossipmap/internal/timing"
@@ -38,7 +40,27 @@ type testLeader struct {
 	sessions []testSession
 	results  []*measurement.Result
 	// batchesByKey holds the batch of each conflict key so far.
-	batchesByKey map[measurement.Slot]measurement.BatchID
+	batchesByKey   map[measurement.Slot]measurement.BatchID
+	exclusiveSlots map[measurement.Slot]bool
+}
+
+// slotRecorder is a store that collects the slot of each exclusive batch.
+type slotRecorder struct {
+	leader.Store
+	slots map[measurement.Slot]bool
+}
+
+func (r slotRecorder) SaveState(ctx context.Context, changes map[string][]byte) error {
+	for key := range changes {
+		var record struct {
+			Batch measurement.Batch
+			Slot  measurement.Slot
+		}
+		if strings.HasPrefix(key, state.BatchPrefix) && state.DecodeValue(changes, key, &record) == nil && record.Batch.Members != nil {
+			r.slots[record.Slot] = true
+		}
+	}
+	return r.Store.SaveState(ctx, changes)
 }
 
 func startTestLeader(ctx context.Context, t *testing.T, seed uint64, rules gossip.Rules, exclusiveChannels bool) *testLeader {
@@ -51,9 +73,10 @@ func startTestLeader(ctx context.Context, t *testing.T, seed uint64, rules gossi
 		directory.Peers = append(directory.Peers, gossip.DirectoryEntry{ID: strconv.Itoa(index), Region: "europe"})
 	}
 	l := &testLeader{t: t, ctx: ctx, config: *config, batchesByKey: map[measurement.Slot]measurement.BatchID{}}
+	l.exclusiveSlots = map[measurement.Slot]bool{}
 	engine := randomEngine{random: rand.New(rand.NewPCG(seed, 1))}
 	l.runtime = leader.Runtime{
-		Store: memory.NewStore(), Random: rand.New(rand.NewPCG(seed, 2)), Logger: newLogger(t),
+		Store: slotRecorder{memory.NewStore(), l.exclusiveSlots}, Random: rand.New(rand.NewPCG(seed, 2)), Logger: newLogger(t),
 		OpenDirectory: func() leader.DirectoryReader {
 			return func(context.Context) (*gossip.Directory, error) { return &directory, nil }
 		},

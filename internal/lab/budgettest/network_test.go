@@ -12,6 +12,7 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/lab/peer"
+	"gossipmap/internal/measurement"
 	"gossipmap/protocol"
 )
 
@@ -82,13 +83,14 @@ type testNetwork struct {
 	meter      *peer.Meter
 	floodLimit int
 	peers      []*testPeer
-	// unlistedExclusiveRelayCount counts the releases of exclusive batches that unlisted peers relayed.
-	unlistedExclusiveRelayCount int
+	// unlistedRelays holds the keys of the messages that unlisted peers relayed.
+	unlistedRelays map[measurement.Slot]bool
 }
 
 // newTestNetwork returns a random graph in which a third of the links are slow.
 func newTestNetwork(ctx context.Context, random *rand.Rand, rules gossip.Rules) *testNetwork {
 	n := &testNetwork{ctx: ctx, startedAt: time.Now(), floodLimit: rules.FloodLimit, meter: peer.NewMeter(rules.FloodLimit)}
+	n.unlistedRelays = map[measurement.Slot]bool{}
 	for range peerCount {
 		n.peers = append(n.peers, &testPeer{pool: peer.New(rules, false)})
 	}
@@ -120,9 +122,10 @@ func (n *testNetwork) newSender(target *testPeer, delay time.Duration) func([]go
 
 func (n *testNetwork) receiveFrame(target *testPeer, connection int, messages []gossip.Message) {
 	relay := target.pool.Receive(time.Since(n.startedAt), peer.ConnectionID(connection), messages)
-	isExclusiveRelease := func(message gossip.Message) bool { return message.Sequence > 0 && len(message.Tag.Bytes()) == 0 }
-	if slices.Contains(n.peers[listedPeerCount:], target) && slices.ContainsFunc(relay.Messages, isExclusiveRelease) {
-		n.unlistedExclusiveRelayCount++
+	if slices.Contains(n.peers[listedPeerCount:], target) {
+		for _, message := range relay.Messages {
+			n.unlistedRelays[measurement.Slot{Channel: message.Channel, ReleaseSequence: message.Sequence}] = true
+		}
 	}
 	for id, send := range target.connections {
 		if frame := relay.SelectMessages(peer.ConnectionID(id)); send != nil && len(frame) > 0 {

@@ -20,7 +20,7 @@ import (
 )
 
 func TestTwoClustersBothPublish(t *testing.T) {
-	for _, delay := range []time.Duration{0, time.Second, 5 * time.Second, 12 * time.Second} {
+	for _, delay := range []time.Duration{0, time.Second, 3 * time.Second, 5 * time.Second, 12 * time.Second, 64 * time.Second} {
 		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 			t.Run(fmt.Sprint(delay, "/", seed), func(t *testing.T) {
 				t.Parallel()
@@ -61,7 +61,5 @@ func runTwoClusters(t *testing.T, seed uint64, delay time.Duration) {
 		require.Empty(t, score.Evaluate(published, network.BuildTruth(), score.Options{Scenario: config}).ListFailures())
 		t.Logf("published after %s", record.EndedAt.Sub(record.StartedAt).Round(time.Second))
 	}
-	counters := network.GetCounters()
-	t.Logf("%d drops, peak injection rate %d", counters.FloodDrops, counters.PeakInjectionRate)
-	require.Zero(t, counters.FloodDisconnects)
+	require.Zero(t, network.GetCounters().FloodDrops)
 }

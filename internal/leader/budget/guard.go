@@ -55,8 +55,8 @@ type Guard struct {
 	// Spacing separates two events that must not share a flood window.
 	Spacing time.Duration
 	// HitReserve is how long after the last echo of a release a marker can still arrive.
-	HitReserve, MeasuredReserve time.Duration
-	Rates                       *HitRates
+	HitReserve time.Duration
+	Rates      *HitRates
 	// Lateness is how long after a hit its marker can arrive at a further sink.
 	Lateness time.Duration
 	// Releases is in release order. The owner removes those that have settled.

@@ -62,9 +62,3 @@ func (t *Tail) GetHitReserve(settings *measurement.Settings, peerCount int, now 
 	}
 	return max(reserve, measured)
 }
-
-// GetReserve returns GetHitReserve twice.
-func (t *Tail) GetReserve(settings *measurement.Settings, _, peerCount int, now time.Time) (reserve, measured time.Duration) {
-	reserve = t.GetHitReserve(settings, peerCount, now)
-	return reserve, reserve
-}

@@ -81,6 +81,7 @@ func (e *Executor) handleForeignEcho(hasLayers bool, now time.Time) {
 	}
 	if !isEstablished {
 		e.pool.RemoveAllChannels(now)
+		e.calibrator.RepeatPresenceTest()
 		e.hasSeed = false
 	}
 }

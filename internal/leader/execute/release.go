@@ -95,6 +95,8 @@ func (r *releaser) releaseIfDue(b *batch, now time.Time) {
 	r.excludeLaggingPeers(b)
 	load := b.measureLoad(len(r.rules.bumps))
 	switch {
+	case !b.isSeed() && r.calibrator.CountMissingFrames() > 0: // the frame before it was abandoned
+		r.abandonBatch(b, now)
 	case r.guard.CanRelease(&load, startAt):
 		r.releaseBatch(b, &budget.Release{Load: load, StartAt: startAt, LastEchoAt: startAt}, now)
 	case (&budget.Guard{Limit: r.guard.Limit}).CanRelease(&load, startAt):

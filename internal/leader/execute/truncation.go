@@ -141,6 +141,7 @@ func (r *releaser) injectFrame(b *batch, group *grant.Group, peer measurement.Pe
 	granted := group.AddExchange(senders[0], write, r.frame.payload)
 	if granted != nil {
 		b.recordWrite(granted, write)
+		b.Batch.Origins = append(b.Batch.Origins, peer)
 	}
 	return granted != nil
 }

@@ -22,7 +22,11 @@ const (
 )
 
 // bumpSearch holds the bumps that are still possible, from low to high.
-type bumpSearch struct{ low, high, ladderCount int }
+type bumpSearch struct {
+	low, high, ladderCount int
+	// unconfirmedGuess, unless 0, is that of a ladder whose top rung did not fit the budget.
+	unconfirmedGuess int
+}
 
 // chooseBump prefers the possible bump that most peers have shown.
 func (c *Calibrator) chooseBump(e *entry) int {
@@ -50,17 +54,22 @@ func (c *Calibrator) newLadder(e *entry, guess int) []gossip.Message {
 }
 
 func (c *Calibrator) stepBump(e *entry) {
-	rungCount := rungAbove
-	if hasResult := e.bump.low > 1 || e.bump.high < maxBumpPercent; !hasResult {
-		rungCount = min(rungAbove+1, c.GetBudget())
-	}
 	if !c.canSend(e) {
 		return
 	}
-	guess := c.chooseBump(e)
-	ladder := c.newLadder(e, guess)[:rungCount]
-	c.sendExchange(e, ladder, ladder, func(answer Answer) {
-		if e.bump.ladderCount++; answer.IsAnswered {
+	guess, firstRung, endRung := c.chooseBump(e), rungBase, rungAbove
+	// Only a peer that has rejected no rung can lack a bump.
+	needsTopRung := e.bump.low == 1 && e.bump.high == maxBumpPercent
+	if e.bump.unconfirmedGuess != 0 {
+		guess, firstRung, endRung = e.bump.unconfirmedGuess, rungAbove, rungAbove+1
+	} else if needsTopRung {
+		endRung = min(rungAbove+1, c.GetBudget())
+	}
+	ladder := c.newLadder(e, guess)[:endRung]
+	c.sendExchange(e, ladder[firstRung:], ladder, func(answer Answer) {
+		if e.bump.unconfirmedGuess = 0; needsTopRung && endRung == rungAbove && answer.Held == 1<<rungThreshold {
+			e.bump.unconfirmedGuess = guess
+		} else if e.bump.ladderCount++; answer.IsAnswered {
 			c.recordLadder(e, guess, answer.Held)
 		}
 	})

@@ -13,7 +13,6 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/platform/clock"
 )
 
 // The codes of this package's refusals.
@@ -66,19 +65,25 @@ type entry struct {
 	identity       entryIdentity
 	// openFloodFrameAt, unless zero, is when a flood frame of unknown result may have been sent.
 	openFloodFrameAt time.Time
-	// firstRecoveryAge is the age of that frame at the first answered query for it, or 0.
-	firstRecoveryAge time.Duration
-	bump             bumpSearch
-	expiry           entryExpiry
+	// floodGeneration is that of the claim that preceded the frame.
+	floodGeneration int
+	// frameAbsentAt, unless 0, is when a stalled frame had certainly not arrived.
+	frameAbsentAt time.Duration
+	bump          bumpSearch
+	expiry        entryExpiry
 }
 
 // census counts the available entries in one step.
 type census struct {
 	availableCount, identifiedCount, untestedCount, missingIdentityCount, sentinelCount, awaitedExpiryCount int
+	// hasUnattributedCredits is true if a message can reach an entry whose peer is unknown.
+	hasUnattributedCredits bool
 	// The fields below include unavailable entries. An unprotected peer is tested, and cannot get its claim.
 	hasUnprotectedPeer bool
 	openFloodFrameAt   time.Time
-	longestHeldAge     time.Duration
+	// openFrames is State.OpenFrames.
+	openFrames     []byte
+	longestHeldAge time.Duration
 }
 
 // Calibrator runs the tests of one sweep on one leader. It is not safe for concurrent use.
@@ -94,6 +99,7 @@ type Calibrator struct {
 	state, savedState State
 	// previous is complete, and current is being counted.
 	previous, current census
+	presence          presenceTest
 	identity          identityTest
 	flood             floodTest
 	// bumpCounts holds the number of peers that have shown each bump.
@@ -111,14 +117,16 @@ func New(config Config, host Host, now time.Time) *Calibrator {
 	c.flood.frames = map[frameLayout][]gossip.Message{}
 	c.addEntries()
 	for _, e := range c.entries {
-		if e.openFloodFrameAt = c.state.FloodSentAt; c.state.Epoch > 1 {
+		if c.state.Epoch > 1 {
 			e.nextExchangeAt = c.now + resumeDelay
 		}
 	}
+	c.restoreOpenFrames()
 	for _, event := range config.Events {
 		c.restoreEvent(*event)
 	}
 	c.config.Events = nil
+	c.startPresenceTest()
 	return c
 }
 
@@ -142,12 +150,13 @@ func (c *Calibrator) Step(now time.Time) (*measurement.Calibration, *measurement
 	var event *measurement.Calibration
 	if c.checkRelayLimit(); c.refusal == nil {
 		c.addEntries()
+		c.stepPresence()
 		for _, e := range c.entries {
 			c.stepEntry(e)
 		}
 		c.previous, c.current = c.current, census{}
 		c.stepJitter()
-		c.state.FloodIntentAt = c.previous.openFloodFrameAt
+		c.state.FloodIntentAt, c.state.OpenFrames = c.previous.openFloodFrameAt, string(c.previous.openFrames)
 		c.updateExpiry()
 		event = c.takeEvent()
 	}
@@ -175,6 +184,7 @@ func (c *Calibrator) stepEntry(e *entry) {
 		}
 		switch e.stage {
 		case stageIdentity:
+			c.current.hasUnattributedCredits = c.current.hasUnattributedCredits || c.host.CountUsedCredits(e.Peer) > 0
 			c.stepIdentity(e)
 		case stageFlood:
 			c.stepFlood(e)
@@ -196,8 +206,8 @@ func (c *Calibrator) stepEntry(e *entry) {
 		// An earlier leader's write has stalled, and another entry may claim its peer.
 		c.identity.occupiedUntil = max(c.identity.occupiedUntil, c.now+2*exchangeSpacing)
 	}
-	if e.stage < stageBump {
-		c.current.openFloodFrameAt = clock.GetLater(c.current.openFloodFrameAt, e.openFloodFrameAt)
+	if e.stage < stageBump && !e.openFloodFrameAt.IsZero() {
+		c.countOpenFrame(e)
 	}
 	c.current.longestHeldAge = max(c.current.longestHeldAge, e.expiry.heldAge)
 }
@@ -209,7 +219,7 @@ func (c *Calibrator) IsIdentified(peer measurement.PeerIndex) bool {
 
 // CanSendBeacon reports whether enough entries are identified for some to be its origins.
 func (c *Calibrator) CanSendBeacon() bool {
-	return 2*c.previous.identifiedCount > c.previous.availableCount || c.previous.identifiedCount > 0 && c.identity.openClaimCount == 0
+	return c.presence.hasPassed && (2*c.previous.identifiedCount > c.previous.availableCount || c.previous.identifiedCount > 0 && c.identity.openClaimCount == 0)
 }
 
 // HandleEcho reports that peer has relayed a version of ListCommonVersions.

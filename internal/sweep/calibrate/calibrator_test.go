@@ -45,10 +45,10 @@ func (p *mockPeer) SendExchange(_ measurement.PeerIndex, messages, query []gossi
 	return true
 }
 
-func (p *mockPeer) runUntilReady(t *testing.T) measurement.RefusalCode {
+func (p *mockPeer) runUntilReady(t *testing.T, budget int) measurement.RefusalCode {
 	t.Helper()
 	sweep := measurement.Sweep{ID: 1, StartedAt: time.Unix(0, 0)}
-	sweep.Settings.Budget, sweep.Settings.ReplaceBumpPercent = 10, 10
+	sweep.Settings.Budget, sweep.Settings.ReplaceBumpPercent = budget, 10
 	c := New(Config{Sweep: sweep, MinBudget: 3, Roster: &measurement.Roster{Peers: make([]gossip.DirectoryEntry, 1)}}, p, sweep.StartedAt)
 	for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += exchangeSpacing {
 		if event, refusal := c.Step(sweep.StartedAt.Add(elapsed)); refusal != nil {
@@ -76,8 +76,10 @@ func TestUnusableStorageRulesAreRefused(t *testing.T) {
 		"no replacement": {func(_, h uint32) bool { return h == 0 }, RefusalReplacement},
 		"no staging":     {func(_, _ uint32) bool { return false }, RefusalStaging},
 	} {
-		peer := mockPeer{canStore: test.canStore, pool: map[measurement.Slot]gossip.Message{}}
-		require.Equal(t, test.expected, peer.runUntilReady(t), name)
+		for _, budget := range []int{3, 10} {
+			peer := mockPeer{canStore: test.canStore, pool: map[measurement.Slot]gossip.Message{}}
+			require.Equal(t, test.expected, peer.runUntilReady(t, budget), "%s, budget %d", name, budget)
+		}
 	}
 }
 

@@ -27,17 +27,22 @@ type floodTest struct {
 
 // frameLayout determines a flood frame. guess is 0 for a plain one.
 //
-//	plain:     bucket  1      2      3  4       5 ...
-//	combined:  rung 0  rung 1 rung 2 3  bucket  5 ... rung 3, last
+//	plain:     bucket  1      2  3       4       5 ...
+//	combined:  rung 0  rung 1 2  rung 2  bucket  5 ... rung 3, last
 type frameLayout struct{ length, generation, bucket, bucketIndex, guess, ladderCount int }
+
+// listRungIndexes returns the index of each rung in a combined frame. A rejected rung looks like
+// a dropped one, so none is the message that shows the lowest usable limit.
+func listRungIndexes(frameLength int) []int { return []int{0, 1, 3, frameLength - 2} }
 
 func (c *Calibrator) getFloodFrame(e *entry, layout frameLayout) []gossip.Message {
 	if c.flood.frames[layout] == nil {
 		frame := c.newFloodFrame()
 		if layout.guess != 0 {
 			ladder := c.newLadder(e, layout.guess)
-			copy(frame, ladder[:rungAbove])
-			frame[len(frame)-2] = ladder[rungAbove]
+			for rung, index := range listRungIndexes(len(frame)) {
+				frame[index] = ladder[rung]
+			}
 		}
 		frame[layout.bucketIndex], c.flood.frames[layout] = c.identity.buckets[layout.bucket], frame
 	}
@@ -76,7 +81,7 @@ func (c *Calibrator) newFloodFrame() []gossip.Message {
 
 // ListCommonVersions returns versions of which every flood frame has at least one. No peer may relay them.
 func (c *Calibrator) ListCommonVersions() []gossip.Message {
-	return []gossip.Message{c.newMessage(floodChannel, 1, 0), c.newMessage(floodChannel, rungAbove, 0)}
+	return []gossip.Message{c.newMessage(floodChannel, 2, 0)}
 }
 
 // sendFloodFrame sends the whole budget into an empty window. A peer accepts a prefix of
@@ -99,36 +104,18 @@ func (c *Calibrator) sendFloodFrame(e *entry) {
 			e.identity.stored = layout.generation
 		}
 		if layout.guess != 0 && answer.isHeld(len(frame)-1) {
-			c.recordLadder(e, layout.guess, answer.Held&(1<<rungAbove-1)|answer.Held>>(len(frame)-2)&1<<rungAbove)
+			var heldRungs uint64
+			for rung, index := range listRungIndexes(len(frame)) {
+				heldRungs |= answer.Held >> index & 1 << rung
+			}
+			c.recordLadder(e, layout.guess, heldRungs)
 		}
 	}) {
 		return
 	}
 	c.flood.sentCount++
 	c.flood.openCount++
-	e.openFloodFrameAt, e.firstRecoveryAge, c.state.FloodSentAt = c.getTime(), 0, c.getTime()
-}
-
-// recoverFloodFrame learns the result of a frame without a second one. The budget only
-// falls, so the frame had at least the length of the query.
-func (c *Calibrator) recoverFloodFrame(e *entry) {
-	query, canStillArrive := c.newFloodFrame(), c.host.CountUsedCredits(e.Peer) >= c.GetBudget()
-	c.sendExchange(e, nil, query, func(answer Answer) {
-		age := c.getTime().Sub(e.openFloodFrameAt)
-		if answer.IsAnswered && e.firstRecoveryAge == 0 {
-			e.firstRecoveryAge = age
-		}
-		// SurvivedAge lags behind the age of the frame while the sentinels are being polled.
-		mayHaveExpired := e.firstRecoveryAge >= min(c.expiry.shortest, max(minExpiry, c.state.SurvivedAge+2*cohortDuration))
-		switch {
-		case answer.Held != 0:
-			c.recordFloodResult(e, answer.Held, len(query))
-		case answer.IsAnswered && !canStillArrive && (!mayHaveExpired || age > floodCooldown):
-			e.openFloodFrameAt = time.Time{}
-		default:
-			e.nextExchangeAt = c.now + gossip.FloodWindow
-		}
-	})
+	e.openFloodFrameAt, e.floodGeneration, c.state.FloodSentAt = c.getTime(), c.state.Generation, c.getTime()
 }
 
 func (c *Calibrator) recordFloodResult(e *entry, held uint64, frameLength int) {

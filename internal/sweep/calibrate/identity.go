@@ -56,7 +56,11 @@ type entryIdentity struct {
 type lookupContext struct{ generation, floodFrameCount int }
 
 func (c *Calibrator) newIdentityMessage(keyIndex, versionIndex int) gossip.Message {
-	offset := (c.state.Generation-1)*identityKeyCount + keyIndex
+	return c.newGenerationMessage(c.state.Generation, keyIndex, versionIndex)
+}
+
+func (c *Calibrator) newGenerationMessage(generation, keyIndex, versionIndex int) gossip.Message {
+	offset := (generation-1)*identityKeyCount + keyIndex
 	return c.newMessage(firstIdentityChannel+offset%(ChannelCount-firstIdentityChannel), 0, versionIndex)
 }
 
@@ -67,7 +71,7 @@ func (c *Calibrator) isGenerationValid() bool {
 
 // hasUnattributedMessages reports whether an untested peer can get messages that its credits do not show.
 func (c *Calibrator) hasUnattributedMessages() bool {
-	return c.identity.openClaimCount > 0 || c.now < c.identity.occupiedUntil
+	return c.identity.openClaimCount > 0 || c.now < c.identity.occupiedUntil || c.previous.hasUnattributedCredits
 }
 
 func (c *Calibrator) startGeneration() {
@@ -82,7 +86,7 @@ func (c *Calibrator) startGeneration() {
 }
 
 func (c *Calibrator) stepIdentity(e *entry) {
-	if !c.canSend(e) {
+	if !c.canSend(e) || !c.presence.hasPassed {
 		return
 	}
 	if !c.isGenerationValid() {
@@ -121,6 +125,7 @@ func (c *Calibrator) sendClaim(e *entry) {
 			c.delayIdentity(e)
 		} else {
 			e.nextExchangeAt = c.now + claimRetryDelay
+			c.identity.occupiedUntil = max(c.identity.occupiedUntil, e.nextExchangeAt) // another prober reaches the entry by then
 		}
 	}) {
 		c.identity.openClaimCount++

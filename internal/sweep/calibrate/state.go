@@ -18,6 +18,8 @@ type State struct {
 	// FloodSentAt is the time of the latest flood frame, and FloodIntentAt that of the latest
 	// without a result. Each is zero if there is none.
 	FloodSentAt, FloodIntentAt time.Time
+	// OpenFrames holds an openFrame, in big-endian order, for each flood frame without a result.
+	OpenFrames string
 	// SurvivedAge is an idle time after which all sentinels of the expiry test held their channel.
 	SurvivedAge time.Duration
 	// CooldownUntil delays flood frames, because those of an earlier sweep have unknown results.
@@ -25,7 +27,9 @@ type State struct {
 	// LowestLimit is the lowest flood limit that a drop has shown, or 0. DropAt is the latest drop.
 	LowestLimit int
 	DropAt      time.Time
-	Truncation  TruncationState
+	// PresencePeriod is that of the latest presence message.
+	PresencePeriod int64
+	Truncation     TruncationState
 }
 
 // continueWith returns the state with which a new leader, or a new sweep, starts.
@@ -34,7 +38,7 @@ func (s State) continueWith(sweep measurement.SweepID, now time.Time) State {
 		s.Epoch++
 		return s
 	}
-	next := State{Sweep: sweep, Epoch: 1, Truncation: s.Truncation.startSweep(now)}
+	next := State{Sweep: sweep, Epoch: 1, PresencePeriod: s.PresencePeriod, Truncation: s.Truncation.startSweep(now)}
 	// The limit bounds the wait if the wall clocks have stepped back.
 	remaining := clock.GetLater(s.CooldownUntil, s.FloodIntentAt.Add(floodCooldown)).Sub(now)
 	if remaining > 0 {
