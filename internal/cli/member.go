@@ -35,10 +35,13 @@ func formatNode(t *table, node membership.Status) {
 		t.addRow("waiting for", strings.Join(node.WaitingFor, ", "))
 		t.addRow("remedy", membership.WaitRemedy)
 	}
+	if node.Diverged {
+		t.addRow("diverged", membership.DivergenceRemedy)
+	}
 	t.addRow()
-	t.addRow("MEMBER", "ADDRESS", "CONNECTED", "FENCED")
+	t.addRow("MEMBER", "ADDRESS", "CONNECTED", "DATA DIFFERS")
 	for _, member := range node.Members {
-		t.addRow(member.Name, member.Address, member.Connected, member.Fenced)
+		t.addRow(member.Name, member.Address, member.Connected, member.DataDiffers)
 	}
 }
 

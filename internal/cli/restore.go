@@ -10,6 +10,9 @@ import (
 	"gossipmap/internal/storage/archive"
 )
 
+const restoreWarning = "Warning: a restore undoes everything after the backup: sweeps, snapshots, drains and withdrawals. " +
+	"A map that was withdrawn since then is served as good until you repeat `gossipmap snapshot withdraw`."
+
 func newRestoreCommand() *cobra.Command {
 	var dataDirectory string
 	command := &cobra.Command{
@@ -18,7 +21,7 @@ func newRestoreCommand() *cobra.Command {
 		Long: "Create a coordinator's data directory from a backup.\n\n" +
 			"Restore the same backup on every coordinator of a new cluster before starting any.\n" +
 			"Its schedule is paused until you start a sweep, and its snapshot numbers continue from the Unix time.\n" +
-			"A single coordinator that lost its disk needs no restore: it catches up from the others.",
+			"A single coordinator that lost its disk needs no restore: it catches up from the others.\n\n" + restoreWarning,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if dataDirectory == "" {
@@ -32,7 +35,8 @@ func newRestoreCommand() *cobra.Command {
 				return fmt.Errorf("restore %s: %w", arguments[0], err)
 			}
 			_, err = fmt.Fprintf(command.OutOrStdout(), "restored %s into %s\n"+
-				"a restored cluster schedules no sweep until `gossipmap sweep start`: first stop the original cluster\n", arguments[0], dataDirectory)
+				"a restored cluster schedules no sweep until `gossipmap sweep start`: first stop the original cluster\n"+
+				restoreWarning+"\n", arguments[0], dataDirectory)
 			return err
 		},
 	}

@@ -37,7 +37,10 @@ func (s *server) bindManifest(handle snapshotHandler) func(http.ResponseWriter, 
 
 // findManifest returns the manifest that a path parameter names, and states its withdrawal in the response.
 func (s *server) findManifest(w http.ResponseWriter, r *http.Request, parameterName string) (snapshot.Manifest, error) {
-	manifest, err := s.resolveReference(r.Context(), r.PathValue(parameterName))
+	manifest, isConfirmed, err := s.resolveReference(r.Context(), r.PathValue(parameterName))
+	if err == nil && !isConfirmed {
+		w.Header().Add(status.UnconfirmedHeader, strconv.FormatUint(manifest.Number, 10))
+	}
 	if manifest.Withdrawal.Reason != "" {
 		w.Header().Add(status.WithdrawalHeader, status.FormatWithdrawal(manifest.Number, manifest.Withdrawal))
 	}
@@ -60,19 +63,23 @@ func (s *server) withdrawSnapshot(r *http.Request, body []byte) (any, error) {
 	return nil, s.convertNotLeader(s.Archive.WithdrawSnapshot(r.Context(), number, withdrawal))
 }
 
-func (s *server) resolveReference(ctx context.Context, reference string) (snapshot.Manifest, error) {
+func (s *server) resolveReference(ctx context.Context, reference string) (manifest snapshot.Manifest, isConfirmed bool, err error) {
 	if reference == latestReference {
-		return s.Archive.GetLatestManifest(ctx)
+		manifest, err = s.Archive.GetLatestManifest(ctx)
+		return manifest, true, err
 	}
 	number, err := strconv.ParseUint(reference, 10, 64)
 	if err != nil {
-		return snapshot.Manifest{}, newStatusError(http.StatusBadRequest, "snapshot %q is not a positive integer or latest", reference)
+		return manifest, false, newStatusError(http.StatusBadRequest, "snapshot %q is not a positive integer or latest", reference)
 	}
 	return s.Archive.GetManifest(ctx, number)
 }
 
 func getManifest(w http.ResponseWriter, _ *http.Request, manifest snapshot.Manifest) error {
-	return writeJSON(w, http.StatusOK, manifest)
+	return writeJSON(w, http.StatusOK, struct {
+		snapshot.Manifest
+		IsUnconfirmed bool `json:"withdrawal_unconfirmed,omitempty"`
+	}{manifest, w.Header().Get(status.UnconfirmedHeader) != ""})
 }
 
 // scanEvidence calls read with a snapshot's document and its sweep's events, once slots has a free one.

@@ -11,6 +11,10 @@ import (
 // WithdrawalHeader is the response header that lists the withdrawn snapshots that a request names.
 const WithdrawalHeader = "Gossipmap-Withdrawn"
 
+// UnconfirmedHeader is the response header that lists the numbers of the snapshots that a request
+// names, and for which no quorum has confirmed whether they are withdrawn.
+const UnconfirmedHeader = "Gossipmap-Withdrawal-Unconfirmed"
+
 // FormatWithdrawal returns one element of WithdrawalHeader. It contains no comma.
 func FormatWithdrawal(number uint64, withdrawal snapshot.Withdrawal) string {
 	return url.Values{"snapshot": {strconv.FormatUint(number, 10)}, "reason": {withdrawal.Reason}, "at": {withdrawal.At.String()}}.Encode()

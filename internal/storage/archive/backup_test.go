@@ -126,3 +126,21 @@ func TestDamagedBackupIsRefused(t *testing.T) {
 	require.ErrorContains(t, Restore(directory, bytes.NewReader(backup[:len(backup)-37])), "truncated")
 	require.NoError(t, Restore(directory, bytes.NewReader(backup)), "a refused backup leaves no store")
 }
+
+func TestRestoreVoidsReplacedAddresses(t *testing.T) {
+	t.Parallel()
+	leader, _ := replicatest.NewCluster(t, 3).Start().AwaitLeader()
+	replaced := "c2"
+	if leader.Config.Name == replaced {
+		replaced = "c1"
+	}
+	require.NoError(t, leader.GetNode().SetMemberAddress(t.Context(), replaced, "replacement.invalid:1"))
+	cluster := restoreCluster(t, 3, readBackup(t, New(leader.GetNode())))
+	for _, member := range cluster.Members[1:] { // a start reads the addresses at once
+		member.Stop()
+		cluster.Start().AwaitCaughtUp()
+	}
+	cluster.Members[0].Stop()
+	_, writer := awaitWriter(cluster)
+	createSweep(t, writer)
+}

@@ -86,7 +86,7 @@ func collectEvents(t testing.TB, store *Archive, id measurement.SweepID) (events
 // requirePublished checks everything that publishSweep stored.
 func requirePublished(t testing.TB, store *Archive, expected snapshot.Manifest) {
 	t.Helper()
-	manifest, err := store.GetManifest(t.Context(), expected.Number)
+	manifest, _, err := store.GetManifest(t.Context(), expected.Number)
 	require.NoError(t, err)
 	require.Equal(t, expected, manifest)
 	require.Equal(t, expected.Number, readSnapshot(t, store, expected.Number).Number)

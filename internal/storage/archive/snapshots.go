@@ -115,14 +115,14 @@ func (a *Archive) addHighestLocalNumber(cause error) error {
 	return cause
 }
 
-// GetManifest returns the manifest of snapshot number. Without a quorum it can lack a recent withdrawal.
-func (a *Archive) GetManifest(ctx context.Context, number uint64) (snapshot.Manifest, error) {
-	manifest, err := a.getPublishedManifest(ctx, number)
-	if err == nil {
-		a.awaitWithdrawals(ctx)
+// GetManifest returns the manifest of snapshot number. isConfirmed is false if no quorum
+// has answered, so that the manifest may lack a withdrawal.
+func (a *Archive) GetManifest(ctx context.Context, number uint64) (manifest snapshot.Manifest, isConfirmed bool, err error) {
+	if manifest, err = a.getPublishedManifest(ctx, number); err == nil {
+		isConfirmed = a.confirmWithdrawals(ctx)
 		err = a.addWithdrawal(&manifest)
 	}
-	return manifest, err
+	return manifest, isConfirmed, err
 }
 
 func (a *Archive) getPublishedManifest(ctx context.Context, number uint64) (snapshot.Manifest, error) {

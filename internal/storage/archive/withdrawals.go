@@ -5,18 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"gossipmap/internal/storage/replica"
 	"gossipmap/snapshot"
 )
 
-const (
-	maxReasonBytes = 1024
-	// withdrawalReadTimeout bounds the wait for a quorum, without which a snapshot is still served.
-	withdrawalReadTimeout = 500 * time.Millisecond
-)
+const maxReasonBytes = 1024
 
 // ErrInvalidReason means that a withdrawal was refused because of its reason.
 var ErrInvalidReason = errors.New("invalid reason")
@@ -34,13 +29,11 @@ func (a *Archive) WithdrawSnapshot(ctx context.Context, number uint64, withdrawa
 	return writer.commitRecord(ctx, new(replica.Transaction), makeKey(prefixWithdrawal, number), withdrawal)
 }
 
-// awaitWithdrawals makes the local withdrawals current if a quorum answers in time.
-func (a *Archive) awaitWithdrawals(ctx context.Context) {
-	if status := a.node.GetStatus(); status.Leader != "" {
-		readContext, cancel := context.WithTimeout(ctx, withdrawalReadTimeout)
-		defer cancel()
-		_ = a.node.AwaitReadIndex(readContext)
-	}
+// confirmWithdrawals makes the local withdrawals current, and reports whether it did.
+// It does not wait for an election or a catch-up, since snapshots are served without either.
+func (a *Archive) confirmWithdrawals(ctx context.Context) bool {
+	status := a.node.GetStatus()
+	return status.Leader != "" && status.CaughtUp && a.node.AwaitReadIndex(ctx) == nil
 }
 
 // addWithdrawal sets manifest.Withdrawal from the local copy.

@@ -8,6 +8,10 @@ import "time"
 const WaitRemedy = "start them; if one is lost, start a coordinator with its name and an empty data directory, " +
 	"or restart this member once with --trust-disk if its disk was never restored, copied or damaged"
 
+// DivergenceRemedy ends the error of a member whose data differs from that of the others.
+const DivergenceRemedy = "every copy is kept; choose the one to continue with, stop all members that have another, " +
+	"move their data directories away, and start them empty"
+
 // Status is one member's view of the cluster.
 type Status struct {
 	Name string `json:"name"`
@@ -15,9 +19,12 @@ type Status struct {
 	Leader string `json:"leader"`
 	Term   uint64 `json:"term"`
 	// CaughtUp is true once the member has applied everything that was committed
-	// before it started.
+	// before it started, and a majority has the same data.
 	CaughtUp bool `json:"caught_up"`
-	// WaitingFor lists the members whose reports the restart rule, or the end of a fence, still needs.
+	// Diverged is true while the member serves nothing, because its data differs from
+	// another member's and no majority agrees with it.
+	Diverged bool `json:"diverged,omitempty"`
+	// WaitingFor lists the members whose reports the restart rule still needs.
 	WaitingFor   []string `json:"waiting_for,omitempty"`
 	DiskFull     bool     `json:"disk_full"`
 	AppliedIndex uint64   `json:"applied_index"`
@@ -33,6 +40,6 @@ type Member struct {
 	Connected bool   `json:"connected"`
 	// DisconnectedSince is when the reporting member lost the connection, or first failed to connect.
 	DisconnectedSince time.Time `json:"disconnected_since,omitzero"`
-	// Fenced is true if the reporting member can restart without this one.
-	Fenced bool `json:"fenced,omitempty"`
+	// DataDiffers is true if this member and the reporting one have different data at the same log index.
+	DataDiffers bool `json:"data_differs,omitempty"`
 }

@@ -46,18 +46,13 @@ func (s *store) verifyChain() error {
 	return nil
 }
 
-// openChain verifies the store's chain. It starts one in an empty store, or one of format
-// version 1, where only a gap in the log can show a lost batch.
+// openChain verifies the store's chain. It starts one in an empty store, or one of format version 1.
 func (i *incarnation) openChain() error {
 	if err := i.db.verifyChain(); !errors.Is(err, errNoChain) {
 		return err
 	}
-	indexes, err := i.db.listKeyNumbers(prefixLogSummary)
-	if err != nil {
+	if err := i.verifyLogRange(); err != nil {
 		return err
-	}
-	if count := len(indexes); count > 0 && indexes[count-1]-indexes[0] >= uint64(count) {
-		return fmt.Errorf("%w: the log has only %d entries from index %d to %d", errCorrupt, count, indexes[0], indexes[count-1])
 	}
 	// An ingested table follows all existing tables in the manifest, so it is lost with any of them.
 	tables, err := newStagedTables(i.fs, i.stagingPath)
@@ -65,6 +60,27 @@ func (i *incarnation) openChain() error {
 		return err
 	}
 	return errors.Join(i.db.Ingest(i.ctx, tables.paths), tables.removeFiles(), i.db.verifyChain())
+}
+
+// verifyLogRange finds lost batches in a store without a chain: the log has a gap, or
+// lacks its first entries although it is far too short to have been compacted.
+func (i *incarnation) verifyLogRange() error {
+	indexes, err := i.db.listKeyNumbers(prefixLogSummary)
+	if err != nil || len(indexes) == 0 {
+		return err
+	}
+	firstIndex, lastIndex := indexes[0], indexes[len(indexes)-1]
+	first, firstErr := getRecord[entrySummary](i.db, makeNumberKey(prefixLogSummary, firstIndex))
+	last, lastErr := getRecord[entrySummary](i.db, makeNumberKey(prefixLogSummary, lastIndex))
+	switch err := errors.Join(firstErr, lastErr); {
+	case err != nil:
+		return err
+	case lastIndex-firstIndex >= uint64(len(indexes)):
+		return fmt.Errorf("%w: the log has only %d entries from index %d to %d", errCorrupt, len(indexes), firstIndex, lastIndex)
+	case first.Offset > 0 && last.Offset-first.Offset < i.config.LogRetentionBytes/4: // a new, restored or transferred log starts at offset 0
+		return fmt.Errorf("%w: the log entries before index %d are missing", errCorrupt, firstIndex)
+	}
+	return nil
 }
 
 // listKeyNumbers returns the numbers of the keys with prefix, in ascending order.

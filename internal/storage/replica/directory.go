@@ -15,7 +15,7 @@ import (
 // The format version is part of the store's directory name, so that damaged
 // file contents cannot be mistaken for a later version, or the reverse.
 const (
-	formatVersion    = 2
+	formatVersion    = 3
 	storeNameFormat  = "store-v%d"
 	stagingName      = "staging"
 	quarantinePrefix = "corrupt-"
@@ -54,8 +54,12 @@ func lockDataDirectory(fs vfs.FS, path string) (*dataDirectory, error) {
 	if directory.lock, err = fs.Lock(fs.PathJoin(path, "LOCK")); err != nil {
 		return nil, fmt.Errorf("lock data directory %q, which another process may be using: %w", path, err)
 	}
-	// Version 2 only adds keys. The new name keeps earlier releases, which would ignore them, from opening the store.
-	if previousName := fmt.Sprintf(storeNameFormat, 1); slices.Contains(names, previousName) {
+	// Each version only adds keys. The new name keeps earlier releases, which would ignore them, from opening the store.
+	for version := 1; version < formatVersion; version++ {
+		previousName := fmt.Sprintf(storeNameFormat, version)
+		if !slices.Contains(names, previousName) {
+			continue
+		}
 		if err := errors.Join(fs.Rename(fs.PathJoin(path, previousName), directory.getStorePath()), syncDirectory(fs, path)); err != nil {
 			return nil, errors.Join(fmt.Errorf("upgrade data directory %q: %w", path, err), directory.lock.Close())
 		}

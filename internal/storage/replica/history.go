@@ -77,7 +77,7 @@ func recordRestore(batch *pebble.Batch, previous position, term uint64) error {
 // GetRestoreTime returns the second at which the cluster last started from a backup, or
 // the zero time. It reads the local copy. Each restore gives a later time than the one before.
 func (n *Node) GetRestoreTime() (restoredAt time.Time, err error) {
-	err = n.useIncarnation(func(current *incarnation) error {
+	err = n.useContents(func(current *incarnation) error {
 		restores, err := getRecord[[]restoreRecord](current.db, []byte(keyRestores))
 		if len(restores) > 0 {
 			restoredAt = restores[len(restores)-1].getTime()

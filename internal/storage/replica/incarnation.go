@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 )
 
 const eventQueueLength = 1024
@@ -27,6 +28,8 @@ type incarnation struct {
 	// dialed is closed once another member has accepted this one's history, or a dial to each has failed.
 	dialed      chan struct{}
 	closeDialed func()
+	// divergence is the error of all reads, or nil. See updateCaughtUp.
+	divergence atomic.Pointer[error]
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc

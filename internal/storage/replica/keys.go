@@ -12,11 +12,12 @@ import (
 	"gossipmap/internal/platform/codec"
 )
 
-// The Pebble key space. Keys in [keyClusterID, replicatedEnd) are the same on
-// all members. A state transfer replaces [keyApplied, transferEnd) atomically.
+// The Pebble key space. A state stream carries the keys in [keyClusterID, replicatedEnd).
+// A state transfer replaces [keyApplied, transferEnd) atomically.
 const (
 	keyApplied       = "a"  // position of the last applied entry
 	keyClusterID     = "b"  // the ID of the first command, which is random
+	prefixCheckpoint = "bc" // index -> checkpoint
 	keyRestores      = "br" // list of restoreRecord
 	prefixAddress    = "c"  // member name -> address set by SetMemberAddress
 	prefixData       = "d"  // the caller's key -> value
@@ -26,8 +27,8 @@ const (
 	prefixLogEntry   = "l" // index -> raftpb.Entry
 	transferEnd      = "m"
 	keyMembers       = "n" // map of name to memberRecord
-	prefixWitness    = "p" // member ID -> fence.isWitness
 	keyVote          = "s" // voteRecord
+	// The prefix "p" is reserved. Format version 2 stored fence records there, which are never read.
 )
 
 // position identifies a log entry.

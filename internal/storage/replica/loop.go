@@ -33,10 +33,10 @@ type loop struct {
 	recovery recovery
 	remotes  map[uint64]*remote
 
-	tickCount  uint64
-	queryCount uint64
-	isCaughtUp bool
-	isClosing  bool
+	tickCount uint64
+	// catchUpIndex is the index from which a majority must have equal contents before isCaughtUp is set, or 0.
+	catchUpIndex uint64
+	isCaughtUp   bool
 	// writes maps the command IDs of the current leadership to their callers.
 	writes map[uint64]chan<- error
 	reads  readQueue
@@ -55,11 +55,8 @@ func newLoop(opened *incarnation, shared *sharedState) (*loop, error) {
 		return nil, err
 	}
 	for name, record := range records {
-		if id := l.names.getID(name); name != l.config.Name {
-			l.remotes[id] = &remote{record: record, needsReport: true}
-			if l.remotes[id].fence.isWitness, err = getRecord[bool](l.db, makeNumberKey(prefixWitness, id)); err != nil {
-				return nil, err
-			}
+		if name != l.config.Name {
+			l.remotes[l.names.getID(name)] = &remote{record: record}
 		}
 	}
 	if l.log, err = openRaftLog(l.db, l.names); err != nil {
@@ -148,10 +145,8 @@ func (l *loop) handleTick() error {
 			l.config.Logger.Warn("the store was corrupt, and no other member has data", "remedy", "restore a backup")
 		}
 	}
-	for id := range l.remotes {
-		if err := l.requestReport(id); err != nil {
-			return err
-		}
+	if err := l.pollMembers(); err != nil {
+		return err
 	}
 	l.retryReads()
 	if l.tickCount%electionTicks != 0 {
@@ -218,7 +213,7 @@ func (l *loop) updateRole() error {
 	status := l.raft.BasicStatus()
 	term := status.GetTerm()
 	isCurrent := status.Lead != raft.None && l.log.applied.Term == term
-	l.isCaughtUp = l.isCaughtUp || isCurrent && l.recovery.isReachedBy(l.log.applied)
+	l.updateCaughtUp(isCurrent)
 	l.publishStatus(status.Lead, term)
 
 	leadership, _ := l.shared.getLeadership()
@@ -230,7 +225,7 @@ func (l *loop) updateRole() error {
 		if leadership.Context.Err() != nil { // revoked while the disk was full
 			return l.raiseTerm(term + 1)
 		}
-	case isCurrent:
+	case isCurrent && l.isCaughtUp:
 		l.shared.revokeLeadership(ErrNotLeader)
 		clear(l.writes)
 		l.shared.grantLeadership(l.ctx, term)

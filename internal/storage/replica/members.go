@@ -12,7 +12,7 @@ import (
 )
 
 // memberRecord decides between a member's configured address and one set by
-// SetMemberAddress: the one that changed last applies.
+// SetMemberAddress: the one that changed last applies. A restore of the cluster voids the latter.
 type memberRecord struct {
 	// Configured is the address in Config.Members at the last start.
 	Configured string
@@ -79,7 +79,8 @@ func (l *loop) updateDialers() error {
 			return err
 		}
 		address := replicated.Address
-		if replicated == remote.record.Superseded {
+		// A member adopts the term of a restored cluster before it receives any of its data.
+		if replicated == remote.record.Superseded || CountRestores(replicated.Term) < CountRestores(l.raft.BasicStatus().GetTerm()) {
 			address = remote.record.Configured
 		}
 		if address == remote.address {

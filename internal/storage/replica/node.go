@@ -145,9 +145,6 @@ func (n *Node) Err() error {
 // Close stops the member. It is idempotent. While the disk is full it returns an
 // error, and the store closes in the background once space is available.
 func (n *Node) Close() error {
-	if current := n.current.Load(); current != nil {
-		current.awaitFence()
-	}
 	n.cancel(ErrClosed)
 	_ = n.listener.Close() // a second call fails harmlessly
 	for {

@@ -31,6 +31,8 @@ type raftLog struct {
 	voters []uint64
 	// clusterID is 0 until a command is applied.
 	clusterID uint64
+	// digest is that of the contents at applied.
+	digest contentDigest
 
 	// Invariant: compactedIndex <= applied.Index <= last.Index.
 	compactedIndex, compactedOffset uint64
@@ -65,7 +67,10 @@ func (l *raftLog) loadState() error {
 	l.compactedOffset, l.lastOffset, l.last.Term, l.applied = first.Offset, last.Offset, last.Term, applied
 	var clusterErr error
 	l.clusterID, clusterErr = getRecord[uint64](l.db, []byte(keyClusterID))
-	return errors.Join(err, iterator.Close(), firstErr, lastErr, appliedErr, clusterErr)
+	if err := errors.Join(err, iterator.Close(), firstErr, lastErr, appliedErr, clusterErr); err != nil {
+		return err
+	}
+	return l.loadDigest()
 }
 
 func (l *raftLog) getSummary(index uint64) (entrySummary, error) {

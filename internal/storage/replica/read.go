@@ -7,7 +7,7 @@ import (
 
 // GetValue returns the locally applied value of key, or nil if key is absent.
 func (n *Node) GetValue(key string) (value []byte, err error) {
-	err = n.useIncarnation(func(current *incarnation) error {
+	err = n.useContents(func(current *incarnation) error {
 		value, err = getValue(current.db, []byte(prefixData+key))
 		return err
 	})
@@ -17,7 +17,7 @@ func (n *Node) GetValue(key string) (value []byte, err error) {
 // GetLast returns the highest locally applied key with prefix, and its value.
 // The key is "" if there is none.
 func (n *Node) GetLast(prefix string) (key string, value []byte, err error) {
-	err = n.useIncarnation(func(current *incarnation) error {
+	err = n.useContents(func(current *incarnation) error {
 		iterator, err := newPrefixIterator(current.db, prefixData+prefix)
 		if err != nil {
 			return err
@@ -34,7 +34,7 @@ func (n *Node) GetLast(prefix string) (key string, value []byte, err error) {
 // ScanPrefix calls visit, in key order, for each pair with prefix in one
 // consistent local state. The value is valid only during the call.
 func (n *Node) ScanPrefix(prefix string, visit func(key string, value []byte) error) error {
-	return n.useIncarnation(func(current *incarnation) error {
+	return n.useContents(func(current *incarnation) error {
 		return scanPrefix(current.ctx, current.db, prefixData+prefix, func(key, value []byte) error {
 			return visit(string(key[len(prefixData):]), value)
 		})

@@ -25,6 +25,9 @@ func (n *Node) AwaitReadIndex(ctx context.Context) error {
 	if n.fs.isFull() {
 		return errDiskFull
 	}
+	if err := n.current.Load().checkDivergence(); err != nil {
+		return err
+	}
 	deadline := time.Now().Add(readTimeout)
 	readContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
@@ -37,6 +40,8 @@ func (n *Node) AwaitReadIndex(ctx context.Context) error {
 	switch status := n.GetStatus(); {
 	case len(status.WaitingFor) > 0:
 		return fmt.Errorf("%w: no quorum: member %q is waiting for members %q: %s", ErrUnavailable, status.Name, status.WaitingFor, membership.WaitRemedy)
+	case slices.ContainsFunc(status.Members, func(other Member) bool { return other.DataDiffers }):
+		return fmt.Errorf("%w: no quorum: member %q and another have different data: %s", ErrUnavailable, status.Name, membership.DivergenceRemedy)
 	case status.Leader != "" && !status.CaughtUp:
 		return fmt.Errorf("%w: member %q is catching up", ErrUnavailable, status.Name)
 	default:

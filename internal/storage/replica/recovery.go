@@ -11,7 +11,10 @@ import "go.etcd.io/raft/v3/raftpb"
 // term. While only a minority has lost data, either set includes a holder of
 // every committed entry. So a log that is at least as up to date as the highest
 // reported position, the target, contains all that this member may have forgotten.
-// The report of a fence's witness is sufficient too.
+//
+// The minority changes over time: one member may report before it catches up, and another
+// after it has lost its disk. So a set contains only reports of one round, whose senders
+// were all running when that round began.
 //
 // The member then follows a leader, but supports no candidate, itself included,
 // whose log is behind the target, and abstains in every term in which it may
@@ -25,10 +28,13 @@ type recovery struct {
 	// restoredTerm is the first term of a restored store, or 0. It is discarded if a
 	// majority is already running, to which the store is only an old disk.
 	restoredTerm uint64
-	reports      map[uint64]report
+	// round counts the incarnations of other members to which this one has connected.
+	round   uint64
+	reports map[uint64]report
 
-	hasTarget bool
-	target    position
+	// isComplete is true once all other members have reported in one round.
+	hasTarget, isComplete bool
+	target                position
 	// abstainTerm is the highest term in which an earlier incarnation may have voted.
 	abstainTerm uint64
 	// substitute is the vote that stands in for the member's own in a term up to abstainTerm.
@@ -40,15 +46,14 @@ type reportSummary struct {
 	target      position
 	highestTerm uint64
 	// hasLeader is true if the leader of highestTerm has reported.
-	hasLeader, hasWitness bool
-	recoveredCount        int
+	hasLeader      bool
+	recoveredCount int
 }
 
 func (r *recovery) summarizeReports() (summary reportSummary) {
 	var leaderTerm uint64
 	for _, current := range r.reports {
 		summary.highestTerm = max(summary.highestTerm, current.Term)
-		summary.hasWitness = summary.hasWitness || current.IsWitness
 		if summary.target.isBefore(current.Last) {
 			summary.target = current.Last
 		}
@@ -63,12 +68,25 @@ func (r *recovery) summarizeReports() (summary reportSummary) {
 	return summary
 }
 
-// addReport records a report. It returns the term that the member must adopt
-// before it processes another Raft message, or 0.
-func (r *recovery) addReport(from uint64, received report) (minimumTerm uint64) {
+// startRound discards all reports, and the answers to all queries that were already sent.
+func (r *recovery) startRound() {
+	r.round++
+	clear(r.reports)
+}
+
+// addReport records a report to a member whose log ends at last. It returns the term
+// that the member must adopt before it processes another Raft message, or 0.
+func (r *recovery) addReport(from uint64, received report, last position) (minimumTerm uint64) {
+	if r.isComplete && r.isReachedBy(last) {
+		clear(r.reports) // the member needs no lower target
+		return 0
+	}
+	if received.Sequence != r.round {
+		return 0
+	}
 	r.reports[from] = received
 	summary := r.summarizeReports()
-	isComplete := len(r.reports) == r.memberCount-1 || summary.hasWitness
+	isComplete := len(r.reports) == r.memberCount-1
 	hasMajority := summary.recoveredCount > r.memberCount/2 && summary.hasLeader
 	abstainTerm := summary.highestTerm
 	if !isComplete {
@@ -83,12 +101,12 @@ func (r *recovery) addReport(from uint64, received report) (minimumTerm uint64) 
 		if summary.target.isBefore(r.target) {
 			r.target = summary.target
 		}
-		r.abstainTerm = min(r.abstainTerm, abstainTerm)
+		r.isComplete, r.abstainTerm = r.isComplete || isComplete, min(r.abstainTerm, abstainTerm)
 		return 0
 	case summary.recoveredCount > r.memberCount/2:
 		r.restoredTerm = 0
 	}
-	r.hasTarget, r.target, r.abstainTerm = true, summary.target, abstainTerm
+	r.hasTarget, r.isComplete, r.target, r.abstainTerm = true, isComplete, summary.target, abstainTerm
 	return max(summary.highestTerm, r.restoredTerm)
 }
 

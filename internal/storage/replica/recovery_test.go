@@ -10,7 +10,7 @@ import (
 func newRecovery(memberCount int, reports ...report) *recovery {
 	created := &recovery{ownID: 1, memberCount: memberCount, reports: make(map[uint64]report)}
 	for index, received := range reports {
-		created.addReport(uint64(index+2), received)
+		created.addReport(uint64(index+2), received, position{})
 	}
 	return created
 }
@@ -49,9 +49,9 @@ func TestRecoveryGatesVotes(t *testing.T) {
 
 func TestRecoveryTargetOnlyDecreases(t *testing.T) {
 	gate := newRecovery(3, report{Last: position{1, 10}}, report{Last: position{1, 12}})
-	gate.addReport(3, report{Last: position{1, 20}})
+	gate.addReport(3, report{Last: position{1, 20}}, position{})
 	require.Equal(t, position{1, 12}, gate.target)
-	gate.addReport(3, report{})
+	gate.addReport(3, report{}, position{})
 	require.Equal(t, position{1, 10}, gate.target)
 }
 
@@ -65,24 +65,16 @@ func TestAbstainingCandidateNeedsOneMoreVote(t *testing.T) {
 	require.True(t, isCounted(3, 6))
 	require.False(t, isCounted(2, 6), "a repeated vote")
 	require.True(t, isCounted(2, 7))
-	gate.addReport(5, follower)
+	gate.addReport(5, follower, position{})
 	require.True(t, gate.allowsMessage(newVoteRequest(raftpb.MsgVote, 6, position{})), "the last report ends the abstention")
 }
 
-func TestFenceIgnoresReportsThatPrecedeItsLastRequest(t *testing.T) {
-	state := fence{isActive: true, requestSequence: 7}
-	for _, received := range []report{{Sequence: 6}, {Sequence: 7}, {Sequence: 8, IsWitness: true}} {
-		state.updateFence(received)
-		require.True(t, state.isActive)
-	}
-	state.updateFence(report{Sequence: 9})
-	require.False(t, state.isActive)
-}
-
-func TestWitnessRecordsAFenceOnlyAfterCatchingUp(t *testing.T) {
-	request, state := query{IsFencing: true, Term: 5, Last: position{4, 10}}, fence{}
-	require.True(t, state.allowsRecord(request, 5, position{4, 10}))
-	require.False(t, state.allowsRecord(request, 5, position{4, 9}), "the member may have written entry 10 with the third")
-	require.False(t, state.allowsRecord(request, 4, position{4, 10}), "the member may have voted for the third in term 5")
-	require.False(t, state.allowsRecord(query{IsStarting: true}, 5, position{4, 10}))
+func TestRecoveryCombinesOnlyReportsOfOneRound(t *testing.T) {
+	gate := newRecovery(3, report{})
+	gate.startRound()
+	gate.addReport(3, report{Sequence: 1}, position{})
+	gate.addReport(2, report{}, position{})
+	require.False(t, gate.hasTarget)
+	gate.addReport(2, report{Sequence: 1}, position{})
+	require.True(t, gate.hasTarget)
 }

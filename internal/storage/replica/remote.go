@@ -21,29 +21,21 @@ type remote struct {
 	// Only frames of the incarnation that answered it are accepted.
 	link              *link
 	hasDroppedMessage bool
-	// dialErr ended the last link or attempt to connect. It is nil while a link is open.
-	dialErr error
-	// disconnectedAt and disconnectedTick are those of the first dialErr since the last link.
-	disconnectedAt   time.Time
-	disconnectedTick uint64
-	// needsReport is true from a start, and from the beginning of a clean stop, until the next report.
-	needsReport bool
-	lastQuery   query
-	fence       fence
+	// disconnectedAt is the time of the first failure since the last link opened.
+	disconnectedAt time.Time
+	comparison     comparison
+	// matchedIndex is the index at which the last report had this member's content digest, or 0.
+	matchedIndex uint64
 	// cancelTransfer is nil unless a state transfer to the member is running.
 	cancelTransfer context.CancelFunc
 }
 
-func (r *remote) hasDialResult() bool { return r.link != nil || r.dialErr != nil }
-
-func (l *loop) recordDialError(id uint64, err error) {
-	remote := l.remotes[id]
-	if remote.dialErr == nil {
-		remote.disconnectedAt, remote.disconnectedTick = time.Now().UTC(), l.tickCount
+func (l *loop) recordDialError(id uint64) {
+	if remote := l.remotes[id]; remote.disconnectedAt.IsZero() {
+		remote.disconnectedAt = time.Now().UTC()
 	}
-	remote.dialErr = err
 	for _, other := range l.remotes {
-		if !other.hasDialResult() {
+		if other.link == nil && other.disconnectedAt.IsZero() {
 			return
 		}
 	}
@@ -68,9 +60,15 @@ func (l *loop) attachLink(id uint64, connected *link) error {
 	if !connected.isOpen() {
 		return nil
 	}
-	remote.link, remote.dialErr, remote.disconnectedAt = connected, nil, time.Time{}
+	remote.link, remote.disconnectedAt = connected, time.Time{}
+	if remote.comparison == contentsCompatible {
+		remote.comparison = contentsUncompared
+	}
+	if isNewIncarnation {
+		l.recovery.startRound()
+	}
 	l.closeDialed()
-	return l.requestReport(id)
+	return l.pollMembers()
 }
 
 // resetProgress makes a leader forget what member id has acknowledged, without
@@ -122,8 +120,13 @@ func decodeFrame(id uint64, received frame) (event, error) {
 	}
 }
 
+// allowsExchange reports whether message may be sent to or received from other, which may be nil.
+func (l *loop) allowsExchange(other *remote, message *raftpb.Message) bool {
+	return other != nil && other.comparison == contentsCompatible && l.recovery.allowsMessage(message)
+}
+
 func (l *loop) stepMessage(message *raftpb.Message) error {
-	if l.isFencedOut(message.GetFrom()) || !l.recovery.allowsMessage(message) {
+	if !l.allowsExchange(l.remotes[message.GetFrom()], message) {
 		return nil
 	}
 	if err := l.raiseTerm(getPreVoteTerm(message)); err != nil {
@@ -138,15 +141,15 @@ func (l *loop) stepMessage(message *raftpb.Message) error {
 // sendMessage sends message or drops it. Raft repeats what is lost.
 func (l *loop) sendMessage(message *raftpb.Message) {
 	remote := l.remotes[message.GetTo()]
-	if remote == nil || l.isFencedOut(message.GetTo()) || !l.recovery.allowsMessage(message) {
-		return
-	}
-	if message.GetType() == raftpb.MsgSnap {
+	switch isAllowed, isTransfer := l.allowsExchange(remote, message), message.GetType() == raftpb.MsgSnap; {
+	case isTransfer && isAllowed:
 		l.startTransfer(remote, message)
-		return
-	}
-	if payload, err := proto.Marshal(message); err != nil || !remote.link.sendFrame(frame{frameRaft, payload}) {
-		remote.hasDroppedMessage = true
+	case isTransfer:
+		l.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
+	case isAllowed:
+		if payload, err := proto.Marshal(message); err != nil || !remote.link.sendFrame(frame{frameRaft, payload}) {
+			remote.hasDroppedMessage = true
+		}
 	}
 }
 

@@ -110,10 +110,13 @@ func (n *Node) RequestLeadership(ctx context.Context) error {
 	})
 }
 
-func (l *loop) listAwaitedMembers() (names []string) {
-	for id, remote := range l.remotes {
-		blocksThird := remote.fence.isActive && !remote.link.isOpen() && l.getThirdMember(id).link.isOpen()
-		if blocksThird || !l.recovery.hasTarget && !l.recovery.hasReport(id) {
+func (l *loop) listAwaitedMembers() []string {
+	return l.listRemoteNames(func(id uint64) bool { return !l.recovery.hasTarget && !l.recovery.hasReport(id) })
+}
+
+func (l *loop) listRemoteNames(isListed func(id uint64) bool) (names []string) {
+	for id := range l.remotes {
+		if isListed(id) {
 			names = append(names, l.names.getName(id))
 		}
 	}
@@ -123,7 +126,7 @@ func (l *loop) listAwaitedMembers() (names []string) {
 
 func (l *loop) publishStatus(leaderID, term uint64) {
 	status := Status{
-		Name: l.config.Name, Leader: l.names.getName(leaderID), Term: term, CaughtUp: l.isCaughtUp,
+		Name: l.config.Name, Leader: l.names.getName(leaderID), Term: term, CaughtUp: l.isCaughtUp, Diverged: l.checkDivergence() != nil,
 		AppliedIndex: l.log.applied.Index, CompactedIndex: l.log.compactedIndex, WaitingFor: l.listAwaitedMembers(),
 	}
 	for _, name := range l.names {
@@ -131,7 +134,7 @@ func (l *loop) publishStatus(leaderID, term uint64) {
 		member := Member{Name: name, Address: l.config.Members[name], Connected: true}
 		if remote := l.remotes[id]; remote != nil {
 			member.Address, member.Connected = remote.address, remote.link.isOpen()
-			member.DisconnectedSince, member.Fenced = remote.disconnectedAt, l.isFencedOut(id) && l.getThirdMember(id).fence.isConfirmed
+			member.DisconnectedSince, member.DataDiffers = remote.disconnectedAt, remote.comparison == contentsDifferent
 		}
 		status.Members = append(status.Members, member)
 	}

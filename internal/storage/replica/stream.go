@@ -17,7 +17,10 @@ import (
 // A state stream is the format of both backups and transfers: streamMagic, a
 // header frame, a key and a value frame for each replicated key in ascending
 // order, and a frame with the SHA-256 of all preceding bytes.
-const streamMagic = "gossipmap-state\n"
+const (
+	streamMagic   = "gossipmap-state\n"
+	streamVersion = 2
+)
 
 type streamHeader struct {
 	Version int
@@ -45,7 +48,7 @@ func writeState(ctx context.Context, destination io.Writer, view *pebble.Iterato
 	if _, err := io.WriteString(writer, streamMagic); err != nil {
 		return err
 	}
-	if err := writeControlFrame(writer, frameStreamHeader, streamHeader{formatVersion, applied}); err != nil {
+	if err := writeControlFrame(writer, frameStreamHeader, streamHeader{streamVersion, applied}); err != nil {
 		return err
 	}
 	view.SetBounds([]byte(keyClusterID), []byte(replicatedEnd))
@@ -115,9 +118,9 @@ func readStreamHeader(reader io.Reader) (position, error) {
 	if err := readControlFrame(reader, frameStreamHeader, &header); err != nil {
 		return position{}, fmt.Errorf("the stream header is truncated or damaged: %w", err)
 	}
-	if header.Version > formatVersion {
+	if header.Version > streamVersion {
 		return position{}, fmt.Errorf("%w: the stream has version %d, this program reads up to version %d",
-			ErrUnsupportedFormat, header.Version, formatVersion)
+			ErrUnsupportedFormat, header.Version, streamVersion)
 	}
 	return header.Applied, nil
 }

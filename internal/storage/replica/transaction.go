@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -64,8 +65,8 @@ func (t *Transaction) addOperation(kind operationKind, key string, value []byte)
 	return t
 }
 
-// applyTo adds the command's changes to an indexed batch, or returns ErrConflict.
-func (c *command) applyTo(batch *pebble.Batch) error {
+// applyTo adds the command's changes to an indexed batch and to digest, or returns ErrConflict.
+func (c *command) applyTo(batch *pebble.Batch, digest *contentDigest) error {
 	for _, condition := range c.Operations {
 		if condition.Kind != operationRequire {
 			continue
@@ -79,21 +80,27 @@ func (c *command) applyTo(batch *pebble.Batch) error {
 		}
 	}
 	for _, change := range c.Operations {
-		if err := change.applyTo(batch); err != nil {
+		if err := change.applyTo(batch, digest); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (o operation) applyTo(batch *pebble.Batch) error {
+func (o operation) applyTo(batch *pebble.Batch, digest *contentDigest) error {
 	switch o.Kind {
 	case operationPut:
-		return batch.Set(o.Key, o.Value, nil)
+		removed, err := hashKey(batch, o.Key)
+		*digest += hashPair(o.Key, o.Value) - removed
+		return errors.Join(err, batch.Set(o.Key, o.Value, nil))
 	case operationDelete:
-		return batch.Delete(o.Key, nil)
+		removed, err := hashKey(batch, o.Key)
+		*digest -= removed
+		return errors.Join(err, batch.Delete(o.Key, nil))
 	case operationDeletePrefix:
-		return batch.DeleteRange(o.Key, getPrefixEnd(o.Key), nil)
+		removed, err := hashPrefixes(batch, string(o.Key))
+		*digest -= removed
+		return errors.Join(err, batch.DeleteRange(o.Key, getPrefixEnd(o.Key), nil))
 	case operationRequire:
 		return nil
 	default:

@@ -77,7 +77,7 @@ func (i *incarnation) runDialer(ctx context.Context, id uint64, address string) 
 		err := i.runLink(ctx, id, address)
 		_ = i.postEvent(ctx, func(l *loop) error { // fails only if ctx has ended
 			if ctx.Err() == nil { // otherwise the address has changed
-				l.recordDialError(id, err)
+				l.recordDialError(id)
 			}
 			return nil
 		})

@@ -78,6 +78,9 @@ func (l *loop) applyEntries(entries []*raftpb.Entry) (err error) {
 		if leadership != nil && leadership.Term == applied.Term {
 			outcomes[id] = err
 		}
+		if err := setRecord(batch, makeNumberKey(prefixCheckpoint, applied.Index), checkpoint{Entry: hashEntry(entry), Contents: &l.log.digest}); err != nil {
+			return err
+		}
 	}
 	if err := setRecord(batch, []byte(keyApplied), applied); err != nil {
 		return err
@@ -110,5 +113,5 @@ func (l *loop) applyEntry(batch *pebble.Batch, entry *raftpb.Entry) (uint64, err
 			return 0, err
 		}
 	}
-	return decoded.ID, decoded.applyTo(batch)
+	return decoded.ID, decoded.applyTo(batch, &l.log.digest)
 }

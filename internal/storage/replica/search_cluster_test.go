@@ -1,0 +1,264 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unique"
+)
+
+const (
+	maxSearchMembers = 5
+	maxSettleTicks   = 20
+)
+
+type actionKind string
+
+// Each of the four kinds of start first kills the member if it is running.
+const (
+	actionPause      actionKind = "pause"
+	actionResume     actionKind = "resume"
+	actionPausePair  actionKind = "pause pair" // of the member and the next one
+	actionResumePair actionKind = "resume pair"
+	actionKill       actionKind = "kill"
+	actionCopy       actionKind = "copy"
+	actionStart      actionKind = "start"
+	actionTrust      actionKind = "trust"    // start with TrustDisk
+	actionRollback   actionKind = "rollback" // start on the copy
+	actionWipe       actionKind = "wipe"     // start on an empty disk
+	actionWrite      actionKind = "write"
+	actionElect      actionKind = "elect" // campaign or, if there is a leader, request a transfer
+)
+
+// action is one step of a schedule. After it, the members that are not paused or killed
+// exchange messages until none changes its state.
+type action struct {
+	kind   actionKind
+	member uint8
+	// pauseAtHop, if positive, pauses the member before it receives the messages of that hop.
+	// They are delayed until it resumes. Its own first messages are hop 1.
+	pauseAtHop uint8
+	// disk is the copy that actionCopy takes, or that actionRollback uses.
+	disk *diskImage
+}
+
+func (a action) String() string {
+	return strings.TrimSuffix(fmt.Sprintf("%s %d %d", a.kind, a.member, a.pauseAtHop), " 0")
+}
+
+// delayedInput is an element of an immutable, comparable list.
+type delayedInput struct {
+	previous unique.Handle[any]
+	input    input
+}
+
+type process struct {
+	// state is nil while the member is killed.
+	state *memberState
+	disk  *diskImage
+	// delayed is the last delayedInput, or the zero value.
+	delayed  unique.Handle[any]
+	isPaused bool
+	// isFaulty is true from a rollback or wipe until the member has caught up.
+	isFaulty bool
+	// knowsIncarnation is false for a peer that has started since the last link to it.
+	knowsIncarnation [maxSearchMembers]bool
+}
+
+func (p *process) isActive() bool { return p.state != nil && !p.isPaused }
+
+// clusterState is comparable. The processes beyond the member count have no disk.
+type clusterState struct {
+	processes [maxSearchMembers]process
+	// committedEntries is the longest appliedEntries of any member so far. It includes every acknowledged write.
+	committedEntries string
+	// ledTerms has a bit for each term that had a leader.
+	ledTerms uint64
+}
+
+var (
+	errLostEntry = errors.New("a committed entry is lost")
+	emptyDisk    = new(diskImage)
+)
+
+// simulatedCluster applies actions to a clusterState. err is the first violation.
+type simulatedCluster struct {
+	clusterState
+	runners  []*memberRunner
+	inFlight []delivery
+	err      error
+}
+
+func (c *clusterState) countProcesses(isCounted func(*process) bool) (count int) {
+	for index := range c.processes {
+		if p := &c.processes[index]; p.disk != nil && isCounted(p) {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *clusterState) hasActiveLeader() bool {
+	return c.countProcesses(func(p *process) bool { return p.isActive() && p.state.leaderTerm > 0 }) > 0
+}
+
+// applyInput runs one event of a member and checks the invariants.
+func (c *simulatedCluster) applyInput(member uint8, received input) {
+	if c.err != nil {
+		return
+	}
+	p := &c.processes[member]
+	result := c.runners[member].getTransition(p.state, received)
+	switch next := result.next; {
+	case result.err != nil:
+		c.err = fmt.Errorf("member %d stopped: %w", member, result.err)
+	case next.leaderTerm > p.state.leaderTerm && c.ledTerms&(1<<next.leaderTerm) != 0:
+		c.err = fmt.Errorf("member %d is the second leader of term %d", member, next.leaderTerm)
+	case strings.HasPrefix(next.appliedEntries, c.committedEntries):
+		c.committedEntries = next.appliedEntries
+	case !strings.HasPrefix(c.committedEntries, next.appliedEntries):
+		c.err = fmt.Errorf("%w: member %d applied %s, expected %s", errLostEntry, member, next.appliedEntries, c.committedEntries)
+	}
+	c.ledTerms |= 1 << result.next.leaderTerm
+	p.state, p.disk, p.isFaulty = result.next, result.next.disk, p.isFaulty && !result.next.loop.isCaughtUp
+	c.inFlight = append(c.inFlight, result.sent...)
+}
+
+func (c *simulatedCluster) broadcastInput(kind inputKind) {
+	for member := range uint8(len(c.runners)) {
+		if c.processes[member].isActive() {
+			c.applyInput(member, input{kind: kind})
+		}
+	}
+}
+
+// updateLinks opens the links between active members, and closes all others.
+func (c *simulatedCluster) updateLinks() {
+	for member := range uint8(len(c.runners)) {
+		p := &c.processes[member]
+		for peer := range uint8(len(c.runners)) {
+			switch isReachable := p.isActive() && c.processes[peer].isActive(); {
+			case peer == member || p.state == nil || p.state.openLinks[peer] == isReachable:
+			case !isReachable:
+				c.applyInput(member, input{kind: inputCloseLink, peer: peer})
+			case p.knowsIncarnation[peer]:
+				c.applyInput(member, input{kind: inputOpenLink, peer: peer})
+			default:
+				p.knowsIncarnation[peer] = true
+				c.applyInput(member, input{kind: inputOpenNewLink, peer: peer})
+			}
+		}
+	}
+}
+
+// deliverMessages delivers the messages in flight and all that they cause.
+func (c *simulatedCluster) deliverMessages(cause action) {
+	for hop := uint8(1); len(c.inFlight) > 0; hop++ {
+		if hop == cause.pauseAtHop {
+			c.processes[cause.member].isPaused = true
+		}
+		count := len(c.inFlight)
+		for _, message := range c.inFlight[:count] {
+			if receiver := &c.processes[message.receiver]; receiver.isActive() {
+				c.applyInput(message.receiver, message.input)
+			} else if receiver.isPaused {
+				receiver.delayed = unique.Make[any](delayedInput{receiver.delayed, message.input})
+			}
+		}
+		c.inFlight = slices.Delete(c.inFlight, 0, count)
+	}
+}
+
+func (c *simulatedCluster) deliverDelayed(member uint8, last unique.Handle[any]) {
+	if last != (unique.Handle[any]{}) {
+		element := last.Value().(delayedInput)
+		c.deliverDelayed(member, element.previous)
+		c.applyInput(member, element.input)
+	}
+}
+
+// runUntilStable repeats ticks until one changes nothing.
+func (c *simulatedCluster) runUntilStable() {
+	c.updateLinks()
+	c.deliverMessages(action{})
+	c.broadcastInput(inputResetSequences)
+	for range maxSettleTicks {
+		previous := c.processes
+		c.broadcastInput(inputTick)
+		c.deliverMessages(action{})
+		if c.broadcastInput(inputResetSequences); c.processes == previous {
+			return
+		}
+	}
+	c.err = fmt.Errorf("the members still change after %d ticks", maxSettleTicks)
+}
+
+func (c *simulatedCluster) startMember(member uint8, options startOptions, isFaulty bool) {
+	c.processes[member] = process{disk: options.disk, isFaulty: isFaulty}
+	c.updateLinks()
+	c.processes[member].state = c.runners[member].startMember(options)
+	for index := range c.processes {
+		c.processes[index].knowsIncarnation[member] = false
+	}
+}
+
+// beginAction performs step, but delivers no message.
+func (c *simulatedCluster) beginAction(step action) {
+	switch p := &c.processes[step.member]; step.kind {
+	case actionPause:
+		p.isPaused = true
+	case actionResume:
+		c.deliverDelayed(step.member, p.delayed)
+		p.isPaused, p.delayed = false, unique.Handle[any]{}
+	case actionPausePair:
+		p.isPaused, c.processes[step.member+1].isPaused = true, true
+	case actionResumePair:
+		c.beginAction(action{kind: actionResume, member: step.member})
+		c.beginAction(action{kind: actionResume, member: step.member + 1})
+	case actionKill:
+		*p = process{disk: p.disk, isFaulty: p.isFaulty}
+	case actionStart, actionTrust:
+		c.startMember(step.member, startOptions{p.disk, step.kind == actionTrust}, p.isFaulty)
+	case actionRollback:
+		c.startMember(step.member, startOptions{disk: step.disk}, true)
+	case actionWipe:
+		c.startMember(step.member, startOptions{disk: emptyDisk}, true)
+	case actionWrite:
+		c.applyInput(step.member, input{kind: inputWrite, payload: fmt.Sprint(step.member)})
+	case actionElect:
+		if c.hasActiveLeader() {
+			c.applyInput(step.member, input{kind: inputTransfer})
+		} else {
+			c.broadcastInput(inputLeaderTimeout)
+			c.applyInput(step.member, input{kind: inputCampaign})
+		}
+	}
+}
+
+func (c *simulatedCluster) applyAction(step action) {
+	c.beginAction(step)
+	c.updateLinks()
+	c.deliverMessages(step)
+	c.runUntilStable()
+}
+
+// checkRecovery starts or resumes all members, and fails unless each then applies every committed entry.
+func (c *simulatedCluster) checkRecovery() {
+	for member := range uint8(len(c.runners)) {
+		if p := c.processes[member]; p.state == nil {
+			c.beginAction(action{kind: actionStart, member: member})
+		}
+	}
+	for member := range uint8(len(c.runners)) {
+		c.beginAction(action{kind: actionResume, member: member})
+	}
+	c.runUntilStable()
+	for attempt := 0; attempt < 2*len(c.runners) && !c.hasActiveLeader(); attempt++ {
+		c.applyAction(action{kind: actionElect, member: uint8(attempt % len(c.runners))})
+	}
+	isBehind := func(p *process) bool { return !p.state.loop.isCaughtUp || p.state.appliedEntries != c.committedEntries }
+	if c.err == nil && (!c.hasActiveLeader() || c.countProcesses(isBehind) > 0) {
+		c.err = errors.New("the cluster does not recover although all members run")
+	}
+}

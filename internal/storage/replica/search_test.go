@@ -1,0 +1,248 @@
+package replica
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var customBounds = flag.String("search-bounds", "", `searchBounds of TestExhaustiveSearch as JSON, such as {"Members":3,"Depth":9,"Wipes":2}`)
+
+// actionCounts limits or counts the actions of a schedule. Only the depth limits pauses and resumes.
+type actionCounts struct {
+	// Restarts counts kills, and starts of a running member on its own disk, with or without TrustDisk.
+	Restarts, Copies, Wipes, Writes, Elections int8
+	// Interruptions counts the actions with a pauseAtHop.
+	Interruptions int8
+}
+
+// searchBounds selects all schedules of up to Depth actions, in which at most a minority of the disks is faulty at one time.
+type searchBounds struct {
+	Members, Depth int
+	actionCounts
+	// PausesPairs pauses and resumes members 1 and 2, and members 3 and 4, only together.
+	PausesPairs bool
+	// TrustsFaultyDisks allows what the documentation of TrustDisk forbids.
+	TrustsFaultyDisks bool
+}
+
+// clusterNode caches the results of actions, which are the same for any searchState.
+type clusterNode struct {
+	clusterState
+	successors map[action]*clusterNode
+}
+
+type searchState struct {
+	cluster *clusterNode
+	// lastCopy is the actionCopy that no rollback has used yet, or the zero value.
+	lastCopy  action
+	remaining actionCounts
+}
+
+type searchNode struct {
+	searchState
+	previous *searchNode
+	step     action
+	// highestMember is the highest that the schedule has named.
+	highestMember uint8
+}
+
+func (n *searchNode) listSchedule() []action {
+	if n.previous == nil {
+		return nil
+	}
+	return append(n.previous.listSchedule(), n.step)
+}
+
+type search struct {
+	searchBounds
+	simulated *simulatedCluster
+	clusters  map[clusterState]*clusterNode
+	visited   map[searchState]bool
+}
+
+// newSimulatedCluster returns a new cluster that member 0 leads.
+func newSimulatedCluster(t *testing.T, memberCount int) *simulatedCluster {
+	c := new(simulatedCluster)
+	for index := range memberCount {
+		c.runners, c.processes[index].disk = append(c.runners, newMemberRunner(t, index, memberCount)), emptyDisk
+	}
+	c.checkRecovery()
+	require.NoError(t, c.err)
+	return c
+}
+
+// listActions returns the possible actions of member.
+func (b *searchBounds) listActions(c *clusterState, lastCopy action, member uint8) (actions []action) {
+	p := &c.processes[member]
+	addAction := func(isPossible bool, kind actionKind, disk *diskImage, pauseHops ...uint8) {
+		for _, hop := range append(pauseHops, 0) {
+			if isPossible {
+				actions = append(actions, action{kind, member, hop, disk})
+			}
+		}
+	}
+	mayFail := p.isFaulty || c.countProcesses(func(other *process) bool { return other.isFaulty }) < b.Members/2
+	isLeader, hasMajority := p.isActive() && p.state.leaderTerm > 0, c.countProcesses((*process).isActive) > b.Members/2
+	if !b.PausesPairs || member == 0 {
+		addAction(p.isActive(), actionPause, nil)
+		addAction(p.isPaused, actionResume, nil)
+	} else if member%2 == 1 {
+		addAction(p.isActive() && c.processes[member+1].isActive(), actionPausePair, nil)
+		addAction(p.isPaused || c.processes[member+1].isPaused, actionResumePair, nil)
+	}
+	addAction(p.isActive(), actionKill, nil)
+	addAction(lastCopy.disk == nil, actionCopy, p.disk)
+	addAction(true, actionStart, nil)
+	addAction(!p.isFaulty || b.TrustsFaultyDisks, actionTrust, nil)
+	addAction(mayFail && lastCopy.disk != nil && lastCopy.member == member, actionRollback, lastCopy.disk, 2) // delays the reports
+	addAction(mayFail, actionWipe, nil, 2)
+	addAction(isLeader, actionWrite, nil, 2)                                    // delays the acknowledgements
+	addAction(p.isActive() && !isLeader && hasMajority, actionElect, nil, 2, 4) // delays the pre-votes or the votes
+	return actions
+}
+
+// consumeAction subtracts step from the remaining counts, and reports whether they allow it.
+func (s *searchState) consumeAction(step action) bool {
+	left := &s.remaining
+	switch step.kind {
+	case actionKill, actionStart, actionTrust:
+		if s.cluster.processes[step.member].state != nil {
+			left.Restarts--
+		}
+	case actionCopy:
+		s.lastCopy = step
+		left.Copies--
+	case actionRollback:
+		s.lastCopy = action{}
+	case actionWipe:
+		left.Wipes--
+	case actionWrite:
+		left.Writes--
+	case actionElect:
+		left.Elections--
+	}
+	if step.pauseAtHop > 0 {
+		left.Interruptions--
+	}
+	return min(left.Restarts, left.Copies, left.Wipes, left.Writes, left.Elections, left.Interruptions) >= 0
+}
+
+// getSuccessor applies step, and checks that a new state can recover.
+func (s *search) getSuccessor(from *clusterNode, step action) (*clusterNode, error) {
+	if known := from.successors[step]; known != nil {
+		return known, nil
+	}
+	c := s.simulated
+	c.clusterState = from.clusterState
+	c.applyAction(step)
+	reached := c.clusterState
+	if s.clusters[reached] == nil {
+		s.clusters[reached] = &clusterNode{reached, make(map[action]*clusterNode)}
+		c.checkRecovery()
+	}
+	from.successors[step] = s.clusters[reached]
+	return from.successors[step], c.err
+}
+
+// expandNode returns the unvisited successors of node. Followers are interchangeable
+// until a schedule names them, so it names them first in ascending order.
+func (s *search) expandNode(node *searchNode) (successors []*searchNode, err error) {
+	memberCount := node.highestMember + 2
+	if s.PausesPairs {
+		memberCount += node.highestMember % 2
+	}
+	for member := range min(memberCount, uint8(s.Members)) {
+		for _, step := range s.listActions(&node.cluster.clusterState, node.lastCopy, member) {
+			next := node.searchState
+			if !next.consumeAction(step) {
+				continue
+			}
+			if next.cluster, err = s.getSuccessor(node.cluster, step); err != nil {
+				return nil, fmt.Errorf("after %q: %w", append(node.listSchedule(), step), err)
+			}
+			if !s.visited[next] {
+				s.visited[next], successors = true, append(successors, &searchNode{next, node, step, max(node.highestMember, member)})
+			}
+		}
+	}
+	return successors, nil
+}
+
+// findViolation searches breadth first, and returns the violation of a shortest schedule.
+func findViolation(t *testing.T, bounds searchBounds) error {
+	s := search{bounds, newSimulatedCluster(t, bounds.Members), make(map[clusterState]*clusterNode), make(map[searchState]bool)}
+	initial := &clusterNode{s.simulated.clusterState, make(map[action]*clusterNode)}
+	frontier := []*searchNode{{searchState: searchState{cluster: initial, remaining: bounds.actionCounts}}}
+	for depth := 1; depth <= bounds.Depth && len(frontier) > 0; depth++ {
+		var nextFrontier []*searchNode
+		for _, node := range frontier {
+			successors, err := s.expandNode(node)
+			if err != nil {
+				return err
+			}
+			nextFrontier = append(nextFrontier, successors...)
+		}
+		frontier = nextFrontier
+		t.Logf("depth %d: %d search states, %d cluster states", depth, len(s.visited), len(s.clusters))
+	}
+	return nil
+}
+
+func TestExhaustiveSearch(t *testing.T) {
+	t.Parallel()
+	searches := map[string]searchBounds{
+		"3 members, restart and wipe": {Members: 3, Depth: 9, actionCounts: actionCounts{Restarts: 1, Wipes: 1, Elections: 1}},
+	}
+	if *customBounds != "" {
+		var bounds searchBounds
+		require.NoError(t, json.Unmarshal([]byte(*customBounds), &bounds))
+		searches = map[string]searchBounds{"custom": bounds}
+	}
+	for name, bounds := range searches {
+		t.Run(name, func(t *testing.T) { require.NoError(t, findViolation(t, bounds)) })
+	}
+}
+
+func TestExhaustiveSearchFindsTheLossAfterTrustingAnOldDisk(t *testing.T) {
+	t.Parallel()
+	bounds := searchBounds{Members: 3, Depth: 8, actionCounts: actionCounts{Restarts: 1, Copies: 1, Writes: 1, Elections: 1}, TrustsFaultyDisks: true}
+	require.ErrorIs(t, findViolation(t, bounds), errLostEntry)
+}
+
+// These schedules lose a write in 2190ad8, and are too long for a quick search. A step that
+// would make a majority of the disks faulty is skipped.
+func TestKnownSchedulesLoseNothing(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		memberCount int
+		schedule    string
+	}{
+		"the copy of a disk has a fence record": {3, "kill 2,copy 1,start 2,rollback 1,pause 1,write 0,kill 2,wipe 0,resume 1,elect 1"},
+		"a trusted start ignores a fence":       {3, "kill 2,kill 1,trust 0,trust 2,elect 0,copy 0,write 0,kill 2,rollback 0,start 1,elect 0"},
+		// Member 1 has the report of member 2 from before that caught up, and of member 0 from after its wipe.
+		"reports of different times": {5, "pause 3,pause 4,write 0,pause 0,resume 3,resume 4,pause 2,wipe 1,wipe 2," +
+			"pause 1,pause 3,pause 4,resume 0,pause 2,wipe 0,resume 1,resume 3,resume 4,elect 3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, bounds := newSimulatedCluster(t, test.memberCount), searchBounds{Members: test.memberCount}
+			var lastCopy action
+			for text := range strings.SplitSeq(test.schedule, ",") {
+				for _, step := range bounds.listActions(&c.clusterState, lastCopy, text[len(text)-1]-'0') {
+					if step.String() != text {
+						continue
+					}
+					if c.applyAction(step); step.kind == actionCopy {
+						lastCopy = step
+					}
+				}
+			}
+			c.checkRecovery()
+			require.NoError(t, c.err)
+		})
+	}
+}
