@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/url"
@@ -49,6 +50,9 @@ type Config struct {
 	// HandleWithdrawal is called, before a method returns, for each response about a withdrawn
 	// snapshot. Nil logs a warning with slog's default logger.
 	HandleWithdrawal func(number uint64, withdrawal snapshot.Withdrawal)
+	// HandleWarning is called, before a method returns, if no coordinator can confirm whether
+	// a snapshot is withdrawn. Nil logs the message with slog's default logger.
+	HandleWarning func(message string)
 }
 
 // Client is safe for concurrent use. Each call tries every coordinator at most
@@ -59,6 +63,7 @@ type Client struct {
 	timeout          time.Duration
 	transport        *http.Transport
 	handleWithdrawal func(uint64, snapshot.Withdrawal)
+	handleWarning    func(string)
 	preferredIndex   atomic.Int64
 }
 
@@ -73,6 +78,7 @@ func New(config Config) (*Client, error) {
 	c := &Client{
 		token:            config.Token,
 		handleWithdrawal: config.HandleWithdrawal,
+		handleWarning:    config.HandleWarning,
 		timeout:          cmp.Or(config.Timeout, DefaultTimeout),
 		transport: &http.Transport{
 			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
@@ -80,6 +86,9 @@ func New(config Config) (*Client, error) {
 			MaxIdleConnsPerHost: maxIdleConnections,
 			IdleConnTimeout:     time.Minute,
 		},
+	}
+	if c.handleWarning == nil {
+		c.handleWarning = func(message string) { slog.Warn(message) }
 	}
 	for _, address := range config.URLs {
 		baseURL, err := normalizeURL(address, config)

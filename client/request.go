@@ -53,6 +53,8 @@ type request struct {
 	minTimeout time.Duration
 	// hasDigest requires a matching Repr-Digest header or trailer.
 	hasDigest bool
+	// acceptsUnconfirmed accepts the response of a coordinator that may lack a withdrawal.
+	acceptsUnconfirmed bool
 }
 
 // countingWriter records whether a stream has started, after which it cannot fail over.
@@ -83,13 +85,18 @@ func (c *Client) send(ctx context.Context, r request, output io.Writer) error {
 		failures = append(failures, fmt.Errorf("coordinator %s: %w", c.urls[index], err))
 		buffer, isBuffer := output.(*bytes.Buffer)
 		if ctx.Err() != nil || (counter.byteCount > 0 && !isBuffer) {
-			break
+			return errors.Join(failures...)
 		}
 		if isBuffer {
 			buffer.Reset()
 		}
 	}
-	return errors.Join(failures...)
+	err := errors.Join(failures...)
+	if errors.Is(err, errUnconfirmed) {
+		r.acceptsUnconfirmed = true
+		return c.send(ctx, r, output)
+	}
+	return err
 }
 
 func (c *Client) sendTo(ctx context.Context, baseURL string, r request, output *countingWriter) error {
@@ -104,7 +111,7 @@ func (c *Client) sendTo(ctx context.Context, baseURL string, r request, output *
 		return err
 	}
 	defer func() { _ = response.Body.Close() }()
-	if err := c.reportWithdrawals(response.Header); err != nil {
+	if err := c.reportWithdrawals(response.Header, r); err != nil {
 		return err
 	}
 	if response.StatusCode >= http.StatusMultipleChoices {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -17,7 +18,16 @@ func (c *Client) WithdrawSnapshot(ctx context.Context, number uint64, reason str
 	return c.send(ctx, request{method: http.MethodPut, path: getSnapshotPath(number) + "/withdrawal", body: body}, io.Discard)
 }
 
-func (c *Client) reportWithdrawals(header http.Header) error {
+var errUnconfirmed = errors.New("no quorum has confirmed whether the snapshot is withdrawn")
+
+// reportWithdrawals returns errUnconfirmed if the coordinator may lack a withdrawal, unless r accepts that.
+func (c *Client) reportWithdrawals(header http.Header, r request) error {
+	if numbers := strings.Join(header.Values(status.UnconfirmedHeader), ", "); numbers != "" {
+		if !r.acceptsUnconfirmed {
+			return errUnconfirmed
+		}
+		c.handleWarning("snapshot " + numbers + " may have been withdrawn: its status is unconfirmed, because no coordinator that answered has a quorum")
+	}
 	for _, value := range header.Values(status.WithdrawalHeader) {
 		for element := range strings.SplitSeq(value, ",") { // a proxy can join the values
 			number, withdrawal, err := status.ParseWithdrawal(strings.TrimSpace(element))

@@ -28,13 +28,15 @@ type invocation struct {
 	// withdrawals holds those that coordinators have reported, by snapshot number.
 	withdrawals     map[uint64]snapshot.Withdrawal
 	withdrawalMutex sync.Mutex
+	// warnings is the set of messages that warnOnce has printed.
+	warnings sync.Map
 }
 
 // newClientCommand returns a command with the flags that all clients share.
 func newClientCommand(usage, summary string, checkArguments cobra.PositionalArgs, run func(context.Context, *invocation) error) *cobra.Command {
 	var credentialsDirectory string
 	call := &invocation{withdrawals: map[uint64]snapshot.Withdrawal{}}
-	config := client.Config{HandleWithdrawal: call.reportWithdrawal}
+	config := client.Config{HandleWithdrawal: call.reportWithdrawal, HandleWarning: call.warnOnce}
 	command := &cobra.Command{Use: usage, Short: summary, Args: addUsageToError(checkArguments)}
 	flags := command.Flags()
 	flags.StringSliceVar(&config.URLs, "api", []string{defaultAPIAddress}, "API addresses or URLs of the coordinators")
@@ -60,6 +62,12 @@ func newClientCommand(usage, summary string, checkArguments cobra.PositionalArgs
 		return err
 	}
 	return command
+}
+
+func (call *invocation) warnOnce(message string) {
+	if _, isRepeated := call.warnings.LoadOrStore(message, nil); !isRepeated {
+		fmt.Fprintln(call.stderr, "Warning:", message)
+	}
 }
 
 // reportWithdrawal warns once of each nonzero withdrawal.

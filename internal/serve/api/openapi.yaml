@@ -373,7 +373,8 @@ paths:
       summary: Mark a snapshot as withdrawn, or replace the reason.
       description: >-
         Its document stays. Every response about it then has the header Gossipmap-Withdrawn,
-        with the URL-encoded fields snapshot, reason and at.
+        with the URL-encoded fields snapshot, reason and at. A coordinator without a quorum, which may lack
+        a withdrawal, lists the number in the header Gossipmap-Withdrawal-Unconfirmed.
       x-permission: admin
       parameters: [{name: number, in: path, required: true, schema: {type: integer, minimum: 1}}]
       requestBody:
@@ -450,6 +451,7 @@ components:
         leader: {type: string, description: Empty if no leader is known.}
         term: {type: integer}
         caught_up: {type: boolean}
+        diverged: {type: boolean, description: It serves nothing because no majority agrees with its data.}
         waiting_for: {$ref: "#/components/schemas/Strings"}
         disk_full: {type: boolean}
         applied_index: {type: integer}
@@ -462,7 +464,7 @@ components:
         address: {type: string}
         connected: {type: boolean}
         disconnected_since: {$ref: "#/components/schemas/Time"}
-        fenced: {type: boolean}
+        data_differs: {type: boolean, description: Its data differs from that of the reporting member.}
     Cluster:
       type: object
       properties:
@@ -629,6 +631,7 @@ components:
         size: {type: integer, description: Bytes in the JSON document.}
         sha256: {type: string, description: Checksum of the JSON document.}
         withdrawal: {$ref: "#/components/schemas/Withdrawal"}
+        withdrawal_unconfirmed: {type: boolean, description: No quorum has confirmed whether the snapshot is withdrawn.}
         evidence_digest: {type: string, description: "Covers the document and every event of its sweep, as they were at publication."}
     Snapshot:
       type: object
