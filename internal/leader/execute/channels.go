@@ -8,6 +8,7 @@ import (
 
 	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
 )
 
 // restoreChannels takes over the saved channels if areUsable, and otherwise discards them.
@@ -31,11 +32,11 @@ func (e *Executor) stepChannels(now time.Time) {
 }
 
 func (b *batch) describeRelay() channel.Relay {
-	hasOpenWrites := false
+	hasOpenWrites, writesEndedAt := b.markers.isPending(), clock.GetLater(b.lastWriteEndAt, b.release.LastMarkerAt)
 	for peer := 0; peer < len(b.peers) && b.openWriteCount > 0 && !hasOpenWrites; peer++ {
 		hasOpenWrites = b.peers[peer].openWriteCount > 0 && !b.hasConfirmed(measurement.PeerIndex(peer)) // otherwise it has only duplicates
 	}
-	return channel.Relay{Slot: b.Slot, SpreadEndedAt: b.spreadEndAt, HasSpread: b.HasSpread, WritesEndedAt: b.lastWriteEndAt, HasOpenWrites: hasOpenWrites}
+	return channel.Relay{Slot: b.Slot, SpreadEndedAt: b.spreadEndAt, HasSpread: b.HasSpread, WritesEndedAt: writesEndedAt, HasOpenWrites: hasOpenWrites}
 }
 
 // recordChannelRelease runs once, before the release of b is saved.
