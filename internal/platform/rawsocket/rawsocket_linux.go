@@ -16,6 +16,12 @@ func EnableTimestamps(descriptor int) error {
 	return os.NewSyscallError("setsockopt SO_TIMESTAMPNS", unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1))
 }
 
+// SetMinRetransmissionTimeout replaces TCP's default of 200 ms. It has no effect before Linux 6.15.
+func SetMinRetransmissionTimeout(descriptor int, timeout time.Duration) {
+	const tcpRTOMinMicroseconds = 45 // TCP_RTO_MIN_US
+	setTCPOption(descriptor, tcpRTOMinMicroseconds, int32(timeout.Microseconds()))
+}
+
 // ReceiveData reads into buffer. kernelTime is the wall-clock time at which the last
 // byte arrived, or the Unix epoch if the kernel did not record it.
 func ReceiveData(descriptor int, buffer []byte) (size int, kernelTime time.Time, err error) {

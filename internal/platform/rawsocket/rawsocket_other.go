@@ -11,6 +11,9 @@ import (
 // EnableTimestamps does nothing, because only Linux timestamps TCP input.
 func EnableTimestamps(int) error { return nil }
 
+// SetMinRetransmissionTimeout does nothing, because only Linux has that option.
+func SetMinRetransmissionTimeout(int, time.Duration) {}
+
 // ReceiveData reads into buffer. kernelTime is always the Unix epoch.
 func ReceiveData(descriptor int, buffer []byte) (size int, kernelTime time.Time, err error) {
 	size, err = unix.Read(descriptor, buffer)

@@ -20,6 +20,9 @@ const (
 	readBufferSize = 256 << 10
 	// acceptRetryInterval follows an Accept error, such as a full descriptor table.
 	acceptRetryInterval = 500 * time.Millisecond
+	// minRetransmissionTimeout limits the lag that a lost packet adds to an emulated path, which
+	// has no loss. It exceeds the 40 ms for which Linux delays an acknowledgement.
+	minRetransmissionTimeout = 60 * time.Millisecond
 )
 
 // Loop owns a set of sockets. Post, Adopt and ServeListener may be called from any
@@ -100,6 +103,7 @@ func (l *Loop) registerSocket(descriptor int, newHandler func(*Socket) Handler) 
 	l.mutex.Unlock()
 	socket := &Socket{loop: l, descriptor: descriptor}
 	l.sockets[descriptor] = socket
+	rawsocket.SetMinRetransmissionTimeout(descriptor, minRetransmissionTimeout)
 	err := errors.Join(rawsocket.EnableTimestamps(descriptor), l.poller.addDescriptor(descriptor))
 	socket.handler = newHandler(socket)
 	if err != nil {
