@@ -88,7 +88,8 @@ func (p *Prober) openSession(sender control.Sender) {
 
 func (p *Prober) sendHeartbeat(now time.Duration) {
 	s := &p.session
-	if age := now - s.heartbeatAt; s.sender == nil || age < timing.UpdateInterval || age < timing.HeartbeatInterval && !p.updates.hasUnsent() {
+	isAwaited := len(p.writes) == 0 && p.updates.hasUnsent() // the leader waits for the last write of a grant
+	if age := now - s.heartbeatAt; s.sender == nil || age < timing.UpdateInterval || age < timing.HeartbeatInterval-timing.ProberTick/2 && !isAwaited {
 		return
 	}
 	if now-s.commandReceivedAt > timing.LeaderTimeout {

@@ -18,6 +18,10 @@ import (
 // in epoll_wait, because each arrival would then wake it. See journal/echo-timing.md.
 const pollInterval = 10 * time.Millisecond
 
+// acknowledgementDelay lets a write or a further frame share the packet of a TCP acknowledgement.
+// It ends two polls after the read, before the kernel's timer of 40 ms. See journal/paced-requests.md.
+const acknowledgementDelay = 15 * time.Millisecond
+
 // poller reads sockets with a level-triggered epoll instance. That instance and its goroutine
 // exist only while there are sockets. The zero value is ready for use.
 type poller struct {
@@ -91,6 +95,7 @@ func (p *poller) closeIfEmpty() int {
 func (p *poller) pollSockets(epollDescriptor int, emptyAt time.Time) {
 	var events []unix.EpollEvent
 	var buffers readBuffers
+	var unacknowledged []*socket
 	for socketCount := p.closeIfEmpty(); socketCount > 0; socketCount = p.closeIfEmpty() {
 		if len(events) < socketCount {
 			events = make([]unix.EpollEvent, 2*socketCount)
@@ -101,8 +106,13 @@ func (p *poller) pollSockets(epollDescriptor int, emptyAt time.Time) {
 			if s := p.findSocket(event.Fd); s != nil {
 				if err := s.readInput(&buffers, emptyAt); err != nil && !errors.Is(err, unix.EAGAIN) {
 					s.closeWithError(err)
+				} else if s.acknowledgeAt.IsZero() {
+					s.acknowledgeAt, unacknowledged = polledAt.Add(acknowledgementDelay), append(unacknowledged, s)
 				}
 			}
+		}
+		for ; len(unacknowledged) > 0 && !polledAt.Before(unacknowledged[0].acknowledgeAt); unacknowledged = unacknowledged[1:] {
+			unacknowledged[0].acknowledgeInput()
 		}
 		emptyAt = polledAt
 		clock.SleepUntilTick(pollInterval)

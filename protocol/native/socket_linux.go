@@ -20,6 +20,8 @@ type socket struct {
 	poller     *poller
 	input      *receiver
 	descriptor int
+	// acknowledgeAt is zero unless an acknowledgement is scheduled. Only the poller uses it.
+	acknowledgeAt time.Time
 
 	// mutex is held during each system call, so that none uses a closed or reused descriptor.
 	mutex    sync.RWMutex
@@ -52,22 +54,21 @@ func (s *socket) readInput(buffers *readBuffers, emptyAt time.Time) error {
 		}
 		start = next.end
 	}
-	s.acknowledgeInput()
 	return nil
 }
 
-// acknowledgeInput sends no packet if a write of the Handler has carried the acknowledgement.
+// acknowledgeInput sends no packet if a write has carried the acknowledgement.
 func (s *socket) acknowledgeInput() {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if !s.isClosed {
+	if s.acknowledgeAt = (time.Time{}); !s.isClosed {
 		rawsocket.AcknowledgeInput(s.descriptor)
 	}
 }
 
 // readSegments reads each frame by itself, because a read returns only the time of its last
 // byte. The kernel gives frames the same time if it has merged their packets. On a loopback
-// interface it merges only acknowledged packets, so acknowledgements wait for the read.
+// interface it merges only acknowledged packets, so acknowledgements follow the read.
 func (s *socket) readSegments(buffers *readBuffers) error {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
