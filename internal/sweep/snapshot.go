@@ -3,6 +3,7 @@ package sweep
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"gossipmap/internal/measurement"
@@ -48,11 +49,11 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 		Coverage: coverage,
 		Peers:    e.buildPeers(),
 	}
-	result.Links = buildLinks(proved.links, result.Peers)
+	result.Links = e.buildLinks(proved.links, result.Peers)
 	e.describeCoverage(result, proved.links)
 	result.Quality = e.gradeSnapshot(result, proved)
 	if len(uncertain) > 0 {
-		result.UncertainLinks, result.Quality.Grade = buildLinks(uncertain, result.Peers), snapshot.GradeDegraded
+		result.UncertainLinks, result.Quality.Grade = e.buildLinks(uncertain, result.Peers), snapshot.GradeDegraded
 		result.Quality.Reasons = append(result.Quality.Reasons, fmt.Sprintf(
 			"%d proved links may have closed and reopened around the instant, and are in uncertain_links to keep within max_false_links (%g)",
 			len(uncertain), e.record.Settings.MaxFalseLinks))
@@ -60,9 +61,16 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 	return result, nil
 }
 
-func buildLinks(proved []provedLink, peers []snapshot.Peer) []snapshot.Link {
-	links := make([]snapshot.Link, len(proved))
+// buildLinks replaces the ids of the roster with those of peers.
+func (e *Engine) buildLinks(proved []provedLink, peers []snapshot.Peer) []snapshot.Link {
+	links, entries := make([]snapshot.Link, len(proved)), e.state.GetRoster().Peers
 	for index, link := range proved {
+		if a, b := entries[link.A].ID, entries[link.B].ID; a != peers[link.A].ID || b != peers[link.B].ID {
+			link.evidence = slices.Clone(link.evidence)
+			for proofIndex, proof := range link.evidence {
+				link.evidence[proofIndex].Source = map[string]string{a: peers[link.A].ID, b: peers[link.B].ID}[proof.Source]
+			}
+		}
 		links[index] = snapshot.Link{A: peers[link.A].ID, B: peers[link.B].ID, Delay: link.delay, Evidence: link.evidence}
 	}
 	return links
