@@ -8,7 +8,6 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/control"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/timing"
 )
 
 type recorderState uint8
@@ -32,11 +31,7 @@ type batchRecorder struct {
 	// These hold the excess of each injection's round trip over the least of its connection.
 	releaseLags, markerLags []time.Duration
 
-	check     control.Check
-	checkedAt time.Duration
-	// checkPeers is in the order of the queries, of which checkedCount have been due.
-	checkPeers   []*peerConnection
-	checkedCount int
+	check control.Check
 	// unansweredCount is the number of the check's queries that await an answer.
 	unansweredCount int
 	// horizonBatches is parallel to horizons.
@@ -158,12 +153,6 @@ func (b *batchRecorder) recordHit(stream *Stream, source measurement.PeerIndex, 
 	update.Hits = append(update.Hits, control.Hit{
 		Probe: measurement.Probe{Source: source, Sink: peer}, Layer: uint8(layerIndex), WasStalled: stream.wasStalled(received.At),
 	})
-}
-
-// isComplete reports whether the observation is due.
-func (b *batchRecorder) isComplete(now time.Duration) bool {
-	isAnswered := b.checkedCount == len(b.checkPeers) && b.unansweredCount == 0
-	return b.state == recorderChecking && (isAnswered || now-b.checkedAt > b.check.Spread+timing.AnswerTimeout)
 }
 
 // buildObservation returns what was recorded, and marks the batch as submitted.

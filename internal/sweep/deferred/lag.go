@@ -10,8 +10,10 @@ import (
 const (
 	// quartilePerJitter is the upper quartile of a round trip's excess that jitter alone causes.
 	quartilePerJitter = 3.4
-	// minToleratedLag is tolerated beyond that, or the jitter if that is more.
-	minToleratedLag = 2 * time.Millisecond
+	// Beyond that, a wave and a marker window may lag by these multiples of the jitter, or of minAccuracy
+	// if that is more. Deferring markers costs little, and a longer window delays the map.
+	waveTolerance, windowTolerance = 1, 3
+	minAccuracy                    = 2 * time.Millisecond
 	// The time for each layer grows by slowdownFactor after a timing batch that lagged.
 	minLayerTime, maxLayerTime = MinWindow / 3, 1200 * time.Millisecond
 	slowdownFactor             = 1.5
@@ -32,14 +34,14 @@ func (m *LagMonitor) AddResult(result *measurement.Result) {
 		releaseLags, markerLags = append(releaseLags, observation.ReleaseLag.Duration()), append(markerLags, observation.MarkerLag.Duration())
 	}
 	m.releaseLags = append(m.releaseLags, computeMedian(releaseLags))
-	if batch := result.Batch; batch.IsTiming() && m.isExcessive(computeMedian(markerLags)) {
+	if batch := result.Batch; batch.IsTiming() && m.isExcessive(computeMedian(markerLags), windowTolerance) {
 		m.layerTime = max(m.layerTime, time.Duration(slowdownFactor*float64(batch.MarkerWindow)/float64(max(1, len(batch.Layers)))))
 	}
 }
 
 // IsWaveLagging reports whether releases usually delay echoes by more than jitter explains.
 func (m *LagMonitor) IsWaveLagging() bool {
-	return m.isExcessive(computeMedian(slices.Clone(m.releaseLags)))
+	return m.isExcessive(computeMedian(slices.Clone(m.releaseLags)), waveTolerance)
 }
 
 // GetLayerTime returns Request.LayerTime.
@@ -47,8 +49,8 @@ func (m *LagMonitor) GetLayerTime() time.Duration {
 	return min(max(m.layerTime, minLayerTime), maxLayerTime)
 }
 
-func (m *LagMonitor) isExcessive(lag time.Duration) bool {
-	return lag > time.Duration(quartilePerJitter*float64(m.Jitter))+max(minToleratedLag, m.Jitter)
+func (m *LagMonitor) isExcessive(lag time.Duration, tolerance float64) bool {
+	return float64(lag) > quartilePerJitter*float64(m.Jitter)+tolerance*float64(max(minAccuracy, m.Jitter))
 }
 
 // computeMedian ignores zeros, returns 0 if nothing else is left, and modifies lags.

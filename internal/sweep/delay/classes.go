@@ -2,6 +2,7 @@ package delay
 
 import (
 	"math"
+	"slices"
 
 	"gossipmap/internal/measurement"
 )
@@ -21,6 +22,10 @@ const mixedKind, deferredKind, kindCount = 1, 2, 3
 
 // minClassResidualCount residuals give the noise of a class.
 const minClassResidualCount = 100
+
+// waveDiscount multiplies the deviation of waves in a fit that also has deferred samples. Their lag
+// repeats in every batch, so it would shift the clocks however many equations there are.
+const waveDiscount = 6
 
 func getClass(batch *measurement.Batch) sampleClass {
 	if batch.IsTiming() {
@@ -58,23 +63,20 @@ func groupResidualsByKind(pairs []samplePair) [][]float64 {
 }
 
 // estimateClassDeviations returns the deviation, at least floor, with which the fit weights each group
-// of absolute residuals. Lag repeats from batch to batch and does not average out, so the
-// excess of a group over the quietest one counts twice. A small group counts as the noisiest.
+// of absolute residuals. Only the last group is free of waves. A small group counts as the noisiest.
 func estimateClassDeviations(groups [][]float64, floor float64) []float64 {
-	deviations, highest := make([]float64, len(groups)), floor
+	deviations := make([]float64, len(groups))
 	for index, residuals := range groups {
 		deviations[index] = max(estimateDeviation(residuals), floor)
-		highest = max(highest, deviations[index])
 	}
-	lowest := highest
+	highest, last := slices.Max(deviations), len(groups)-1
 	for index, residuals := range groups {
 		if len(residuals) < minClassResidualCount {
 			deviations[index] = highest
 		}
-		lowest = min(lowest, deviations[index])
-	}
-	for index, deviation := range deviations {
-		deviations[index] *= deviation / lowest
+		if index < last && len(groups[last]) >= minClassResidualCount {
+			deviations[index] *= waveDiscount
+		}
 	}
 	return deviations
 }

@@ -97,6 +97,3 @@ func isInRange(peer measurement.PeerIndex, peerCount int) bool {
 func extendSlice[T any](values []T, length int) []T {
 	return append(values, make([]T, max(0, length-len(values)))...)
 }
-
-// AddPeers has no effect.
-func (*Estimator) AddPeers(any) {}

@@ -27,8 +27,8 @@ func TestOnlyAChangeAtTheInstantMarksALink(t *testing.T) {
 	model := newSweepModel()
 	model.proofCount = 4
 	sweep := generateSweep(model, 1)
-	sweep.lengthenTransit(sweep.links[0][2], 120_000)
-	sweep.lengthenTransit(sweep.links[0][3], 120_000)
+	sweep.lengthenTransit(sweep.links[0][2], 80_000)
+	sweep.lengthenTransit(sweep.links[0][3], 80_000)
 	sweep.lengthenTransit(sweep.links[1][3], 25_000)
 	result, err := sweep.buildEstimator().EstimateLinks(sweep.links, sweep.results[model.batchCount/2].Batch.ReleasedAt)
 	require.NoError(t, err)

@@ -17,6 +17,8 @@ import (
 
 const (
 	batchPeriod = 1600.0
+	// Deferred markers are injected over markerWindow, from markerStart on.
+	markerStart, markerWindow = 700, 850
 	// probersPerRegion probers share all of their peers. No peer connects two regions.
 	probersPerRegion = 3
 	hostCount        = 8
@@ -40,6 +42,8 @@ type sweepModel struct {
 	restarts bool
 	// announcedShare is the share of markers that are announced instead of pushed.
 	announcedShare float64
+	// The last timingBatchCount batches are timing batches, whose markers meet no release work.
+	timingBatchCount int
 }
 
 func newSweepModel() sweepModel {
@@ -156,15 +160,27 @@ func (s *syntheticSweep) generateResult(batch int, proofs [][2]int) *measurement
 		echoTimes[peer] = addQueueing(relayTime) + drawLag(peer)
 	}
 	hits := make([][]syntheticHit, s.peerCount)
+	isTiming, markerTimes := batch >= s.batchCount-s.timingBatchCount, map[Transit]float64{}
 	for _, proof := range proofs {
 		transit, duration := s.links[proof[0]][proof[1]], s.delays[proof[0]]
+		relayedAt := relayTimes[transit.Source]
+		if own := (Transit{Layer: transit.Layer, Source: transit.Source, Sink: transit.Source}); isTiming {
+			if markerTimes[own] == 0 {
+				markerTimes[own] = markerStart + markerWindow*s.random.Float64()
+				hits[own.Source] = append(hits[own.Source], syntheticHit{own, markerTimes[own] + drawLag(int(own.Source))})
+			}
+			relayedAt = markerTimes[own]
+		}
 		if s.random.Float64() < s.announcedShare {
 			duration = 3*duration + 520 + s.drawUniform(120)
 		}
-		sentAt := addQueueing(relayTimes[transit.Source]+duration+s.drawJitter()) + drawLag(int(transit.Sink))
+		sentAt := addQueueing(relayedAt+duration+s.drawJitter()) + drawLag(int(transit.Sink))
 		hits[transit.Sink] = append(hits[transit.Sink], syntheticHit{transit, sentAt})
 	}
 	result := &measurement.Result{Batch: &measurement.Batch{ID: measurement.BatchID(batch), PeerCount: s.peerCount, ReleasedAt: time.Unix(int64(batch), 0)}}
+	if isTiming {
+		result.Batch.MarkerWindow = markerWindow * time.Millisecond
+	}
 	for prober := range s.regionCount * probersPerRegion {
 		result.Observations = append(result.Observations, s.generateObservation(batch, prober, echoTimes, hits))
 	}
