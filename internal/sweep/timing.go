@@ -47,8 +47,8 @@ func (t *timingTask) applyEvent(e *Engine, event measurement.Event) {
 			e.estimator.SetQuietJitter(t.lag.Jitter)
 		}
 	case event.Result != nil:
-		if t.lag.AddResult(event.Result); event.Result.Batch.IsTiming() {
-			t.samples.AddResult(event.Result)
+		if hasLagged := t.lag.AddResult(event.Result); event.Result.Batch.IsTiming() {
+			t.samples.AddResult(event.Result, hasLagged)
 		}
 	}
 }

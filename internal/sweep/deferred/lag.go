@@ -14,9 +14,10 @@ const (
 	// if that is more. Deferring markers costs little, and a longer window delays the map.
 	waveTolerance, windowTolerance = 1, 3
 	minAccuracy                    = 2 * time.Millisecond
-	// The time for each layer grows by slowdownFactor after a timing batch that lagged.
-	minLayerTime, maxLayerTime = MinWindow / 3, 1200 * time.Millisecond
-	slowdownFactor             = 1.5
+	// A layer causes about as many frames as a wave, so the lag of waves predicts the time that it
+	// needs. That time grows by slowdownFactor after a timing batch that lagged.
+	minLayerTime, maxLayerTime          = 250 * time.Millisecond, 1200 * time.Millisecond
+	layerTimePerWaveLag, slowdownFactor = 3, 1.3
 )
 
 // LagMonitor tells from the round trips of injections whether the sweep's own load delays echoes.
@@ -27,27 +28,31 @@ type LagMonitor struct {
 	layerTime   time.Duration
 }
 
-// AddResult takes the lags of a valid result.
-func (m *LagMonitor) AddResult(result *measurement.Result) {
+// AddResult takes the lags of a valid result, and reports whether its deferred markers lagged.
+func (m *LagMonitor) AddResult(result *measurement.Result) (hasLagged bool) {
 	var releaseLags, markerLags []time.Duration
 	for _, observation := range result.Observations {
 		releaseLags, markerLags = append(releaseLags, observation.ReleaseLag.Duration()), append(markerLags, observation.MarkerLag.Duration())
 	}
 	m.releaseLags = append(m.releaseLags, computeMedian(releaseLags))
-	if batch := result.Batch; batch.IsTiming() && m.isExcessive(computeMedian(markerLags), windowTolerance) {
+	hasLagged = m.isExcessive(computeMedian(markerLags), windowTolerance)
+	if batch := result.Batch; hasLagged {
 		m.layerTime = max(m.layerTime, time.Duration(slowdownFactor*float64(batch.MarkerWindow)/float64(max(1, len(batch.Layers)))))
 	}
+	return hasLagged
 }
 
 // IsWaveLagging reports whether releases usually delay echoes by more than jitter explains.
 func (m *LagMonitor) IsWaveLagging() bool {
-	return m.isExcessive(computeMedian(slices.Clone(m.releaseLags)), waveTolerance)
+	return m.isExcessive(m.getWaveLag(), waveTolerance)
 }
 
 // GetLayerTime returns Request.LayerTime.
 func (m *LagMonitor) GetLayerTime() time.Duration {
-	return min(max(m.layerTime, minLayerTime), maxLayerTime)
+	return min(max(m.layerTime, minLayerTime+layerTimePerWaveLag*m.getWaveLag()), maxLayerTime)
 }
+
+func (m *LagMonitor) getWaveLag() time.Duration { return computeMedian(slices.Clone(m.releaseLags)) }
 
 func (m *LagMonitor) isExcessive(lag time.Duration, tolerance float64) bool {
 	return float64(lag) > quartilePerJitter*float64(m.Jitter)+tolerance*float64(max(minAccuracy, m.Jitter))

@@ -24,8 +24,8 @@ type Tally struct {
 	OnceCount, TwiceCount int
 }
 
-// AddResult counts the targets of a valid timing batch.
-func (t *Tally) AddResult(result *measurement.Result) {
+// AddResult counts the targets of a valid timing batch. If it hasLagged, its hits are no samples.
+func (t *Tally) AddResult(result *measurement.Result, hasLagged bool) {
 	if t.links == nil {
 		t.links = map[linkKey]linkTally{}
 	}
@@ -37,7 +37,9 @@ func (t *Tally) AddResult(result *measurement.Result) {
 	}
 	for layerIndex, layer := range result.Batch.Layers {
 		for _, target := range layer.Targets {
-			t.addProbe(newLinkKey(target.Source, target.Sink), hitLayers[target].Contains(layerIndex))
+			if isHit := hitLayers[target].Contains(layerIndex); !isHit || !hasLagged {
+				t.addProbe(newLinkKey(target.Source, target.Sink), isHit)
+			}
 		}
 	}
 }

@@ -99,7 +99,7 @@ func (c boundsCalculator) combineClasses(link *linkSamples, samples []*sample) s
 func (c boundsCalculator) combineSamples(link *linkSamples, samples []*sample) (combined interval, offsetMargin float64) {
 	values, minLevel, noise := make([]noisyValue, 0, 8), math.Inf(1), c.noise[samples[0].class]
 	for _, timing := range samples {
-		level := noise.computeLevel(link, timing)
+		level := noise.computeLevel(link, timing) * float64(timing.episodeLevel)
 		// Lag has a heavier tail than jitter, so sizeFactor applies to it twice more.
 		lagDeviation := deviationPerLagMargin * c.sizeFactor * c.sizeFactor * noise.computeLagMargin(level)
 		deviation := math.Sqrt(c.jitter*c.jitter*timing.getJitterVariance() + lagDeviation*lagDeviation)

@@ -57,7 +57,7 @@ func mergeRareClass(links []linkSamples) {
 func groupResidualsByKind(pairs []samplePair) [][]float64 {
 	groups := make([][]float64, kindCount)
 	for _, pair := range pairs {
-		groups[pair.getKind()] = append(groups[pair.getKind()], math.Abs(pair.computeResidual()))
+		groups[pair.getKind()] = append(groups[pair.getKind()], math.Abs(pair.computeResidual())/pair.getEpisodeLevel())
 	}
 	return groups
 }

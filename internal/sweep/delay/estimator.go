@@ -75,16 +75,6 @@ func (e *Estimator) AddResult(result *measurement.Result) {
 	e.batches = append(e.batches, builder.batch)
 }
 
-// GetWeight returns the relative precision of a transit's timing: 0 if it gives at most a bound
-// of the delay, and 1 if two probers timed both of its ends.
-func (e *Estimator) GetWeight(transit Transit) float64 {
-	timing, ok := e.findSample(transit)
-	if !ok || timing.isUpperBound {
-		return 0
-	}
-	return minSampleVariance / timing.getJitterVariance()
-}
-
 func toMilliseconds(duration time.Duration) float64 {
 	return float64(duration) / float64(time.Millisecond)
 }

@@ -48,7 +48,10 @@ func (e *Estimator) fitOffsets(links []linkSamples) (*offsetFit, error) {
 	}
 	fit.batchSamples = groupSamplesByBatch(links, len(e.batches))
 	fit.alignSamples()
-	for range fitRoundCount {
+	for round := range fitRoundCount {
+		if round == fitRoundCount-1 {
+			fit.findEpisodes()
+		}
 		if err := fit.refineOffsets(); err != nil {
 			return nil, err
 		}
@@ -96,7 +99,8 @@ func (f *offsetFit) computeRelayTime(batch, echoIndex int32, readingIndex uint8)
 func (f *offsetFit) alignSamples() {
 	parallel.ProcessIndexes(len(f.batchSamples), func(batch int) {
 		for _, timing := range f.batchSamples[batch] {
-			timing.transit = f.alignEnd(int32(batch), &timing.sink) - f.alignEnd(int32(batch), &timing.source)
+			relayedAt := f.alignEnd(int32(batch), &timing.source)
+			timing.transit, timing.relayedAt = f.alignEnd(int32(batch), &timing.sink)-relayedAt, float32(relayedAt)
 		}
 	})
 }
@@ -162,7 +166,7 @@ func (f *offsetFit) addLinkEquations(block *equationBlock, deviations []float64)
 		terms = f.appendSampleTerms(f.appendSampleTerms(terms[:0], pair.first, 1), pair.second, -1)
 		residual := pair.computeResidual()
 		jitterDeviation := f.jitter * math.Sqrt(pair.first.getJitterVariance()+pair.second.getJitterVariance())
-		block.addEquation(terms, residual, computeRobustWeight(residual, max(deviations[pair.getKind()], jitterDeviation)))
+		block.addEquation(terms, residual, computeRobustWeight(residual, max(deviations[pair.getKind()]*pair.getEpisodeLevel(), jitterDeviation)))
 	}
 }
 
@@ -187,7 +191,7 @@ func (f *offsetFit) computePairVariance(pair samplePair) float64 {
 func (f *offsetFit) computeLeverage(pairs []samplePair) float64 {
 	deviations, sum := f.estimateLinkDeviations(), 0.0
 	for _, pair := range pairs {
-		deviation := max(deviations[pair.getKind()], f.jitter*math.Sqrt(2*minSampleVariance))
+		deviation := max(deviations[pair.getKind()]*pair.getEpisodeLevel(), f.jitter*math.Sqrt(2*minSampleVariance))
 		sum += computeRobustWeight(pair.computeResidual(), deviation) * f.computePairVariance(pair)
 	}
 	return min(sum/float64(max(1, len(pairs))), maxLeverage)

@@ -60,12 +60,12 @@ func newNoiseModels(fit *offsetFit, pairs []samplePair) (models [classCount]*noi
 	return models
 }
 
-// computeResidual returns the absolute residual that pair would have if both samples had the model's class.
+// computeResidual returns the absolute residual that pair would have if both samples had the model's class, outside episodes.
 func (m *noiseModel) computeResidual(pair samplePair) float64 {
 	if pair.getKind() == mixedKind {
 		return m.mixedFactor * math.Abs(pair.computeResidual())
 	}
-	return math.Abs(pair.computeResidual())
+	return math.Abs(pair.computeResidual()) / pair.getEpisodeLevel()
 }
 
 func newNoiseModel(fit *offsetFit, pairs []samplePair) *noiseModel {

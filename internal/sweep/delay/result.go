@@ -40,8 +40,6 @@ const (
 type Link struct {
 	Delay  snapshot.Delay
 	Status Status
-	// IsWide is set if the bounds are wider than jitter explains, so that another proof is worthwhile.
-	IsWide bool
 }
 
 // Result holds the estimates of one sweep.

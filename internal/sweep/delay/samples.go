@@ -22,8 +22,10 @@ type sampleEnd struct {
 // sample is the timing of one Transit.
 type sample struct {
 	// transit is the time from the source's relay to the sink's under the current fit.
-	transit      float64
-	source, sink sampleEnd
+	transit float64
+	// relayedAt is the time of the source's relay. episodeLevel is 1 outside episodes of lag.
+	relayedAt, episodeLevel float32
+	source, sink            sampleEnd
 	// batch is an index of Estimator.batches.
 	batch int32
 	class sampleClass
@@ -93,7 +95,8 @@ func (e *Estimator) findSample(transit Transit) (sample, bool) {
 	}
 	_, isUnconfirmed := slices.BinarySearch(batch.unconfirmed, transit.Source)
 	return sample{
-		source: newEnd(sourceEcho), sink: newEnd(sinkEcho), batch: batchIndex, class: batch.class, isUpperBound: isUnconfirmed && batch.class == waveClass,
+		source: newEnd(sourceEcho), sink: newEnd(sinkEcho), batch: batchIndex, class: batch.class,
+		episodeLevel: 1, isUpperBound: isUnconfirmed && batch.class == waveClass,
 	}, true
 }
 

@@ -1,0 +1,118 @@
+package delay
+
+import (
+	"math"
+	"slices"
+
+	"gossipmap/internal/platform/parallel"
+)
+
+const (
+	// A period has about pairsPerPeriod pairs, each of which has four echoes.
+	pairsPerPeriod                 = 128
+	minPeriodCount, maxPeriodCount = 16, 1024
+	// The noise of a period is the upper quartile of its residuals, because one lagging machine affects only some.
+	periodNoiseFraction = 0.75
+	// quietPeriodFraction is the quantile of the periods that is assumed to have no lag.
+	quietPeriodFraction = 0.15
+	// quietNoisePerJitter is the noise of that period if there is only jitter, less a tolerance.
+	quietNoisePerJitter = 1.6
+	episodeRoundCount   = 3
+)
+
+// episodeFinder divides the marker windows of a sweep into short periods with equal numbers of
+// echoes. Lag comes in episodes, such as a queue that a wave has left, and spares the other periods.
+type episodeFinder struct {
+	// boundaries holds the start of each period but the first.
+	boundaries []float32
+	// levels holds the noise of a sample in each period, relative to a quiet one.
+	levels []float32
+}
+
+func (e *episodeFinder) listPeriods(timing *sample) [2]int {
+	source, _ := slices.BinarySearch(e.boundaries, timing.relayedAt)
+	sink, _ := slices.BinarySearch(e.boundaries, timing.relayedAt+float32(timing.transit))
+	return [2]int{source, sink}
+}
+
+func (e *episodeFinder) computeLevel(timing *sample) float32 {
+	periods := e.listPeriods(timing)
+	return max(e.levels[periods[0]], e.levels[periods[1]])
+}
+
+// findEpisodes sets sample.episodeLevel in all deferred samples, and lowers the jitter to what the quiet periods allow.
+func (f *offsetFit) findEpisodes() {
+	var pairs []samplePair
+	for pair := range f.iteratePairs(f.links, 1+len(f.links)/(2*pairsPerPeriod*maxPeriodCount)) {
+		if pair.getKind() == deferredKind {
+			pairs = append(pairs, pair)
+		}
+	}
+	periodCount := min(len(pairs)/pairsPerPeriod, maxPeriodCount)
+	if periodCount < minPeriodCount {
+		return
+	}
+	finder, quietNoise := newEpisodeFinder(pairs, periodCount), 0.0
+	for range episodeRoundCount {
+		quietNoise = finder.refineLevels(pairs)
+	}
+	f.jitter = max(min(f.jitter, quietNoise/quietNoisePerJitter), minJitter)
+	parallel.ProcessIndexes(len(f.batchSamples), func(batch int) {
+		for _, timing := range f.batchSamples[batch] {
+			if timing.class == deferredClass {
+				timing.episodeLevel = finder.computeLevel(timing)
+			}
+		}
+	})
+}
+
+func newEpisodeFinder(pairs []samplePair, periodCount int) *episodeFinder {
+	var times []float32
+	for _, pair := range selectEvenly(pairs) {
+		for _, timing := range [...]*sample{pair.first, pair.second} {
+			times = append(times, timing.relayedAt, timing.relayedAt+float32(timing.transit))
+		}
+	}
+	slices.Sort(times)
+	finder := &episodeFinder{levels: slices.Repeat([]float32{1}, periodCount)}
+	for period := 1; period < periodCount; period++ {
+		finder.boundaries = append(finder.boundaries, times[period*len(times)/periodCount])
+	}
+	return finder
+}
+
+// refineLevels judges each period by the residuals against samples that are not clearly noisier,
+// and returns the noise of a quiet period.
+func (e *episodeFinder) refineLevels(pairs []samplePair) (quietNoise float64) {
+	const maxPartnerRatio = 1.3
+	residuals := make([][]float64, len(e.levels))
+	addResidual := func(timing, partner *sample, residual float64) {
+		partnerLevel := e.computeLevel(partner)
+		for _, period := range e.listPeriods(timing) {
+			if ratio := float64(partnerLevel / e.levels[period]); ratio <= maxPartnerRatio {
+				residuals[period] = append(residuals[period], residual*math.Sqrt(2/(1+min(1, ratio*ratio))))
+			}
+		}
+	}
+	for _, pair := range pairs {
+		addResidual(pair.first, pair.second, math.Abs(pair.computeResidual()))
+		addResidual(pair.second, pair.first, math.Abs(pair.computeResidual()))
+	}
+	noises := make([]float64, len(residuals))
+	parallel.ProcessIndexes(len(noises), func(period int) { noises[period] = computeQuantile(residuals[period], periodNoiseFraction) })
+	quietNoise = max(computeQuantile(noises, quietPeriodFraction), minJitter)
+	for period, noise := range noises {
+		e.levels[period] = float32(max(1, noise/quietNoise))
+	}
+	return quietNoise
+}
+
+// getEpisodeLevel returns the noise of the residual, relative to that of two quiet samples.
+// The noise of a wave dominates any other pair.
+func (p samplePair) getEpisodeLevel() float64 {
+	if p.getKind() != deferredKind {
+		return 1
+	}
+	first, second := p.first.episodeLevel, p.second.episodeLevel
+	return math.Sqrt(float64(first*first+second*second) / 2)
+}
