@@ -16,5 +16,5 @@ func main() {
 		return native.NewDialer(name, region), nil
 	}
 	capabilities := protocol.Capabilities{ExpiresChannels: true}
-	os.Exit(server.Execute("gossipmap", server.NewCoordinatorCommand(capabilities, nil), server.NewProberCommand(newDialer)))
+	os.Exit(server.Execute("gossipmap", server.NewCoordinatorCommand(capabilities, nil), server.NewProberCommand(newDialer), server.NewDirectoryCommand(capabilities)))
 }

@@ -33,11 +33,15 @@ func (r *sweepRun) loadSweep(now time.Time) {
 	}
 	saved, seed := savedSweep{config: execute.Config{Sweep: r.record, RestoreCount: r.runtime.RestoreCount}}, r.runtime.Random.Uint64()
 	r.startEngineJob(JobStore, func(ctx context.Context) (err error) {
-		if r.engine, err = r.runtime.NewEngine(saved.config.Sweep, r.loadPreviousSnapshot(ctx, saved.config.Sweep.WarmStart), seed); err != nil {
+		previous := r.loadPreviousSnapshot(ctx, saved.config.Sweep.WarmStart)
+		if r.engine, err = r.runtime.NewEngine(saved.config.Sweep, previous, seed); err != nil {
 			saved.refusal = measurement.NewRefusal(measurement.RefusalSettings, "%v", err)
 			return nil
 		}
 		if err := saved.load(ctx, r.runtime.Store, r.engine); err != nil {
+			return err
+		}
+		if err := r.directory.loadHistory(ctx, r.runtime.Store, saved.config.State, previous); err != nil {
 			return err
 		}
 		return saved.prepare(ctx, r.runtime.Store, r.config.Preparer)
@@ -55,7 +59,7 @@ func (r *sweepRun) loadSweep(now time.Time) {
 	})
 }
 
-// loadPreviousSnapshot returns only the latest one's peers for a cold start, whose quality grade compares the peer counts.
+// loadPreviousSnapshot returns only the latest one's peers for a cold start, which needs them for the directory's history.
 func (r *sweepRun) loadPreviousSnapshot(ctx context.Context, number uint64) *snapshot.Snapshot {
 	isColdStart := number == 0
 	if isColdStart {
