@@ -96,7 +96,7 @@ func (s *store) Publish(ctx context.Context, record measurement.Sweep, content *
 }
 
 func (s *store) GetLatestManifest(context.Context) (snapshot.Manifest, error) {
-	return snapshot.Manifest{Number: s.latest.Number, PeerCount: len(s.latest.Peers)}, nil
+	return snapshot.NewManifest(s.latest, 0, [32]byte{}), nil
 }
 
 func (s *store) LoadSnapshot(context.Context, uint64) (*snapshot.Snapshot, error) {
