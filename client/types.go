@@ -3,7 +3,6 @@ package client
 import (
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/serve/export"
-	"gossipmap/internal/serve/export/evidence"
 	"gossipmap/internal/serve/finding"
 	"gossipmap/internal/serve/query"
 	"gossipmap/internal/serve/status"
@@ -53,7 +52,7 @@ type (
 	ExportOptions = export.Options
 	Format        = export.Format
 	Table         = export.Table
-	Verification  = evidence.Report
+	Verification  = status.Verification
 )
 
 // Findings. docs/analysis.md defines them.

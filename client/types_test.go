@@ -21,11 +21,11 @@ func runGoList(t *testing.T, arguments ...string) string {
 	return strings.TrimSpace(string(output))
 }
 
-func TestDependenciesExcludeStore(t *testing.T) {
+func TestDependenciesExcludeServerCode(t *testing.T) {
 	dependencies := runGoList(t, "-deps", ".")
 	require.Contains(t, dependencies, "gossipmap/snapshot")
 	for dependency := range strings.Lines(dependencies) {
-		assert.NotRegexp(t, "cockroachdb/pebble|etcd.io/raft", dependency)
+		assert.NotRegexp(t, "cockroachdb/pebble|etcd.io/raft|parquet|gonum|internal/(verify|sweep|serve/analysis)", dependency)
 	}
 }
 

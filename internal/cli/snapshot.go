@@ -14,6 +14,7 @@ import (
 
 	"gossipmap/client"
 	"gossipmap/internal/serve/export"
+	"gossipmap/internal/serve/export/convert"
 	"gossipmap/internal/serve/query"
 	"gossipmap/snapshot"
 )
@@ -126,6 +127,6 @@ func convertSnapshot(ctx context.Context, call *invocation, options export.Optio
 		return err
 	}
 	return call.saveOutput(cmp.Or(path, options.GetFileName(index.Snapshot.Number)), sharedFileMode, func(w io.Writer) error {
-		return export.Write(w, index.Snapshot, index.Withdrawal, options)
+		return convert.Write(w, index.Snapshot, index.Withdrawal, options)
 	})
 }

@@ -1,16 +1,11 @@
-// Package export converts a snapshot to CSV, GraphML and Parquet. The three
-// formats take their columns from the row types in rows.go.
+// Package export names the files that a snapshot can be saved as. Package convert writes them.
 package export
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
-	"iter"
 	"slices"
-
-	"gossipmap/snapshot"
 )
 
 // The errors of an export. They are returned wrapped.
@@ -82,39 +77,4 @@ func (o Options) GetFileName(number uint64) string {
 		return fmt.Sprintf("snapshot-%d.%s", number, o.Format)
 	}
 	return fmt.Sprintf("snapshot-%d-%s.%s", number, o.Table, o.Format)
-}
-
-// Write writes the valid snapshot s to w. The output is deterministic. All formats but JSON
-// state withdrawal, which may be zero.
-func Write(w io.Writer, s *snapshot.Snapshot, withdrawal snapshot.Withdrawal, options Options) error {
-	common := newSnapshotColumns(s, withdrawal)
-	options, err := ParseOptions(string(options.Format), string(options.Table))
-	switch {
-	case err != nil:
-		return err
-	case options.Format == FormatJSON:
-		return snapshot.WriteDocument(w, s)
-	case options.Format == FormatGraphML:
-		return writeGraphML(w, s, common)
-	case options.Table == TablePeers:
-		peers := listDistinctPeers(s)
-		extend := newAttributeExtender[peerRow](peers)
-		return writeTable(w, options.Format, extend(peerRow{}, nil), mapRows(peers, func(peer snapshot.Peer) any {
-			return extend(peerRow{peer.ID, newPeerColumns(peer), common, newAliasColumn(peer)}, peer.Attributes)
-		}))
-	case options.Table == TableEvidence:
-		return writeTable(w, options.Format, evidenceRow{}, iterateEvidenceRows(s, common))
-	case options.Table == TableUndecided:
-		return writeTable(w, options.Format, undecidedRow{}, iterateUndecidedRows(s, common))
-	default:
-		return writeTable(w, options.Format, linkRow{}, iterateLinkRows(s, common))
-	}
-}
-
-// writeTable takes the columns from zeroRow, whose dynamic type all rows must have.
-func writeTable[Row any](w io.Writer, format Format, zeroRow Row, rows iter.Seq[Row]) error {
-	if format == FormatCSV {
-		return writeCSV(w, zeroRow, rows)
-	}
-	return writeParquet(w, zeroRow, rows)
 }
