@@ -28,9 +28,11 @@ func TestFindingsStateTheirUncertainty(t *testing.T) {
 	const labels, hiddenPeers = "simulated · degraded", "7 hidden peers estimated"
 	c := startCoordinator(t, newAnnotatedSnapshot())
 	p := openPage(t, c.URL+"/#robustness")
-	p.waitForText("snapshot-header", "simulated degraded testnet at 2027-01-15 08:02:00 UTC", "gossipmap v9.9", "degraded: delay bounds are wide")
-	p.waitForText("analysis", "90% 17.5 ms (14.0 to 22.8)", "256 sampled sources", "Exact betweenness",
-		"1 bridge among measured peers", "hub leaf Evidence", "1 articulation point among measured peers", "Peer hub Snapshot 1")
+	p.waitForText("snapshot-header", "simulated degraded testnet at 2027-01-15 08:02:00 UTC", "gossipmap v9.9",
+		"degraded: delay bounds are wide. This weakens link delays and broadcast times.")
+	p.waitForText("analysis", "Components at most 1 1", "Mean degree at least 2.0 2.0", "clustering 0.5833 (map only)",
+		"90% at most 22.8 ms (17.5 over mapped links) 17.5 ms (14.0 to 22.8)", "256 sampled sources", "Exact betweenness",
+		"at most 1 bridge", "hub leaf Evidence", "at most 1 articulation point", "Peer hub Snapshot 1")
 	p.waitForBasis("analysis", labels, hiddenPeers)
 
 	p.clickControl("analysis", "SVG")
@@ -62,17 +64,23 @@ func TestFindingsStateTheirUncertainty(t *testing.T) {
 
 func TestWhatIf(t *testing.T) {
 	p := openPage(t, startCoordinator(t, newAnnotatedSnapshot()).URL+"/#what-if")
-	p.waitForText("ranking", "europe 2 0 2")
+	p.waitForText("ranking", "europe 2 at most 0 at least 2")
 	p.selectOption("ranked-attribute", "provider")
-	p.waitForText("ranking", "acme 1 1 2", "Peers without this attribute: 3", "64 sampled sources")
+	p.waitForText("ranking", "acme 1 at most 1 at least 2", "Peers without this attribute: 3", "256 sampled sources")
 	p.clickControl("ranking", "acme")
-	p.waitForText("removal", "Components 1 2", "90% 17.5 ms (14.0 to 22.8) 10.0 ms (8.0 to 13.0)", "1 peer disconnected among measured peers Peer leaf")
+	p.waitForText("removal", "Components at most 1 at most 2", "90% at most 22.8 ms (17.5 over mapped links) at most 13.0 ms (10.0 over",
+		"Disconnected among measured peers: at most 1 An undecided pair may still connect these: Peer leaf")
 	p.waitForBasis("what-if-view", "degraded", "7 hidden peers estimated")
 
 	p.typeText("removed-peers", " left \r\r")
 	p.clickControl("what-if-form", "Simulate")
 	p.waitForText("removal", "Removal of 2 peers left, provider=acme", "256 sampled sources")
+	p.typeText("removed-peers", "left, right leaf,")
+	p.clickControl("what-if-form", "Simulate")
+	p.waitForText("removal", "Removal of 4 peers")
 	p.typeText("removed-peers", "missing")
+	p.selectOption("ranked-attribute", "region") // The typed text outlasts this change of the address.
+	p.waitForText("ranking", "Removal of each region")
 	p.clickControl("what-if-form", "Simulate")
 	p.waitForText("removal", "Could not load", `"missing"`)
 	assert.NotContains(t, p.getText("removal"), "Retrying")
@@ -89,10 +97,10 @@ func TestComparisonAndTrends(t *testing.T) {
 	p.waitForText("comparison", "There is no snapshot before snapshot 1")
 
 	p.setFragment("#trends")
-	p.waitForText("trend", "Snapshots 1 to 4", "up to 7 hidden peers", "17.5 ms (14.0 to 22.8)", "1 → 2 2 1 1 0 0 0 1 6.76%", "6.0 h 1 1 50.0%")
+	p.waitForText("trend", "Snapshots 1 to 4", "up to 7 hidden peers", "at most 22.8 ms (17.5 over", "1 → 2 2 1 1 0 0 0 1 6.76%", "6.0 h 2 1 66.7%")
 	p.selectOption("trend-metric", "bridge_count")
 	p.waitForText("trend", "Bridges among measured peers")
-	assert.Equal(t, []string{"Snapshot 1: 1", "Snapshot 2: 3", "Snapshot 3: 0", "Snapshot 4: 1"},
+	assert.Equal(t, []string{"Snapshot 1: at\u00a0most 1", "Snapshot 2: at\u00a0most 3", "Snapshot 3: 0", "Snapshot 4: 1"},
 		evaluateScript[[]string](p, `[...document.querySelectorAll("#trend circle")].map(point => point.textContent)`))
 
 	c.cluster.Withdraw(3, "wrong directory")
@@ -103,4 +111,21 @@ func TestComparisonAndTrends(t *testing.T) {
 	p.waitForText("trend", "2 → 4", "Left out Snapshot 3 was withdrawn")
 	p.clickControl("navigation", "Compare")
 	p.waitForText("comparison", "Snapshot 2 ·", "Snapshot 4 ·", "New: 1")
+}
+
+func TestDatesSelectSnapshotsAndLabelAxes(t *testing.T) {
+	series := newSeries()
+	series[3].Provenance.Network = "mainnet"
+	p := openPage(t, startCoordinator(t, series...).URL+"/#compare?from=1")
+	p.waitForText("comparison", "different networks", `"mainnet"`)
+
+	p.setFragment("#trends?from=3")
+	p.waitForText("trend", "Snapshots 3 to 4")
+	submitDate := func(id string) {
+		p.runScript(`Object.assign(document.getElementById(%q), {value: "2027-01-15"}).form.requestSubmit()`, id)
+	}
+	submitDate("trend-date")
+	p.waitForText("trend", "Snapshots 1 to 4")
+	submitDate("snapshot-date")
+	p.waitForText("trend", "Snapshots 1 to 3", "09:00 12:00 15:00 18:00")
 }

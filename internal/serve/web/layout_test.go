@@ -29,7 +29,7 @@ func TestNoViewIsClipped(t *testing.T) {
 	views := []struct{ name, query, expected string }{
 		{"map", "?peer=hub", "Neighbor"},
 		{"robustness", "", "Most central peers"},
-		{"what-if", "?peers=hub", "disconnected among measured peers"},
+		{"what-if", "?peers=hub", "Disconnected among measured peers"},
 		{"compare", "", "in both snapshots"},
 		{"trends", "", "Changes of links"},
 		{"cluster", "", "Probers"},

@@ -17,7 +17,8 @@ var coordinatorURL = flag.String("coordinator-url", "", "API URL of a running co
 func TestInspectorDescribesPeersAndPairs(t *testing.T) {
 	published := newAnnotatedSnapshot()
 	p := openPage(t, startCoordinator(t, published).URL)
-	p.waitForText("map-summary", "Mapped peers 4 Proved links 4 Partial peers 1 Unknown entries 1")
+	p.waitForText("map-summary", "Mapped peers 4 Proved links 4 Partial peers 1 Unknown entries 1",
+		"Undecided pairs 1 Skipped entries 3 Expected false links 0.00012")
 	p.typeText("search", "missing")
 	p.waitForText("inspector", "No peer matches")
 	p.typeText("search", "dead\r")
@@ -32,6 +33,8 @@ func TestInspectorDescribesPeersAndPairs(t *testing.T) {
 		{"leaf", "left", "undecided The sweep proved neither"},
 		{"leaf", "right", "no link. This holds for link delays up to 10,000.0 ms"},
 		{"duplicate", "leaf", "hub – leaf linked"},
+		{" left ", "right,", "left – right linked"},
+		{"hub, right", " ", "hub – right linked"},
 		{"leaf", "missing", `unknown peer "missing"`},
 	} {
 		p.typeText("pair-peer", pair.peer)
@@ -43,7 +46,25 @@ func TestInspectorDescribesPeersAndPairs(t *testing.T) {
 	p.waitForText("inspector", "Peer Region Degree")
 	assert.Equal(t, "Peer Region Degree leaf europe ≥ 1", p.getText("inspector"))
 	p.clickControl("inspector", "leaf")
-	p.waitForText("inspector", "can have more links than are shown")
+	p.waitForText("inspector", "can have more links than are shown", "Undecided pairs Peer left")
+}
+
+func TestUndecidedPairsAreListedOnNarrowScreen(t *testing.T) {
+	published := newAnnotatedSnapshot()
+	snapshottest.WithholdLinks(published, 1)
+	p := openPage(t, startCoordinator(t, published).URL)
+	p.runActions(chromedp.EmulateViewport(390, 800))
+	const isHeadingOnScreen = `(({top, bottom}) => top >= 0 && bottom < innerHeight)(document.querySelector("#inspector h3").getBoundingClientRect())`
+	p.clickControl("map-summary", "2")
+	p.waitForText("inspector", "leaf left Details hub left Details")
+	p.waitUntil(isHeadingOnScreen)
+	p.setFragment("#map?list=uncertain")
+	p.waitForText("inspector", "Uncertain links")
+	p.runScript(`scrollTo(0, 0)`)
+	p.clickControl("inspector", "Evidence")
+	p.waitForText("inspector", "hub – left undecided An uncertain link", "Proof 2")
+	p.waitUntil(isHeadingOnScreen)
+	p.saveScreenshot("uncertain-link", chromedp.FullScreenshot(100))
 }
 
 func TestAddressHoldsTheSelection(t *testing.T) {

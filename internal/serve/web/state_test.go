@@ -18,10 +18,11 @@ import (
 
 func newHealthyCluster() status.Cluster {
 	return status.Cluster{
-		Leader:       "c0",
-		Coordinators: []membership.Member{{Name: "c0", Connected: true}, {Name: "c1", Connected: true}, {Name: "c2", Connected: true}},
-		Probers:      []status.Prober{{Name: "p0", State: status.ProberHealthy}, {Name: "p1", State: status.ProberHealthy}},
-		NextSweepAt:  time.Date(2027, 1, 15, 12, 0, 0, 0, time.UTC),
+		Leader:         "c0",
+		MinProberCount: 2,
+		Coordinators:   []membership.Member{{Name: "c0", Connected: true}, {Name: "c1", Connected: true}, {Name: "c2", Connected: true}},
+		Probers:        []status.Prober{{Name: "p0", State: status.ProberHealthy}, {Name: "p1", State: status.ProberHealthy}},
+		NextSweepAt:    time.Date(2027, 1, 15, 12, 0, 0, 0, time.UTC),
 	}
 }
 
@@ -40,13 +41,23 @@ func TestClusterViewShowsFaults(t *testing.T) {
 	p.waitForBadge("good", "idle")
 	p.waitForText("cluster-view", "The next sweep is due at 2027-01-15 12:00:00 UTC")
 
+	const selectedText = `getSelection().toString()`
+	p.runScript(`getSelection().selectAllChildren([...document.querySelectorAll("#cluster-view td")].find(cell => cell.textContent === "p1"))`)
+	starting := newHealthyCluster()
+	starting.NextSweepAt, starting.SchedulePending, starting.MinProberCount, starting.Probers[1].Connections = time.Time{}, true, 3, 77
+	c.setResponse("/v1/cluster", http.StatusOK, starting)
+	p.waitForBadge("warning", "idle · 2 of 3 required probers")
+	p.waitForText("cluster-view", "waiting for its probers", "p1 healthy 0 0 77")
+	assert.Equal(t, "p1", evaluateScript[string](p, selectedText))
+
 	cluster.Coordinators[2] = membership.Member{Name: "c2", DisconnectedSince: cluster.NextSweepAt}
 	cluster.Probers[1].State = status.ProberUnresponsive
 	cluster.SchedulePaused, cluster.DialErrors = true, map[string]int{"connection refused": 1200}
-	cluster.Sweep = &status.Sweep{Sweep: measurement.Sweep{ID: 4}, Progress: &measurement.Progress{Phase: "back-off", Fraction: 0.5}}
+	cluster.Sweep = &status.Sweep{Sweep: measurement.Sweep{ID: 4}, Progress: &measurement.Progress{Phase: "back-off", Fraction: 0.5, RemainingSeconds: 69.2}}
 	c.setResponse("/v1/cluster", http.StatusOK, cluster)
-	p.waitForBadge("warning", "Sweep 4: back-off, 50% · 1 coordinator disconnected · 1 usable prober · 1 prober unresponsive · schedule paused")
-	p.waitForText("cluster-view", "c2 disconnected 2027-01-15 12:00:00 UTC", "connection refused 1,200", "another mapper", "schedule is paused")
+	p.waitForBadge("warning", "Sweep 4: back-off, 50%, about 1 min 10 s left · 1 coordinator disconnected · 1 of 2 required probers · 1 prober unresponsive · schedule paused")
+	p.waitForText("cluster-view", "c2 disconnected 2027-01-15 12:00:00 UTC", "connection refused 1,200", "another mapper", "schedule is paused",
+		"p1 unresponsive – – – – –")
 	p.saveScreenshot("cluster-faults", chromedp.FullScreenshot(100))
 
 	c.failRequests("/v1/cluster", http.StatusServiceUnavailable)
@@ -72,7 +83,7 @@ func TestEmptyClusterUntilFirstSnapshot(t *testing.T) {
 	p.waitForText("content", "No snapshot has been published yet", "gossipmap sweep start")
 	p.saveScreenshot("empty", chromedp.CaptureScreenshot())
 	require.True(t, evaluateScript[bool](p, `fetch("v1/sweeps", {method: "POST", body: '{"budget": 1}'}).then(response => response.ok)`))
-	p.waitForBadge("warning", "idle · 0 usable probers · sweep 1 refused")
+	p.waitForBadge("warning", "idle · 0 of 2 required probers · sweep 1 refused")
 	p.clickControl("first-steps", "History")
 	p.waitForText("sweeps", "refused budget is too low")
 
@@ -110,6 +121,22 @@ func TestErrorsLastAsLongAsTheirCause(t *testing.T) {
 	p.clickControl("snapshots", "CSV")
 	assert.Equal(t, 1+4, strings.Count(p.readDownload("snapshot-1-links.csv"), "\n"))
 	assert.Empty(t, p.getText("download-error"))
+}
+
+func TestSnapshotOpensByNumberWithoutQuorum(t *testing.T) {
+	t.Parallel() // It mostly waits for the coordinator's timeout.
+	c := startCoordinator(t, newAnnotatedSnapshot())
+	c.cluster.Members[1].SetIsolated(true)
+	p := openPage(t, c.URL)
+	p.waitForText("snapshot-header", "Could not load the list of snapshots")
+	p.typeText("snapshot-number", "1\r")
+	p.waitForText("map-summary", "Proved links 4")
+	p.waitForText("snapshot-header", "cannot confirm that the map has not been withdrawn")
+	p.saveScreenshot("no-quorum", chromedp.CaptureScreenshot())
+
+	c.cluster.Members[1].SetIsolated(false)
+	p.waitForText("snapshot-bar", "Latest: snapshot 1")
+	assert.NotContains(t, p.getText("snapshot-header"), "confirm")
 }
 
 func TestForwardedRejectionKeepsThePageUsable(t *testing.T) {

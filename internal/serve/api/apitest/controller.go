@@ -77,7 +77,7 @@ func (c *controller) GetCluster(ctx context.Context) (status.Cluster, error) {
 	if c.isDrained.Load() {
 		prober.State = status.ProberDrained
 	}
-	return status.Cluster{Leader: "c0", Probers: []status.Prober{prober}, Sweep: c.findRunningSweep(ctx)}, nil
+	return status.Cluster{Leader: "c0", MinProberCount: 2, Probers: []status.Prober{prober}, Sweep: c.findRunningSweep(ctx)}, nil
 }
 
 func (c *controller) CheckReady() error { return nil }

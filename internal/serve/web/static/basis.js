@@ -1,11 +1,12 @@
 // What a finding rests on: a snapshot's grade, hidden peers, provenance and withdrawal.
-import { createCard, createElement, createNotice } from "./dom.js";
+import { createCard, createElement, createNotice, createWarning } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 import { createBadge } from "./terms.js";
 
 /** Takes a manifest or a point of a trend. */
-export function listLabels({ quality, provenance, withdrawal }) {
-  return [withdrawal && "withdrawn", provenance?.simulated && "simulated", quality?.grade ?? "ungraded"].filter(Boolean);
+export function listLabels({ quality, provenance, withdrawal, withdrawal_unconfirmed }) {
+  const withdrawalLabel = withdrawal ? "withdrawn" : withdrawal_unconfirmed && "unconfirmed";
+  return [withdrawalLabel, provenance?.simulated && "simulated", quality?.grade ?? "ungraded"].filter(Boolean);
 }
 
 export function createLabelBadges(manifest) {
@@ -33,8 +34,20 @@ export function createFindingCard(manifest, title, ...children) {
   return createCard(title, ...children, createBasisNote(manifest));
 }
 
+const weakenedResults = new Map([
+  ["links", "every finding, because a link may be false"],
+  ["connectivity", "degrees, components, bridges, cuts, robustness and broadcast times"],
+  ["churn", "peer counts, comparisons and link lifetimes"],
+  ["delays", "link delays and broadcast times"],
+]);
+
+function describeWeakness(number, { grade, reasons, weakens }) {
+  const effect = weakens ? `This weakens ${weakens.map((kind) => weakenedResults.get(kind) ?? kind).join("; ")}.` : "This may weaken any finding.";
+  return `Snapshot ${number} is ${grade}: ${reasons.join("; ")}. ${effect}`;
+}
+
 export function createBasisNotices({ number, quality, withdrawal }) {
-  const notices = (quality?.reasons ?? []).map((reason) => createElement("p.notice.warning", `Snapshot ${number} is ${quality.grade}: ${reason}`));
+  const notices = quality?.reasons?.length > 0 ? [createWarning(describeWeakness(number, quality))] : [];
   return withdrawal ? [createWithdrawalNotice(number, withdrawal), ...notices] : notices;
 }
 

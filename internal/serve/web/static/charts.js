@@ -8,8 +8,10 @@ import { extent, scaleLinear, scaleLog, scaleUtc } from "./lib/libraries.min.js"
 
 const width = 420;
 const height = 326;
-const plot = { left: 62, right: width - 20, top: 12, bottom: height - 96 };
+const plot = { left: 62, right: width - 34, top: 12, bottom: height - 96 };
 const tickCount = 5;
+/** The labels of more dates would overlap. */
+const maxTimeTickCount = 4;
 const textColor = "#5b677d";
 const markColor = "#2f6fde";
 /** A thin dark line on a wide light one: both are visible where they coincide, also in grayscale. */
@@ -25,8 +27,18 @@ function createSvgElement(tag, attributes, ...children) {
   return element;
 }
 
+/** Returns the date of a midnight, and otherwise the 24-hour time. */
+function formatTimeTick(time) {
+  const [date, timeOfDay] = time.toISOString().slice(0, 19).split("T");
+  return timeOfDay === "00:00:00" ? date : timeOfDay.replace(/:00$/, "");
+}
+
 /** Returns the [position, label] of each labelled tick. */
 function listTicks(scale) {
+  if (scale.domain()[0] instanceof Date) {
+    const ticks = scale.ticks(tickCount);
+    return ticks.filter((_, index) => index % Math.ceil(ticks.length / maxTimeTickCount) === 0).map((time) => [scale(time), formatTimeTick(time)]);
+  }
   const isLogarithmic = "base" in scale;
   const format = scale.tickFormat(tickCount, isLogarithmic ? "," : undefined);
   return scale.ticks(tickCount).map((value) => [scale(value), format(value)]).filter(([, label]) => label);

@@ -1,5 +1,5 @@
 // The Cluster view: the running sweep, the coordinators and the probers.
-import { createCard, createElement, createFields, createFigures, createNote, createNotice, createProgressBar, setContent } from "./dom.js";
+import { createCard, createElement, createFields, createFigures, createNote, createNotice, createProgressBar, updateContent } from "./dom.js";
 import { formatMilliseconds, formatNumber, formatTime } from "./format.js";
 import { createLoadError } from "./loading.js";
 import { describeProgress } from "./status.js";
@@ -9,13 +9,13 @@ import { createBadge, getDefinition } from "./terms.js";
 /** Shows nothing of an earlier response after an error. Without a leader, /node still lists the coordinators. */
 export function renderCluster({ node, cluster, sweeps }) {
   if (!cluster.body) {
-    setContent("cluster-view",
+    updateContent("cluster-view",
       cluster.error ? createLoadError("the cluster's status", cluster.error) : createNote("Loading the cluster's status…"),
       node.body ? createCoordinatorCard(node.body.name, node.body.members, node.body) : "");
     return;
   }
   const { leader, coordinators, probers, sweep, budget, dial_errors } = cluster.body;
-  setContent("cluster-view",
+  updateContent("cluster-view",
     sweep ? createProgressCard(sweep, budget) : createIdleCard(sweeps.body?.sweeps.at(-1)),
     createCard("Schedule", describeSchedule(cluster.body)),
     createCoordinatorCard(leader, coordinators, cluster.body),
@@ -23,8 +23,9 @@ export function renderCluster({ node, cluster, sweeps }) {
     createProberCard(probers ?? []));
 }
 
-function describeSchedule({ schedule_paused, next_sweep_at }) {
+function describeSchedule({ schedule_paused, schedule_pending, next_sweep_at }) {
   if (schedule_paused) return "The schedule is paused after a restore, until a sweep is requested.";
+  if (schedule_pending) return "The new leader is waiting for its probers, and then continues the schedule.";
   return next_sweep_at ? `The next sweep is due at ${formatTime(next_sweep_at)}.` : "No sweep is scheduled.";
 }
 
@@ -77,14 +78,17 @@ function createDialErrorCard(countsByCause) {
 function createProberCard(probers) {
   const countPeers = (prober) => prober.owned_peers + prober.witnessed_peers;
   const maxPeerCount = Math.max(1, ...probers.map(countPeers));
-  return createCard("Probers", createTable(probers.toSorted((a, b) => a.name.localeCompare(b.name, "en", { numeric: true })), [
-    createTextColumn("Name", (prober) => prober.name),
-    createTextColumn("Region", (prober) => prober.region),
-    createTextColumn("State", (prober) => createBadge(prober.state)),
+  const loadColumns = [
     createTextColumn("Relative load", (prober) => createProgressBar(countPeers(prober), maxPeerCount)),
     createCountColumn("Owned peers", "owned_peers"),
     createCountColumn("Witnessed peers", "witnessed_peers"),
     createCountColumn("Connections", "connections"),
     createNumberColumn("Lag", (prober) => formatMilliseconds(prober.lag_ms)),
+  ].map((column) => ({ ...column, renderCell: (prober) => (prober.state === "unresponsive" ? "–" : column.renderCell(prober)) }));
+  return createCard("Probers", createTable(probers.toSorted((a, b) => a.name.localeCompare(b.name, "en", { numeric: true })), [
+    createTextColumn("Name", (prober) => prober.name),
+    createTextColumn("Region", (prober) => prober.region),
+    createTextColumn("State", (prober) => createBadge(prober.state)),
+    ...loadColumns,
   ], { emptyText: "No prober is connected. Start each with the command gossipmap prober.", pageSize: probers.length }));
 }

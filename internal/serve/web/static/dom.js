@@ -17,6 +17,22 @@ export function setContent(id, ...children) {
   getElement(id).replaceChildren(...children);
 }
 
+/** Like setContent, but keeps the nodes that have not changed, and with them the user's text selection. */
+export function updateContent(id, ...children) {
+  updateChildren(getElement(id), createElement("div", ...children));
+}
+
+function updateChildren(parent, model) {
+  const oldChildren = [...parent.childNodes];
+  for (const child of [...model.childNodes]) {
+    const oldChild = oldChildren.shift();
+    if (!oldChild) parent.append(child);
+    else if (!child.onclick && oldChild.cloneNode().isEqualNode(child.cloneNode())) updateChildren(oldChild, child);
+    else oldChild.replaceWith(child);
+  }
+  for (const oldChild of oldChildren) oldChild.remove();
+}
+
 export function createNote(text) {
   return createElement("p.muted", text);
 }
@@ -27,6 +43,10 @@ export function createLinkButton(label, onClick) {
 
 export function createNotice(...children) {
   return Object.assign(createElement("p.notice", ...children), { role: "alert" });
+}
+
+export function createWarning(text) {
+  return createElement("p.notice.warning", text);
 }
 
 export function createCard(title, ...children) {

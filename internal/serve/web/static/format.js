@@ -6,6 +6,16 @@ export function formatNumber(value, fractionDigits = 0) {
   return value.toLocaleString("en-US", { minimumFractionDigits: fractionDigits, maximumFractionDigits: fractionDigits });
 }
 
+/** Formats a value with two significant digits, so that a small one does not read as zero. */
+export function formatSignificant(value) {
+  return value > 0 && value < 1e-6 ? value.toExponential(1) : value.toLocaleString("en-US", { maximumSignificantDigits: 2 });
+}
+
+/** Turns the text of a value into the statement about the network that an entry of a finding's bounds allows. */
+export function applyBound(bound, text) {
+  return { at_most: `at\u00a0most ${text}`, at_least: `at\u00a0least ${text}`, map_only: `${text} (map\u00a0only)` }[bound] ?? text;
+}
+
 export function formatMilliseconds(value) {
   return `${formatNumber(value, 1)}\u00a0ms`;
 }
@@ -15,8 +25,11 @@ export function formatBounds(delay) {
 }
 
 /** Formats an {estimate, lower, upper} in milliseconds. */
-export function formatInterval(interval) {
-  return interval ? `${formatMilliseconds(interval.estimate)} (${formatBounds(interval)})` : "–";
+export function formatInterval(interval, bound) {
+  if (!interval) return "–";
+  return applyBound(bound, bound === "at_most"
+    ? `${formatMilliseconds(interval.upper)} (${formatNumber(interval.estimate, 1)} over mapped links)`
+    : `${formatMilliseconds(interval.estimate)} (${formatBounds(interval)})`);
 }
 
 export function formatPercent(share, fractionDigits = 0) {
@@ -33,6 +46,9 @@ export function formatTime(time) {
 }
 
 export function formatDuration(startTime, endTime) {
-  const seconds = Math.round((new Date(endTime) - new Date(startTime)) / 1000);
+  return formatSeconds(Math.round((new Date(endTime) - new Date(startTime)) / 1000));
+}
+
+export function formatSeconds(seconds) {
   return seconds < 60 ? `${seconds} s` : `${Math.floor(seconds / 60)} min ${seconds % 60} s`;
 }

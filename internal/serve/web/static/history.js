@@ -1,7 +1,7 @@
 // The History view: the lists of snapshots and sweeps.
 import { buildSnapshotPath } from "./api.js";
 import { createLabelBadges } from "./basis.js";
-import { createElement, setContent } from "./dom.js";
+import { createElement, updateContent } from "./dom.js";
 import { createDownloadButton } from "./download.js";
 import { formatDuration, formatNumber, formatTime } from "./format.js";
 import { createLoadError } from "./loading.js";
@@ -23,7 +23,7 @@ function createDownloadButtons({ number }) {
 }
 
 export function renderSnapshots({ body, error }) {
-  setContent("snapshots", error ? createLoadError("the list of snapshots", error) : createTable(body.snapshots.toReversed(), [
+  updateContent("snapshots", error ? createLoadError("the list of snapshots", error) : createTable(body.snapshots.toReversed(), [
     createTextColumn("Snapshot", ({ number }) => createSnapshotLink(number)),
     createTextColumn("Instant", (manifest) => formatTime(manifest.window.instant)),
     createTextColumn("Grade", (manifest) => createElement("div.reason", createLabelBadges(manifest), manifest.withdrawal?.reason ?? "")),
@@ -37,7 +37,7 @@ export function renderSnapshots({ body, error }) {
 }
 
 export function renderSweeps({ body, error }) {
-  setContent("sweeps", error ? createLoadError("the list of sweeps", error) : createTable(body.sweeps.toReversed(), [
+  updateContent("sweeps", error ? createLoadError("the list of sweeps", error) : createTable(body.sweeps.toReversed(), [
     createTextColumn("Sweep", (sweep) => sweep.id),
     createTextColumn("Started", (sweep) => formatTime(sweep.started_at)),
     createTextColumn("Trigger", (sweep) => (sweep.scheduled_for ? "schedule" : "request")),

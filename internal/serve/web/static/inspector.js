@@ -1,27 +1,50 @@
 // The panel beside the graph: search results, a peer's neighbors, or a pair's state and evidence.
 import { buildSnapshotPath, fetchJson } from "./api.js";
-import { createElement, createFields, createFigures, createNote, createSwatch } from "./dom.js";
+import { createElement, createFields, createFigures, createNote, createSwatch, getElement } from "./dom.js";
 import { createDownloadButton } from "./download.js";
 import { formatBounds, formatMilliseconds, formatNumber } from "./format.js";
 import { Panel } from "./loading.js";
 import { createRouteLink } from "./route.js";
-import { createNumberColumn, createTable, createTextColumn } from "./table.js";
+import { createLinkTable, createNumberColumn, createPeerTable, createTable, createTextColumn } from "./table.js";
 import { createBadge, getDefinition } from "./terms.js";
 
+/** The height in pixels of the first lines of a selection. */
+const minVisibleHeight = 200;
 const panel = new Panel("inspector", "the selection");
 
-export function showInspector(manifest, topology, { peer, other, search = "", status }) {
+export async function showInspector(manifest, topology, { peer, other, search = "", status, list }) {
   const snapshot = manifest.number;
-  const context = { topology, listParameters: { snapshot, search, status } };
-  if (!peer) {
-    panel.show(createSearchResults(context, topology.searchPeers(search.trim(), status)));
-    return;
-  }
-  const path = other ? buildSnapshotPath(snapshot, "pairs", peer, other) : buildSnapshotPath(snapshot, "peers", peer);
-  panel.load(path, async (signal) => {
-    const body = await fetchJson(path, signal);
-    return other ? createPairDetails(context, body, manifest.coverage) : createPeerDetails(context, body);
+  const context = { topology, listParameters: { snapshot, search, status, list } };
+  let isNewSelection = false;
+  await panel.load([context.listParameters, peer, other], async (signal) => {
+    isNewSelection = Boolean(peer || list);
+    if (other) return createPairDetails(context, await fetchJson(buildSnapshotPath(snapshot, "pairs", peer, other), signal), manifest.coverage);
+    if (peer) return createPeerDetails(context, await fetchJson(buildSnapshotPath(snapshot, "peers", peer), signal));
+    return list ? createUndecidedList(topology.undecided, list) : [createSearchResults(context, topology.searchPeers(search.trim(), status))];
   });
+  if (isNewSelection) revealInspector();
+}
+
+/** On a narrow screen, the inspector is below the graph. */
+function revealInspector() {
+  const inspector = getElement("inspector");
+  const { top } = inspector.getBoundingClientRect();
+  if (top < 0 || top > innerHeight - minVisibleHeight) inspector.parentElement.scrollIntoView();
+}
+
+function createUndecidedList({ snapshot, pairs, default_peers, uncertain_links }, list) {
+  if (list === "uncertain") return [createElement("h3", "Uncertain links"), createNote(getDefinition("uncertain link")), createLinkTable(snapshot, uncertain_links)];
+  return [
+    createElement("h3", "Undecided pairs"),
+    createNote(`${getDefinition("undecided")} The pairs of unknown entries are not counted.`),
+    ...createSection("Peers whose unlinked pairs are all undecided", default_peers, (ids) => createPeerTable(snapshot, ids)),
+    ...createSection("Single pairs", pairs, (rows) => createLinkTable(snapshot, rows, "Details")),
+  ];
+}
+
+/** Returns no element without items. */
+function createSection(title, items, createContent) {
+  return items.length > 0 ? [createElement("h4", title), createContent(items)] : [];
 }
 
 function createPeerLabel({ topology, listParameters }, id) {
@@ -56,17 +79,18 @@ function createPeerDetails(context, { snapshot, peer: { id, region, status, alia
       ["Replaces at", rules.replace_bump_percent && `a rank ${rules.replace_bump_percent}% higher`],
       ["Channel expiry", rules.channel_expiry_ns && `at most ${formatNumber(rules.channel_expiry_ns / 1e9, 1)} s`],
     ].filter(([, value]) => value)),
-    ...(Object.keys(attributes).length > 0 ? [createElement("h4", "Attributes in the directory"), createFields(Object.entries(attributes))] : []),
+    ...createSection("Attributes in the directory", Object.entries(attributes), createFields),
     createTable(neighbors.toSorted((a, b) => a.delay_ms.estimate - b.delay_ms.estimate), [
       createTextColumn("Neighbor", (neighbor) => createPeerLabel(context, neighbor.id)),
       createNumberColumn("Delay", (neighbor) => formatMilliseconds(neighbor.delay_ms.estimate)),
       createNumberColumn("Bounds", (neighbor) => formatBounds(neighbor.delay_ms)),
       createNumberColumn("", (neighbor) => createRouteLink("Evidence", "map", { ...context.listParameters, peer: id, other: neighbor.id })),
     ], { emptyText: status === "measured" ? "The peer has no link to a measured peer." : "No link was proved. The peer is not known to be isolated." }),
+    ...createSection("Undecided pairs", context.topology.listUndecidedPartners(id), (ids) => createPeerTable(snapshot, ids)),
   ];
 }
 
-function createPairDetails(context, { a, b, state, link }, { absence_horizon_ms }) {
+function createPairDetails(context, { a, b, state, uncertain_link, link = uncertain_link }, { absence_horizon_ms }) {
   const heading = createElement("h3.toolbar", createPeerLabel(context, a), "–", createPeerLabel(context, b), createBadge(state));
   if (!link) {
     const horizon = state === "absent" && absence_horizon_ms ? ` This holds for link delays up to ${formatMilliseconds(absence_horizon_ms)}.` : "";
@@ -74,6 +98,7 @@ function createPairDetails(context, { a, b, state, link }, { absence_horizon_ms 
   }
   return [
     heading,
+    uncertain_link ? createNote(getDefinition("uncertain link")) : "",
     createElement("dl.figures", ...createFigures([
       ["One-way delay", formatMilliseconds(link.delay_ms.estimate)],
       ["Bounds (ms)", formatBounds(link.delay_ms)],

@@ -4,8 +4,8 @@ import { createNote, createNotice, setContent } from "./dom.js";
 
 const retryDelayMs = 3000;
 const pollTimeoutMs = 15_000;
-/** A computation can wait 60 s for a free slot, and a long trend takes longer than that. */
-const loadTimeoutMs = 300_000;
+/** A computation can wait 60 s for a free slot, and then take as long again. */
+const defaultLoadTimeoutMs = 300_000;
 /** An invalid request, an unknown resource, and a request that is too long. */
 const finalStatusCodes = [400, 404, 431];
 
@@ -17,11 +17,12 @@ export function createLoadError(subject, error) {
   return createNotice(`Could not load ${subject}: ${error.message}`);
 }
 
-/** Polls a path while the page is visible. Calls onChange with {body} or {error} when the result changes. */
-export async function pollResource(path, intervalMs, onChange) {
+/** Polls the path of getPath, if any, while the page is visible. Calls onChange with {body} or {error} when the result changes. */
+export async function pollResource(getPath, intervalMs, onChange) {
   let previousText = null;
   for (;; await waitForDelay(intervalMs)) {
-    if (document.hidden) continue;
+    const path = getPath();
+    if (document.hidden || !path) continue;
     const result = await fetchJson(path, AbortSignal.timeout(pollTimeoutMs)).then((body) => ({ body }), (error) => ({ error }));
     const text = result.error?.message ?? JSON.stringify(result.body);
     // An exception in a microtask is reported without ending this loop.
@@ -34,12 +35,14 @@ export async function pollResource(path, intervalMs, onChange) {
 export class Panel {
   #id;
   #subject;
+  #timeoutMs;
   #inputsJson = null;
   #request = new AbortController();
 
-  constructor(id, subject) {
+  constructor(id, subject, timeoutMs = defaultLoadTimeoutMs) {
     this.#id = id;
     this.#subject = subject;
+    this.#timeoutMs = timeoutMs;
   }
 
   /** Cancels the request, and shows children. */
@@ -61,7 +64,7 @@ export class Panel {
     this.#inputsJson = inputsJson;
     for (const { signal } = this.#request; !signal.aborted; await waitForDelay(retryDelayMs)) {
       try {
-        const children = await loadContent(AbortSignal.any([signal, AbortSignal.timeout(loadTimeoutMs)]));
+        const children = await loadContent(AbortSignal.any([signal, AbortSignal.timeout(this.#timeoutMs)]));
         if (!signal.aborted) setContent(this.#id, ...children);
         return;
       } catch (error) {

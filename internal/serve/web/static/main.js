@@ -5,7 +5,7 @@ import { pollResource } from "./loading.js";
 import { renderLiveStatus } from "./status.js";
 import { renderTerms } from "./terms.js";
 import { bindTokenForm, renderTokenForm } from "./token.js";
-import { bindViews, setSnapshotList } from "./views.js";
+import { bindViews, getUnlistedManifestPath, setSnapshotList, setUnlistedManifest } from "./views.js";
 
 const clusterIntervalMs = 1000;
 const historyIntervalMs = 5000;
@@ -22,16 +22,17 @@ function updateLiveState(results) {
 bindTokenForm();
 bindViews();
 renderTerms();
-pollResource("cluster", clusterIntervalMs, (cluster) => updateLiveState({ cluster }));
-pollResource("node", clusterIntervalMs, (node) => {
+pollResource(() => "cluster", clusterIntervalMs, (cluster) => updateLiveState({ cluster }));
+pollResource(() => "node", clusterIntervalMs, (node) => {
   renderTokenForm(node);
   updateLiveState({ node });
 });
-pollResource("sweeps", historyIntervalMs, (sweeps) => {
+pollResource(() => "sweeps", historyIntervalMs, (sweeps) => {
   renderSweeps(sweeps);
   updateLiveState({ sweeps });
 });
-pollResource("snapshots", historyIntervalMs, (snapshots) => {
+pollResource(() => "snapshots", historyIntervalMs, (snapshots) => {
   renderSnapshots(snapshots);
   setSnapshotList(snapshots);
 });
+pollResource(getUnlistedManifestPath, clusterIntervalMs, setUnlistedManifest);

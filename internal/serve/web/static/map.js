@@ -1,6 +1,6 @@
 // The Map view: a snapshot's figures, and the search and selection that the graph and the inspector share.
 import { createFigures, getElement, setContent } from "./dom.js";
-import { formatDuration, formatNumber } from "./format.js";
+import { formatDuration, formatNumber, formatSignificant } from "./format.js";
 import { GraphView } from "./graph.js";
 import { showInspector } from "./inspector.js";
 import { Panel } from "./loading.js";
@@ -32,21 +32,27 @@ export function showMap({ manifest }) {
 function renderSummary({ number, window, coverage }) {
   const createStatusLink = (status) =>
     createRouteLink(formatNumber(topology.peers.filter((peer) => peer.status === status).length), "map", { snapshot: number, status });
+  const createListLink = (count, list) => createRouteLink(formatNumber(count), "map", { snapshot: number, list });
+  const { pair_count, uncertain_links } = topology.undecided;
   setContent("map-summary", ...createFigures([
     ["Mapped peers", formatNumber(topology.mappedPeers.length)],
     ["Proved links", formatNumber(topology.a.length)],
     ["Partial peers", createStatusLink("partial")],
     ["Unknown entries", createStatusLink("unknown")],
-    ["Undecided pairs", formatNumber(coverage.undecided_pair_count)],
-    ["Expected false links", formatNumber(coverage.expected_false_links, 3)],
+    ["Undecided pairs", createListLink(pair_count, "undecided")],
+    ["Uncertain links", uncertain_links.length && createListLink(uncertain_links.length, "uncertain")],
+    ["Skipped entries", coverage.skipped_entry_count && formatNumber(coverage.skipped_entry_count)],
+    ["Opted-out peers", coverage.opt_out_count && formatNumber(coverage.opt_out_count)],
+    ["Expected false links", formatSignificant(coverage.expected_false_links)],
     ["Measured within", formatDuration(window.start, window.end)],
-  ]));
+  ].filter(([, value]) => value)));
 }
 
 function showSelection(manifest) {
   const { parameters } = getRoute();
-  graphView.setSelection([parameters.peer, parameters.other].map((id) => topology.peerIndexes.get(id)));
-  showInspector(manifest, topology, parameters);
+  const [peer, other] = [parameters.peer, parameters.other].flatMap((text = "") => (topology.peerIndexes.has(text) ? text : topology.parseIds(text)));
+  graphView.setSelection([peer, other].map((id) => topology.peerIndexes.get(id)));
+  showInspector(manifest, topology, { ...parameters, peer, other });
 }
 
 /** Takes no, one or two peer indexes. */
@@ -55,7 +61,7 @@ function selectPeers(peer, other) {
 }
 
 function updateSearch() {
-  const changes = { search: getElement("search").value, status: getElement("status-filter").value, peer: null, other: null };
+  const changes = { search: getElement("search").value, status: getElement("status-filter").value, peer: null, other: null, list: null };
   updateRoute(changes, { replacesHistoryEntry: !getRoute().parameters.peer });
 }
 

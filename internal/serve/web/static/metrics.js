@@ -1,5 +1,5 @@
 // The scalar metrics that both an analysis and a trend report.
-import { formatCount, formatInterval, formatNumber } from "./format.js";
+import { applyBound, formatCount, formatInterval, formatNumber } from "./format.js";
 
 /** Returns the {estimate, lower, upper} of the mean time to reach percent, if finding has broadcast times. */
 export function getBroadcastTime(finding, percent = 90) {
@@ -17,11 +17,11 @@ function defineMetric(name, label, fractionDigits, getValue) {
     label,
     readReport: (report) => ({ estimate: getValue(report) }),
     readTrendPoint: (point) => ({ estimate: point.metrics[name] }),
-    formatValue: ({ estimate }) => formatNumber(estimate, fractionDigits),
+    formatValue: ({ estimate }, bound) => applyBound(bound, formatNumber(estimate, fractionDigits)),
   };
 }
 
-/** readReport takes the field map or random of an analysis. Both readers return the argument of formatValue. */
+/** readReport takes the field map or random of an analysis. Both readers return the first argument of formatValue. */
 export const metrics = [
   { name: "broadcast", label: "Broadcast to 90%", unit: "ms", readReport: getBroadcastTime, readTrendPoint: getBroadcastTime, formatValue: formatInterval },
   defineMetric("mean_degree", "Mean degree", 1, (report) => report.degrees.mean),

@@ -3,7 +3,7 @@ import { buildSnapshotPath, fetchJson } from "./api.js";
 import { createFindingCard, describeBasis } from "./basis.js";
 import { createHistogram, createLogScatterPlot, createPercentCurves } from "./charts.js";
 import { createNote } from "./dom.js";
-import { formatCount, formatInterval, formatNumber } from "./format.js";
+import { applyBound, formatCount, formatInterval, formatNumber } from "./format.js";
 import { bin } from "./lib/libraries.min.js";
 import { Panel } from "./loading.js";
 import { describeSources, getBroadcastTime, metrics } from "./metrics.js";
@@ -23,15 +23,16 @@ export function showRobustness({ manifest }) {
       createBroadcastCard(manifest, report),
       createCentralityCard(manifest, report),
       ...createRemovalCharts(manifest, report),
-      createDegreeChart(manifest, report.map),
+      createDegreeChart(manifest, report),
       createDelayChart(manifest, delays),
-      ...createSeparatorCards(manifest, report.map),
+      ...createSeparatorCards(manifest, report),
     ];
   });
 }
 
-function createComparisonColumns({ map, random }, formatCell) {
-  return [createNumberColumn("Map", (row) => formatCell(row, map)), createNumberColumn("Random graph", (row) => formatCell(row, random))];
+/** The random graph is no measurement, so its values have no bounds. */
+function createComparisonColumns({ map, random, bounds = {} }, formatCell) {
+  return [createNumberColumn("Map", (row) => formatCell(row, map, bounds)), createNumberColumn("Random graph", (row) => formatCell(row, random, {}))];
 }
 
 function createMetricsCard(manifest, report) {
@@ -40,18 +41,18 @@ function createMetricsCard(manifest, report) {
       + `${formatNumber(report.excluded_peer_count)} unmeasured and excluded. The random graph has the same degrees.`),
     createTable(metrics.filter(({ name }) => name !== "broadcast"), [
       createTextColumn("Metric", ({ label }) => label),
-      ...createComparisonColumns(report, (metric, graph) => metric.formatValue(metric.readReport(graph))),
+      ...createComparisonColumns(report, (metric, graph, bounds) => metric.formatValue(metric.readReport(graph), bounds[metric.name])),
     ]));
 }
 
 function createBroadcastCard(manifest, report) {
   return createFindingCard(manifest, "Broadcast time", createNote(getDefinition("broadcast")), createTable(report.map.broadcast, [
     createTextColumn("Reached", ({ reached_percent }) => `${reached_percent}%`),
-    ...createComparisonColumns(report, ({ reached_percent }, graph) => formatInterval(getBroadcastTime(graph, reached_percent))),
+    ...createComparisonColumns(report, ({ reached_percent }, graph, bounds) => formatInterval(getBroadcastTime(graph, reached_percent), bounds.broadcast)),
   ]), createNote(describeSources(report.options.source_count)));
 }
 
-function createCentralityCard(manifest, { map, random }) {
+function createCentralityCard(manifest, { map, random, bounds }) {
   const { exact, source_count, top } = map.betweenness;
   const method = exact ? "Exact betweenness." : `Estimated from ${formatNumber(source_count)} sources, which overstates the highest values and can misorder them.`;
   return createFindingCard(manifest, exact ? "Most central peers" : "Most central peers (sampled)",
@@ -59,14 +60,19 @@ function createCentralityCard(manifest, { map, random }) {
     createTable(top, [
       createTextColumn("Peer", ({ id }) => createPeerLink(manifest.number, id)),
       createCountColumn("Degree", "degree"),
-      createNumberColumn("Betweenness", (peer) => formatNumber(peer.betweenness, 4)),
+      createNumberColumn(applyBound(bounds?.mean_betweenness, "Betweenness"), (peer) => formatNumber(peer.betweenness, 4)),
     ]));
 }
 
-function createSeparatorCards(manifest, { bridges, articulation_points }) {
-  const createSeparatorCard = (term, items, createList) => createFindingCard(manifest, `${formatCount(items.length, term)} among measured peers`,
-    createNote(`${getDefinition(term)} A hidden peer or an undecided pair can bypass it.`), createList(manifest.number, items));
-  return [createSeparatorCard("bridge", bridges, createLinkTable), createSeparatorCard("articulation point", articulation_points, createPeerTable)];
+function createSeparatorCards(manifest, { map: { bridges, articulation_points }, bounds = {} }) {
+  const createSeparatorCard = (term, bound, items, createList) => createFindingCard(manifest,
+    `Among measured peers: ${applyBound(bound, formatCount(items.length, term))}`,
+    createNote(getDefinition(term) + (bound ? " Each is only a candidate: a hidden peer or an undecided pair can bypass it." : "")),
+    createList(manifest.number, items));
+  return [
+    createSeparatorCard("bridge", bounds.bridge_count, bridges, createLinkTable),
+    createSeparatorCard("articulation point", bounds.articulation_point_count, articulation_points, createPeerTable),
+  ];
 }
 
 function buildChartLabels(manifest, title, xLabel, yLabel) {
@@ -74,15 +80,16 @@ function buildChartLabels(manifest, title, xLabel, yLabel) {
   return { title, xLabel, yLabel, fileName, captionLines: describeBasis(manifest) };
 }
 
-function createRemovalCharts(manifest, { map, random }) {
+function createRemovalCharts(manifest, { map, random, bounds }) {
   return Object.entries(removalOrders).map(([order, name]) => createPercentCurves(
-    buildChartLabels(manifest, `Removal ${name}`, `Peers removed ${name} (%)`, "Largest component (% of peers)"),
+    buildChartLabels(manifest, `Removal ${name}`, `Peers removed ${name} (%)`,
+      `Largest component, ${applyBound(bounds?.[`robustness_${order}`], "%")}`),
     [{ name: "Map", shares: map.removal[order].largest_component }, { name: "Random graph", shares: random.removal[order].largest_component }]));
 }
 
-function createDegreeChart(manifest, { degrees, components }) {
+function createDegreeChart(manifest, { map: { degrees, components }, bounds }) {
   const omission = components.isolated_peer_count > 0 ? `; omits ${formatCount(components.isolated_peer_count, "isolated peer")}` : "";
-  return createLogScatterPlot(buildChartLabels(manifest, "Degrees", `Degree (log scale${omission})`, "Peers (log scale)"),
+  return createLogScatterPlot(buildChartLabels(manifest, "Degrees", `${bounds ? "Mapped links of a peer" : "Degree"} (log scale${omission})`, "Peers (log scale)"),
     degrees.histogram.map(({ value, peer_count }) => ({ x: value, y: peer_count })).filter(({ x }) => x > 0));
 }
 

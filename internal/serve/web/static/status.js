@@ -1,16 +1,14 @@
 // The badge that summarizes the cluster on every view.
-import { getElement, setContent } from "./dom.js";
-import { formatCount, formatPercent } from "./format.js";
-
-/** A link needs observations from two probers. */
-const minProberCount = 2;
+import { getElement, updateContent } from "./dom.js";
+import { formatCount, formatPercent, formatSeconds } from "./format.js";
 
 export function describeProgress({ id, progress }) {
-  return `Sweep ${id}: ${progress?.phase || "starting"}, ${formatPercent(progress?.fraction ?? 0)}`;
+  const remainder = progress?.remaining_seconds ? `, about ${formatSeconds(Math.ceil(progress.remaining_seconds))} left` : "";
+  return `Sweep ${id}: ${progress?.phase || "starting"}, ${formatPercent(progress?.fraction ?? 0)}${remainder}`;
 }
 
 function listProblems({ node, cluster, sweeps }) {
-  const { probers, coordinators, sweep, schedule_paused } = cluster.body;
+  const { probers, coordinators, sweep, schedule_paused, min_prober_count } = cluster.body;
   const countProbers = (...states) => (probers ?? []).filter(({ state }) => states.includes(state)).length;
   const usableCount = countProbers("healthy", "overloaded");
   const disconnectedCount = coordinators.filter(({ connected }) => !connected).length;
@@ -18,7 +16,7 @@ function listProblems({ node, cluster, sweeps }) {
   return [
     disconnectedCount > 0 && `${formatCount(disconnectedCount, "coordinator")} disconnected`,
     node.body?.disk_full && "disk full",
-    usableCount < minProberCount && formatCount(usableCount, "usable prober"),
+    usableCount < min_prober_count && `${usableCount} of ${min_prober_count} required probers`,
     ...["unresponsive", "overloaded"].map((state) => countProbers(state) > 0 && `${formatCount(countProbers(state), "prober")} ${state}`),
     lastSweep?.outcome === "refused" && `sweep ${lastSweep.id} refused`,
     schedule_paused && "schedule paused",
@@ -41,5 +39,5 @@ function summarizeState(liveState) {
 export function renderLiveStatus(liveState) {
   const [severity, text] = summarizeState(liveState);
   getElement("live-status").dataset.severity = severity;
-  setContent("live-status", text);
+  updateContent("live-status", text);
 }

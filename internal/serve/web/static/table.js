@@ -29,25 +29,28 @@ function createRow(row, columns) {
 export function createTable(rows, columns, { emptyText = "None.", pageSize = 50 } = {}) {
   if (rows.length === 0) return createNote(emptyText);
   const head = createElement("thead", createElement("tr", ...columns.map(({ title, className }) => createElement(`th.${className}`, title))));
-  const body = createElement("tbody");
-  const showRows = (rowCount) => {
+  const showRows = (body, rowCount) => {
     for (const row of rows.slice(body.rows.length, rowCount)) body.append(createRow(row, columns));
     moreButton.textContent = `Show more (${formatNumber(rowCount)} of ${formatNumber(rows.length)} shown)`;
     moreButton.hidden = rowCount >= rows.length;
   };
-  const moreButton = createLinkButton("", () => showRows(4 * body.rows.length));
-  showRows(pageSize);
-  return createElement("div.table", createElement(columns.length > maxNarrowColumnCount ? "table.wide" : "table", head, body), moreButton);
+  const moreButton = createLinkButton("", () => {
+    const [shownBody] = moreButton.previousSibling.tBodies; // updateContent can have kept an earlier table
+    showRows(shownBody, 4 * shownBody.rows.length);
+  });
+  const table = createElement(columns.length > maxNarrowColumnCount ? "table.wide" : "table", head);
+  showRows(table.createTBody(), pageSize);
+  return createElement("div.table", table, moreButton);
 }
 
 export function createPeerTable(snapshot, ids) {
   return createTable(ids, [createTextColumn("Peer", (id) => createPeerLink(snapshot, id))], { pageSize: 10 });
 }
 
-export function createLinkTable(snapshot, links) {
+export function createLinkTable(snapshot, links, linkLabel = "Evidence") {
   return createTable(links, [
     createTextColumn("Peer", ([peer]) => createPeerLink(snapshot, peer)),
     createTextColumn("Other peer", ([, other]) => createPeerLink(snapshot, other)),
-    createNumberColumn("", ([peer, other]) => createRouteLink("Evidence", "map", { snapshot, peer, other })),
+    createNumberColumn("", ([peer, other]) => createRouteLink(linkLabel, "map", { snapshot, peer, other })),
   ], { pageSize: 10 });
 }

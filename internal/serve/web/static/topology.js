@@ -7,13 +7,16 @@ let cachedTopology = null;
 
 /** Returns the Topology of a snapshot. The last one is cached, because several views need it. */
 export async function loadTopology(number, signal) {
-  if (cachedTopology?.number !== number) cachedTopology = new Topology(await fetchJson(buildSnapshotPath(number, "graph"), signal));
+  if (cachedTopology?.number !== number) {
+    cachedTopology = new Topology(...await Promise.all(["graph", "undecided"].map((name) => fetchJson(buildSnapshotPath(number, name), signal))));
+  }
   return cachedTopology;
 }
 
-/** The response of /graph with lookup tables. Peers and links are identified by index. */
+/** The responses of /graph and /undecided with lookup tables. Peers and links are identified by index. */
 class Topology {
-  constructor({ snapshot, peers, a, b, delay_ms }) {
+  constructor({ snapshot, peers, a, b, delay_ms }, undecided) {
+    this.undecided = undecided;
     this.number = snapshot;
     this.peers = peers;
     this.a = a;
@@ -40,6 +43,21 @@ class Topology {
 
   getDegree(peer) {
     return this.neighbors[peer].length;
+  }
+
+  /** Returns the IDs in pasted text. A line that is the ID of a peer is not split, because an ID can contain any character. */
+  parseIds(text) {
+    return text.split("\n").flatMap((line) => [line, line.trim()].find((id) => this.peerIndexes.has(id)) ?? line.split(/[\s,;]+/)).filter(Boolean);
+  }
+
+  /** Returns the IDs of the mapped peers whose pair with the peer is undecided, unless all its unlinked pairs are. */
+  listUndecidedPartners(id) {
+    const peer = this.peerIndexes.get(id);
+    if (this.peers[peer].undecided_by_default) return [];
+    return [
+      ...this.undecided.pairs.filter((pair) => pair.includes(id)).map(([a, b]) => (a === id ? b : a)),
+      ...this.undecided.default_peers.filter((other) => !this.neighbors[peer].includes(this.peerIndexes.get(other))),
+    ];
   }
 
   listAttributeNames() {

@@ -4,7 +4,7 @@ import { createLabelBadges, createWithdrawalNotice, formatHiddenPeers, listLabel
 import { createTimeSeries } from "./charts.js";
 import { linkChanges } from "./compare.js";
 import { createCard, createElement, createFigures, createNote, setOptions } from "./dom.js";
-import { formatNumber, formatPercent, formatTime } from "./format.js";
+import { applyBound, formatNumber, formatPercent, formatTime } from "./format.js";
 import { createNoEarlierSnapshotNote, selectEarlierSnapshot } from "./header.js";
 import { Panel } from "./loading.js";
 import { describeSources, metrics } from "./metrics.js";
@@ -14,7 +14,9 @@ import { getDefinition } from "./terms.js";
 
 /** One week of the default schedule. */
 const defaultStepCount = 28;
-const panel = new Panel("trend", "the trend");
+/** A year of full-size maps takes minutes. */
+const timeoutMs = 3_600_000;
+const panel = new Panel("trend", "the trend", timeoutMs);
 
 export function showTrends(selection) {
   const { manifest, manifests, parameters } = selection;
@@ -50,32 +52,36 @@ function describeRange(points) {
 }
 
 function createSeriesChart({ points }, { name, label, unit, readTrendPoint, formatValue }) {
+  const bound = points.map(({ bounds }) => bounds?.[name]).filter(Boolean).sort().at(-1); // map_only is the last
+  const [range, grades, hiddenPeers] = describeRange(points);
   const labels = {
     title: label,
     xLabel: "Time (UTC); a hollow point is a degraded map",
     yLabel: unit ? `${label} (${unit})` : label,
-    captionLines: describeRange(points),
+    captionLines: [range, grades, bound ? `${hiddenPeers} · ${applyBound(bound, "these values")}` : hiddenPeers],
     fileName: `snapshots-${points[0].snapshot}-${points.at(-1).snapshot}-${name}`,
   };
   return createTimeSeries(labels, points.map((point) => ({
     ...readTrendPoint(point),
     time: new Date(point.instant),
     isHollow: point.quality?.grade === "degraded",
-    tooltip: `Snapshot ${point.snapshot}: ${formatValue(readTrendPoint(point))}`,
+    tooltip: `Snapshot ${point.snapshot}: ${formatValue(readTrendPoint(point), point.bounds?.[name])}`,
   })).filter(({ estimate }) => estimate !== undefined));
 }
 
-function createLifetimeCard({ points, churn_per_hour, mean_lifetime_hours, lifetimes }) {
+function createLifetimeCard({ points, churn_per_hour, closure_per_hour, mean_lifetime_hours, max_mean_lifetime_hours, lifetimes }) {
   return createCard("Churn and link lifetimes",
     createNote(getDefinition("churn")),
     createElement("dl.figures", ...createFigures([
       ["Churn per hour", formatPercent(churn_per_hour, 2)],
       ["Mean lifetime (hours)", formatNumber(mean_lifetime_hours, 1)],
     ])),
+    createNote(`If the departed peers only became hidden and kept their links: ${formatPercent(closure_per_hour, 2)} per hour, `
+      + `and a mean lifetime of ${formatNumber(max_mean_lifetime_hours, 1)} hours.`),
     createTable(lifetimes, [
       createTextColumn("Age of a new link", ({ age_hours }) => `${formatNumber(age_hours, 1)} h`),
       createCountColumn("Linked", "linked"),
-      createCountColumn("Gone", "gone"),
+      createNumberColumn("Ended", (row) => formatNumber(row.gone + row.peer_left + row.peer_unreachable)),
       createNumberColumn("Survival", ({ survival }) => formatPercent(survival, 1)),
     ], { emptyText: "No new link was followed into a later snapshot.", pageSize: 8 }),
     createElement("p.basis", describeRange(points).join(" · ")));
@@ -87,9 +93,9 @@ function createPointCard({ points, source_count }, metric) {
     createTextColumn("Instant", ({ instant }) => formatTime(instant)),
     createTextColumn("Grade", createLabelBadges),
     createCountColumn("Hidden peers (estimate)", "estimated_hidden_relays"),
-    createCountColumn("Peers", "peer_count"),
+    createCountColumn("Peers", "mapped_peer_count"),
     createCountColumn("Links", "link_count"),
-    createNumberColumn(metric.label, (point) => metric.formatValue(metric.readTrendPoint(point))),
+    createNumberColumn(metric.label, (point) => metric.formatValue(metric.readTrendPoint(point), point.bounds?.[metric.name])),
   ], { pageSize: 10 }), metric.name === "broadcast" ? createNote(describeSources(source_count)) : "");
 }
 

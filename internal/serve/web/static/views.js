@@ -1,4 +1,5 @@
 // Shows the view that the address names.
+import { buildSnapshotPath } from "./api.js";
 import { showComparison } from "./compare.js";
 import { getElement, setContent } from "./dom.js";
 import { clearDownloadError } from "./download.js";
@@ -20,6 +21,9 @@ const views = [
 
 let manifests = null;
 let listError;
+/** The result of the latest request for getUnlistedManifestPath. */
+let unlisted = {};
+let appliedParameters = {};
 let currentView;
 let currentManifest;
 
@@ -30,10 +34,21 @@ export function setSnapshotList({ body, error }) {
   renderView();
 }
 
+/** The list requires a quorum, but a coordinator serves its snapshots by number without one. */
+export function getUnlistedManifestPath() {
+  const { snapshot } = getRoute().parameters;
+  return listError && snapshot && buildSnapshotPath(snapshot, "manifest");
+}
+
+export function setUnlistedManifest(result) {
+  unlisted = result;
+  renderView();
+}
+
 function renderView() {
   const { view: name, parameters } = getRoute();
   const view = views.find((candidate) => candidate.name === name) ?? views[0];
-  const manifest = renderSnapshotHeader(manifests, listError, parameters.snapshot);
+  const manifest = renderSnapshotHeader({ manifests, listError, unlisted: listError ? unlisted : {} }, parameters.snapshot);
   getElement("snapshot-header").hidden = !view.show;
   for (const candidate of views) {
     candidate.section.hidden = candidate !== view || Boolean(view.show && !manifest);
@@ -44,23 +59,41 @@ function renderView() {
   if (view !== currentView) scrollTo(0, 0);
   currentView = view;
   currentManifest = manifest;
-  if (manifest) view.show?.({ manifest, manifests, parameters });
+  if (manifest) view.show?.({ manifest, manifests: manifests ?? [], parameters });
 }
 
 function applyRoute() {
   const { parameters } = getRoute();
-  for (const field of document.querySelectorAll("input[name], textarea, #status-filter")) field.value = parameters[field.name] ?? "";
+  for (const field of document.querySelectorAll("input[name], textarea, #status-filter")) {
+    if (parameters[field.name] !== appliedParameters[field.name]) field.value = parameters[field.name] ?? "";
+  }
+  appliedParameters = parameters;
   clearDownloadError();
   renderView();
 }
 
+/** Sets the route parameters that selectParameters returns for the manifests of the form's date, latest first. */
+function bindDateForm(id, selectParameters) {
+  const field = getElement(id);
+  field.oninput = () => field.setCustomValidity("");
+  field.form.onsubmit = (event) => {
+    event.preventDefault();
+    const matches = manifests.filter(({ window }) => window.instant.startsWith(field.value));
+    if (matches.length > 0) updateRoute(selectParameters(matches));
+    else field.setCustomValidity(`No snapshot has the date ${field.value} in UTC.`);
+    field.reportValidity();
+  };
+}
+
 export function bindViews() {
+  bindDateForm("snapshot-date", (matches) => ({ snapshot: matches[0].number, from: null }));
+  bindDateForm("trend-date", (matches) => ({ from: matches.at(-1).number }));
   setContent("navigation", ...views.map(({ link }) => link));
   getElement("snapshot-select").onchange = ({ target }) => updateRoute({ snapshot: target.value, from: null });
   for (const form of document.querySelectorAll("form.parameters")) {
     form.onsubmit = (event) => {
       event.preventDefault();
-      updateRoute({ snapshot: currentManifest.number, ...Object.fromEntries(new FormData(form)) });
+      updateRoute({ snapshot: currentManifest?.number, ...Object.fromEntries(new FormData(form)) });
     };
     for (const select of form.querySelectorAll("select")) select.onchange = () => form.requestSubmit();
   }

@@ -2,7 +2,7 @@
 import { buildSnapshotPath, fetchJson } from "./api.js";
 import { createFindingCard } from "./basis.js";
 import { createElement, createNote, setOptions } from "./dom.js";
-import { formatCount, formatInterval, formatNumber } from "./format.js";
+import { applyBound, formatCount, formatInterval, formatNumber } from "./format.js";
 import { Panel } from "./loading.js";
 import { describeSources, getBroadcastTime } from "./metrics.js";
 import { createRouteLink } from "./route.js";
@@ -14,11 +14,14 @@ const rankingPanel = new Panel("ranking", "the ranking");
 
 export function showWhatIf({ manifest, parameters: { peers = "", attributes = "", by = "region" } }) {
   const fetchFinding = (name, query, signal) => fetchJson(`${buildSnapshotPath(manifest.number, name)}?${new URLSearchParams(query)}`, signal);
-  const terms = [...parseTerms("peer", peers), ...parseTerms("attribute", attributes)];
-  if (terms.length === 0) {
+  if ((peers + attributes).trim() === "") {
     removalPanel.show();
   } else {
-    removalPanel.load([manifest, terms], async (signal) => [createRemovalCards(manifest, terms, await fetchFinding("what-if", terms, signal))]);
+    removalPanel.load([manifest, peers, attributes], async (signal) => {
+      const terms = parseTerms(await loadTopology(manifest.number, signal), peers, attributes);
+      const result = await fetchFinding("what-if", terms, signal);
+      return [createElement("div.columns", createRemovalCard(manifest, terms, result), createDisconnectionCard(manifest, result))];
+    });
   }
   rankingPanel.load([manifest, by], async (signal) => {
     const topology = await loadTopology(manifest.number, signal);
@@ -27,41 +30,51 @@ export function showWhatIf({ manifest, parameters: { peers = "", attributes = ""
   });
 }
 
-/** Returns a query parameter for each line of text that is not blank. */
-function parseTerms(name, text) {
-  return text.split("\n").map((line) => [name, line.trim()]).filter(([, value]) => value);
+/** Returns the query parameters of a selection. */
+function parseTerms(topology, peers, attributes) {
+  const attributeTerms = attributes.split("\n").map((line) => ["attribute", line.trim()]).filter(([, value]) => value);
+  return [...topology.parseIds(peers).map((id) => ["peer", id]), ...attributeTerms];
 }
 
-function createRemovalCards(manifest, terms, { before, after, source_count, removed_peer_count, disconnected_peers }) {
+function createRemovalCard(manifest, terms, { before, after, source_count, removed_peer_count, bounds = {} }) {
   const rows = [
-    ["Components", ({ components }) => formatNumber(components.count)],
-    ["Largest component", ({ components }) => formatNumber(components.largest_size)],
-    ["Isolated peers", ({ components }) => formatNumber(components.isolated_peer_count)],
+    ["Components", ({ components }) => applyBound(bounds.component_count, formatNumber(components.count))],
+    ["Largest component", ({ components }) => applyBound(bounds.largest_component_size, formatNumber(components.largest_size))],
+    ["Isolated peers", ({ components }) => applyBound(bounds.isolated_peer_count, formatNumber(components.isolated_peer_count))],
     ...before.broadcast.map(({ reached_percent }) =>
-      [`Broadcast to ${reached_percent}%`, (state) => formatInterval(getBroadcastTime(state, reached_percent))]),
+      [`Broadcast to ${reached_percent}%`, (state) => formatInterval(getBroadcastTime(state, reached_percent), bounds.broadcast)]),
   ];
-  return createElement("div.columns",
-    createFindingCard(manifest, `Removal of ${formatCount(removed_peer_count, "peer")}`, createNote(terms.map(([, value]) => value).join(", ")), createTable(rows, [
+  return createFindingCard(manifest, `Removal of ${formatCount(removed_peer_count, "peer")}`,
+    createNote(terms.map(([, value]) => value).join(", ")),
+    createTable(rows, [
       createTextColumn("Metric", ([label]) => label),
       createNumberColumn("Before", ([, formatCell]) => formatCell(before)),
       createNumberColumn("After", ([, formatCell]) => formatCell(after)),
-    ]), createNote(`A broadcast can become faster, because it has fewer peers to reach. ${describeSources(source_count)}`)),
-    createFindingCard(manifest, `${formatCount(disconnected_peers.length, "peer")} disconnected among measured peers`,
-      createPeerTable(manifest.number, disconnected_peers)));
+    ]),
+    createNote(`A broadcast can become faster, because it has fewer peers to reach. ${describeSources(source_count)}`));
 }
 
-function createRankingCard(manifest, { attribute, before, values, source_count, unlabelled_peer_count }) {
+function createDisconnectionCard(manifest, { disconnected_peers: disconnected, possibly_disconnected_peers: possible, bounds }) {
+  const createList = (description, ids) => (ids.length > 0 ? [createNote(description), createPeerTable(manifest.number, ids)] : []);
+  return createFindingCard(manifest,
+    `Disconnected among measured peers: ${applyBound(bounds?.disconnection, formatNumber(disconnected.length + possible.length))}`,
+    ...createList(bounds ? "Only a peer outside the map can still connect these:" : "No path connects these:", disconnected),
+    ...createList("An undecided pair may still connect these:", possible));
+}
+
+function createRankingCard(manifest, { attribute, before, values, source_count, unlabelled_peer_count, bounds = {} }) {
   const createRemovalLink = ({ value }) => Object.assign(
     createRouteLink(value, "what-if", { snapshot: manifest.number, by: attribute, attributes: `${attribute}=${value}` }), { onclick: () => scrollTo(0, 0) });
   return createFindingCard(manifest, `Removal of each ${attribute}`,
-    createNote(`Before any removal, a broadcast to 90% takes ${formatInterval(getBroadcastTime(before))}. `
+    createNote(`Before any removal, a broadcast to 90% takes ${formatInterval(getBroadcastTime(before), bounds.broadcast)}. `
       + `Peers without this attribute: ${formatNumber(unlabelled_peer_count)}.`),
     createTable(values, [
       createTextColumn("Value", createRemovalLink),
       createCountColumn("Removed", "removed_peer_count"),
-      createCountColumn("Disconnected", "disconnected_peer_count"),
-      createCountColumn("Largest component", "largest_size"),
-      createNumberColumn("Broadcast to 90%", (damage) => formatInterval(getBroadcastTime(damage))),
+      createNumberColumn("Disconnected", (damage) =>
+        applyBound(bounds.disconnection, formatNumber(damage.disconnected_peer_count + damage.possibly_disconnected_peer_count))),
+      createNumberColumn("Largest component", (damage) => applyBound(bounds.largest_component_size, formatNumber(damage.largest_size))),
+      createNumberColumn("Broadcast to 90%", (damage) => formatInterval(getBroadcastTime(damage), bounds.broadcast)),
     ], { pageSize: 10 }),
     createNote(describeSources(source_count)));
 }
