@@ -185,7 +185,7 @@ func TestSweepAndClusterCommands(t *testing.T) {
 	requireFailure(t, "sweep start --max-false-links inf", "finite number")
 	requireOutput(t, "sweep start", "running")
 	requireOutput(t, "cluster drain p0", "draining")
-	requireOutput(t, "cluster status", `(?s)2 \(discover, 50%\).*next sweep.*c0 +\S+ +leader.*c2 .*p0 +europe +drained`)
+	requireOutput(t, "cluster status", `(?s)2 \(discover, 50%, about 1m10s left\).*next sweep.*c0 +\S+ +leader.*c2 .*p0 +europe +drained`)
 	requireOutput(t, "cluster undrain p0", "accepts peers")
 	requireOutput(t, "cluster status --json", `"state": "healthy"`)
 	requireOutput(t, "sweep cancel latest", "sweep 2 is cancelled")

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"gossipmap/internal/cli/progress"
 	"gossipmap/internal/serve/status"
 	"gossipmap/internal/storage/membership"
 )
@@ -100,7 +101,7 @@ func describeRunningSweep(sweep *status.Sweep) string {
 	case sweep.Progress == nil:
 		return fmt.Sprint(sweep.ID)
 	default:
-		return fmt.Sprintf("%d (%s, %.0f%%)", sweep.ID, sweep.Progress.Phase, 100*sweep.Progress.Fraction)
+		return fmt.Sprintf("%d (%s, %.0f%%%s)", sweep.ID, sweep.Progress.Phase, 100*sweep.Progress.Fraction, progress.FormatTimeLeft(sweep.Progress))
 	}
 }
 

@@ -4,12 +4,14 @@ package progress
 import (
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"strings"
 	"time"
 
 	"golang.org/x/term"
 
+	"gossipmap/internal/measurement"
 	"gossipmap/internal/serve/status"
 )
 
@@ -38,7 +40,7 @@ func (b *Bar) Update(sweep status.Sweep) {
 	phase, details := "waiting for the leader", ""
 	if p := sweep.Progress; p != nil {
 		phase, b.fraction = p.Phase, min(max(p.Fraction, 0), 1)
-		details = fmt.Sprintf(": %d links proved once, %d twice, %d pairs undecided", p.ProvedOnce, p.ProvedTwice, p.UndecidedPairs)
+		details = fmt.Sprintf("%s: %d links proved once, %d twice, %d pairs undecided", FormatTimeLeft(p), p.ProvedOnce, p.ProvedTwice, p.UndecidedPairs)
 	}
 	elapsed := max(time.Since(sweep.StartedAt), 0).Round(time.Second)
 	line := fmt.Sprintf("%3.0f%% %s %s%s", 100*b.fraction, elapsed, phase, details)
@@ -51,6 +53,14 @@ func (b *Bar) Update(sweep status.Sweep) {
 		b.printText(fmt.Sprintf("sweep %d: %s\n", sweep.ID, line))
 		b.phase, b.printedAt = phase, time.Now()
 	}
+}
+
+// FormatTimeLeft returns a clause such as ", about 1m10s left", or "" while the sweep has no estimate.
+func FormatTimeLeft(p *measurement.Progress) string {
+	if p.RemainingSeconds <= 0 {
+		return ""
+	}
+	return fmt.Sprintf(", about %s left", time.Duration(math.Ceil(p.RemainingSeconds))*time.Second)
 }
 
 // Finish erases the bar, so that other output starts on an empty line. A later

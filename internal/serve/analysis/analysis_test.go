@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -163,17 +162,18 @@ func TestBroadcastIsIndependentOfBucketWidth(t *testing.T) {
 	assert.Equal(t, mustAnalyze(t, source, finding.Options{}).Map.Broadcast, actual)
 }
 
-func TestBroadcastBoundsEqualSearchesOnThoseDelays(t *testing.T) {
-	source, random := snapshottest.NewRandom(300, 700, 1), rand.New(rand.NewPCG(1, 0))
-	for index := range source.Links {
-		source.Links[index].Delay.Upper *= 1 + 20*random.Float64()
-	}
-	actual := mustAnalyze(t, source, finding.Options{}).Map.Broadcast
+func TestExtrapolatedBroadcastBoundsAreNearSearchedOnes(t *testing.T) {
+	source := snapshottest.NewRandom(4000, 32_000, 1)
+	require.Less(t, boundsWorkLimit/len(source.Links), DefaultSourceCount/4)
+	actual, err := ComputeBroadcastTimes(source, DefaultSourceCount)
+	require.NoError(t, err)
 	for index := range source.Links {
 		source.Links[index].Delay.Estimate = source.Links[index].Delay.Upper
 	}
-	for row, expected := range mustAnalyze(t, source, finding.Options{}).Map.Broadcast {
-		assert.InEpsilon(t, expected.MeanMilliseconds, actual[row].MeanUpperMilliseconds, 1e-12)
+	expected, err := ComputeBroadcastTimes(source, DefaultSourceCount)
+	require.NoError(t, err)
+	for row := range expected {
+		assert.InEpsilon(t, expected[row].MeanMilliseconds, actual[row].MeanUpperMilliseconds, 0.005)
 	}
 }
 

@@ -8,6 +8,19 @@ import (
 	"gossipmap/snapshot"
 )
 
+// The relative width of a source's interval varies little. So in a large graph only the first sources
+// are searched at the delay bounds, and the others get their mean relative width.
+const (
+	// boundsWorkLimit bounds the product of those sources and links.
+	boundsWorkLimit       = 2_000_000
+	minBoundedSourceCount = 16
+)
+
+var reachedPercents = [...]int{50, 90, 99, 100}
+
+// sourceTimes holds the times of one source's flood, by index in reachedPercents.
+type sourceTimes [len(reachedPercents)][delayKindCount]float64
+
 // ComputeBroadcastTimes returns Metrics.Broadcast alone, from sourceCount peers.
 func ComputeBroadcastTimes(source *snapshot.Snapshot, sourceCount int) ([]finding.Broadcast, error) {
 	g, err := buildGraph(source.Peers, source)
@@ -23,31 +36,37 @@ func computeBroadcast(ctx context.Context, g *graph, order []int32, options find
 	_, inLargestComponent := findComponents(g)
 	sources := slices.DeleteFunc(slices.Clone(order), func(peer int32) bool { return !inLargestComponent[peer] })
 	sources = sources[:min(len(sources), options.SourceCount)]
-	summary := [...]finding.Broadcast{{ReachedPercent: 50}, {ReachedPercent: 90}, {ReachedPercent: 99}, {ReachedPercent: 100}}
-	times := make([][len(summary)][delayKindCount]float64, len(sources))
+	boundedCount := len(sources)
+	if options.SourceCount < len(g.peers) {
+		boundedCount = min(boundedCount, max(minBoundedSourceCount, boundsWorkLimit/max(1, len(g.edges))))
+	}
+	times := make([]sourceTimes, len(sources))
 	taskCount := min(len(sources), shardCount, 4*options.WorkerCount) // each task allocates the buffers once
 	err := runTasks(ctx, options.WorkerCount, taskCount, func(task int) {
-		search, ranks := newFloodSearch(g), &percentileSelector{}
-		for index := task; index < len(sources) && ctx.Err() == nil; index += taskCount {
-			for kind := range delayKindCount {
-				if kind == delayEstimate {
-					search.computeArrivals(sources[index])
-				} else {
-					search.adjustArrivals(kind)
-				}
-				ranks.setValues(search.times)
-				for row, entry := range summary {
-					times[index][row][kind] = ranks.selectPercentile(entry.ReachedPercent)
+		search := newFloodSearch(g)
+		for kind, count := range [...]int{delayEstimate: len(sources), delayLower: boundedCount, delayUpper: boundedCount} {
+			for index := task; index < count && ctx.Err() == nil; index += taskCount {
+				search.computeArrivals(sources[index], delayKind(kind))
+				for row, percent := range reachedPercents {
+					times[index][row][kind] = search.selectTime(percent)
 				}
 			}
 		}
 	})
-	for _, sourceTimes := range times {
-		for row := range summary {
-			addSource(&summary[row], sourceTimes[row], float64(len(sources)))
+	summary := make([]finding.Broadcast, len(reachedPercents))
+	for row, percent := range reachedPercents {
+		summary[row].ReachedPercent = percent
+		for index := range boundedCount {
+			addSource(&summary[row], times[index][row], float64(len(sources)))
+		}
+		lowerRatio := computeRatio(summary[row].MeanLowerMilliseconds, summary[row].MeanMilliseconds)
+		upperRatio := computeRatio(summary[row].MeanUpperMilliseconds, summary[row].MeanMilliseconds)
+		for index := boundedCount; index < len(sources); index++ {
+			estimate := times[index][row][delayEstimate]
+			addSource(&summary[row], [...]float64{estimate, lowerRatio * estimate, upperRatio * estimate}, float64(len(sources)))
 		}
 	}
-	return summary[:], err
+	return summary, err
 }
 
 func addSource(b *finding.Broadcast, times [delayKindCount]float64, sourceCount float64) {

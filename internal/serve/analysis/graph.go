@@ -32,10 +32,10 @@ type graph struct {
 	peers []snapshot.Peer
 	edges []edge
 	// The neighbors of peer p, and the delays to them, are at offsets[p]:offsets[p+1].
-	offsets           []int32
-	neighbors         []int32
-	delays            [delayKindCount][]float64
-	maxEstimatedDelay float64
+	offsets   []int32
+	neighbors []int32
+	delays    [delayKindCount][]float64
+	maxDelays [delayKindCount]float64
 	// defaultPeers are undecided by default, and undecidedPairs are the other undecided pairs. Only buildGraph sets them.
 	defaultPeers   []int32
 	undecidedPairs [][2]int32
@@ -87,7 +87,6 @@ func newGraph(peers []snapshot.Peer, edges []edge) *graph {
 	for _, link := range edges {
 		g.offsets[link.a+1]++
 		g.offsets[link.b+1]++
-		g.maxEstimatedDelay = max(g.maxEstimatedDelay, link.delay.Estimate)
 	}
 	for peer := range peers {
 		g.offsets[peer+1] += g.offsets[peer]
@@ -97,7 +96,7 @@ func newGraph(peers []snapshot.Peer, edges []edge) *graph {
 		arc := next[from]
 		g.neighbors[arc] = to
 		for kind, value := range [...]float64{delayEstimate: delay.Estimate, delayLower: delay.Lower, delayUpper: delay.Upper} {
-			g.delays[kind][arc] = value
+			g.delays[kind][arc], g.maxDelays[kind] = value, max(g.maxDelays[kind], value)
 		}
 		next[from]++
 	}

@@ -30,7 +30,7 @@ func (c *controller) findRunningSweep(ctx context.Context) *status.Sweep {
 	if err != nil || record.Outcome != measurement.OutcomeRunning {
 		return nil
 	}
-	return &status.Sweep{Sweep: record, Progress: &measurement.Progress{Phase: "discover", Fraction: 0.5}}
+	return &status.Sweep{Sweep: record, Progress: &measurement.Progress{Phase: "discover", Fraction: 0.5, RemainingSeconds: 69.2}}
 }
 
 func (c *controller) StartSweep(ctx context.Context, request status.SweepRequest) (measurement.Sweep, error) {
