@@ -552,6 +552,8 @@ components:
             dropped_attribute_count: {type: integer}
             dial_errors: {type: array, items: {type: object, properties: {cause: {type: string}, connection_count: {type: integer}}}}
         fraction: {type: number, minimum: 0, maximum: 1}
+        remaining_seconds: {type: number, description: The estimated time left. It is absent without an estimate.}
+        probing_seconds: {type: number, description: The part of the elapsed time in which batches ran.}
         peer_count: {type: integer}
         undecided_pairs: {type: integer, format: int64}
         candidate_links: {type: integer}

@@ -98,7 +98,8 @@ func describeViolation(event any, baseURL string) string {
 			return event.Entry.Text
 		}
 	case *network.EventRequestWillBeSent:
-		if !strings.HasPrefix(event.Request.URL, baseURL+"/") {
+		// Chromium reports the icon of its date picker as a request for a data URL.
+		if !strings.HasPrefix(event.Request.URL, baseURL+"/") && !strings.HasPrefix(event.Request.URL, "data:") {
 			return "request to " + event.Request.URL
 		}
 	}
