@@ -112,8 +112,9 @@ func TestNoColumnOrRowVanishes(t *testing.T) {
 
 func BenchmarkReadListing(b *testing.B) {
 	for name, format := range map[string][2]string{
-		"CSV":        {"id,address,region,client,country,asn,seen\n", "%064x,10.%d.%d.1:30303,europe,x/%d,DE,64500,%[1]d\n"},
-		"JSON Lines": {"", `{"id":"%064x","address":"10.%d.%d.1:30303","region":"europe","client":"x/%d","geo":{"country":"DE","asn":64500},"seen":%[1]d}` + "\n"},
+		"JSON Lines without attributes": {"", `{"id":"%016x","address":"10.%d.%d.1:%d","region":"europe"}` + "\n"},
+		"CSV":                           {"id,address,region,client,country,asn,seen\n", "%064x,10.%d.%d.1:30303,europe,x/%d,DE,64500,%[1]d\n"},
+		"JSON Lines":                    {"", `{"id":"%064x","address":"10.%d.%d.1:30303","region":"europe","client":"x/%d","geo":{"country":"DE","asn":64500},"seen":%[1]d}` + "\n"},
 	} {
 		content := []byte(format[0])
 		for index := range MaxEntryCount {

@@ -51,11 +51,11 @@ func parseAddress(address string) (parsed parsedAddress) {
 	if host, suffix, err := net.SplitHostPort(parsed.host); err == nil {
 		parsed.host, port = host, suffix
 	}
-	literal := strings.Trim(parsed.host, "[]")
-	if strings.HasPrefix(literal, "0") || strings.Contains(literal, ".0") {
-		literal = leadingZerosPattern.ReplaceAllString(literal, "$1")
+	ip, err := netip.ParseAddr(parsed.host)
+	if err != nil && strings.ContainsAny(parsed.host, ".[") {
+		ip, err = netip.ParseAddr(leadingZerosPattern.ReplaceAllString(strings.Trim(parsed.host, "[]"), "$1"))
 	}
-	if ip, err := netip.ParseAddr(literal); err == nil {
+	if err == nil {
 		parsed.ip = ip.Unmap().WithZone("")
 		parsed.host = parsed.ip.String()
 	}

@@ -3,16 +3,32 @@ package attribute
 
 import (
 	"strings"
+	"unicode"
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 )
 
 // Clean returns text in Unicode form NFC, trimmed, with one space for each run of white space.
-func Clean(text string) string { return strings.Join(strings.Fields(norm.NFC.String(text)), " ") }
+func Clean(text string) string {
+	if isASCIIWord(text) {
+		return text
+	}
+	return strings.Join(strings.Fields(norm.NFC.String(text)), " ")
+}
 
 // Fold returns a key that is equal for texts that differ only in case, spacing or Unicode form.
-func Fold(text string) string { return Clean(cases.Fold().String(norm.NFKD.String(text))) }
+func Fold(text string) string {
+	if isASCIIWord(text) {
+		return strings.ToLower(text)
+	}
+	return Clean(cases.Fold().String(norm.NFKD.String(text)))
+}
+
+// isASCIIWord selects the fast path, which most ids, addresses and numbers take.
+func isASCIIWord(text string) bool {
+	return !strings.ContainsFunc(text, func(r rune) bool { return r <= ' ' || r > unicode.MaxASCII })
+}
 
 // Spellings chooses one spelling for all texts with the same Fold. The zero value is ready for use.
 type Spellings struct {

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,23 +14,24 @@ var errNoLink = errors.New("the edge list contains no link")
 // parseEdgeList returns the distinct undirected links of an edge list, and its
 // peer count. Peers are numbered in order of appearance. Self-loops are ignored.
 func parseEdgeList(content []byte) (edges [][2]int32, peerCount int, err error) {
-	rows, comment, err := splitRows(content)
+	text, err := decodeEdgeList(content)
 	if err != nil {
 		return nil, 0, err
 	}
-	if rows, err = selectIDColumns(rows, comment); err != nil {
-		return nil, 0, err
+	rows, err := readIDPairs(text, "\t;,|")
+	// Punctuation can also be a part of the ids. The right split has more ids in both columns.
+	if hasSpace := func(row edgeRow) bool { return strings.Contains(row.fields[0]+row.fields[1], " ") }; slices.ContainsFunc(rows, hasSpace) {
+		if spaced, err := readIDPairs(text, "\t"); err == nil && computeEndSimilarity(spaced) > computeEndSimilarity(rows) {
+			rows = spaced
+		}
 	}
-	if err := checkOutlierRows(rows); err != nil {
+	if err := cmp.Or(err, checkOutlierRows(rows), checkPeerTable(rows)); err != nil {
 		return nil, 0, err
 	}
 	indexes, seen := map[string]int32{}, map[[2]int32]bool{}
 	for _, row := range rows {
 		var ends [2]int32
 		for end, id := range row.fields {
-			if integer := strings.TrimSuffix(id, ".0"); isInteger(integer) { // pandas can write one column as floats
-				id = integer
-			}
 			if _, found := indexes[id]; !found {
 				indexes[id] = int32(len(indexes))
 			}
@@ -47,6 +49,45 @@ func parseEdgeList(content []byte) (edges [][2]int32, peerCount int, err error) 
 		return nil, 0, errNoLink
 	}
 	return edges, len(indexes), nil
+}
+
+// readIDPairs takes the arguments of splitRows.
+func readIDPairs(text, separators string) ([]edgeRow, error) {
+	rows, comment, err := splitRows(text, separators)
+	if err != nil {
+		return nil, err
+	}
+	rows, err = selectIDColumns(rows, comment)
+	for _, row := range rows {
+		for end, id := range row.fields {
+			if integer := strings.TrimSuffix(id, ".0"); isInteger(integer) { // pandas can write one column as floats
+				row.fields[end] = integer
+			}
+		}
+	}
+	return rows, err
+}
+
+func computeEndSimilarity(rows []edgeRow) float64 {
+	return computeJaccardIndex(collectValues(rows, 0), collectValues(rows, 1))
+}
+
+// checkPeerTable refuses rows that each describe one peer, by its neighbors or otherwise.
+func checkPeerTable(rows []edgeRow) error {
+	firsts := collectValues(rows, 0)
+	if len(rows) < 3 || len(firsts) < len(rows) {
+		return nil
+	}
+	for _, row := range rows {
+		words := strings.FieldsFunc(row.fields[1], func(character rune) bool { return strings.ContainsRune(" ,;|<>[]'", character) })
+		if len(slices.DeleteFunc(words, func(word string) bool { return !firsts[word] })) > 1 {
+			return fmt.Errorf("line %d has several peer ids in the field %.60q, as in an adjacency list; write one link on each line", row.lineNumber, row.fields[1])
+		}
+	}
+	if len(collectValues(rows, 0, 1)) == 2*len(rows) {
+		return fmt.Errorf("line %d has the fields %.60q, and no id is on two lines; expected the two peer ids of a link on each line", rows[0].lineNumber, rows[0].fields)
+	}
+	return nil
 }
 
 // checkOutlierRows refuses a first row that can be the counts of the others, and a single

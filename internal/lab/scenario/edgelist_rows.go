@@ -80,11 +80,8 @@ func decodeEdgeList(content []byte) (string, error) {
 
 // splitRows returns the fields of each line that has content, and those of the last
 // comment before the first such line.
-func splitRows(content []byte) (rows []edgeRow, comment edgeRow, err error) {
-	text, err := decodeEdgeList(content)
-	if err != nil {
-		return nil, comment, err
-	}
+// A line is split at the first of separators that it contains, or else at spaces.
+func splitRows(text, separators string) (rows []edgeRow, comment edgeRow, err error) {
 	lineNumber := 0
 	for wholeLine := range strings.Lines(text) {
 		lineNumber++
@@ -98,11 +95,11 @@ func splitRows(content []byte) (rows []edgeRow, comment edgeRow, err error) {
 		if strings.Trim(line, ",;|:-=\" \t") == "" { // also the rule below a table's header
 			if names := strings.Trim(wholeLine, "#%/ \t\n"); len(rows) == 0 && names != "" {
 				comment.lineNumber = lineNumber
-				comment.fields, _ = splitFields(names) // a comment that cannot be split is no header
+				comment.fields, _ = splitFields(names, separators) // a comment that cannot be split is no header
 			}
 			continue
 		}
-		fields, err := splitFields(line)
+		fields, err := splitFields(line, separators)
 		if err != nil {
 			return nil, comment, fmt.Errorf("line %d is %.60q: %w", lineNumber, line, errors.Unwrap(err))
 		}
@@ -113,8 +110,8 @@ func splitRows(content []byte) (rows []edgeRow, comment edgeRow, err error) {
 	return rows, comment, nil
 }
 
-func splitFields(line string) ([]string, error) {
-	separator := findSeparator(line)
+func splitFields(line, separators string) ([]string, error) {
+	separator := findSeparator(line, separators)
 	if strings.ContainsAny(line, "<>↔→←") || strings.Contains(line, "- ") || strings.Contains(line, "-\t") {
 		line = arrowPattern.ReplaceAllString(line, "${1}"+string(separator))
 	}
@@ -140,11 +137,11 @@ func splitFields(line string) ([]string, error) {
 	return fields, nil
 }
 
-func findSeparator(line string) rune {
+func findSeparator(line, separators string) rune {
 	if strings.Contains(line, `"`) {
 		line = quotedTextPattern.ReplaceAllString(line, "_")
 	}
-	for _, candidate := range "\t;,|" { // in descending precedence
+	for _, candidate := range separators {
 		if strings.ContainsRune(strings.TrimSpace(line), candidate) {
 			return candidate
 		}
