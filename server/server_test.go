@@ -2,6 +2,7 @@ package server
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -89,4 +90,18 @@ func TestLogLevel(t *testing.T) {
 	options.newLogger(command).Warn("second")
 	assert.NotContains(t, log.String(), "first")
 	assert.Contains(t, log.String(), "second")
+}
+
+func TestDirectoryCommandReportsWhatSweepWouldUse(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "peers.csv")
+	require.NoError(t, os.WriteFile(path, []byte("key,address,Client\na,h:1,x\nb,h:2\nc,\n"), 0o600))
+	var output bytes.Buffer
+	command := NewDirectoryCommand(protocol.Capabilities{})
+	command.SetOut(&output)
+	command.SetErr(&output)
+	command.SetArgs([]string{path})
+	require.ErrorContains(t, command.ExecuteContext(t.Context()), "--directory-fields")
+	command.SetArgs([]string{path, "--directory-fields", "id=key"})
+	require.NoError(t, command.ExecuteContext(t.Context()))
+	require.Regexp(t, `(?s)Peers +2\n.*line 4 has no address.*"client" +1 +"x"`, output.String())
 }

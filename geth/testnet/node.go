@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core"
@@ -83,6 +84,11 @@ func (n *Node) AddTrustedPeer(enodeURL string) error {
 	client := n.stack.Attach()
 	defer client.Close()
 	return client.Call(nil, "admin_addTrustedPeer", enodeURL)
+}
+
+// HasPeer reports whether the peer with enodeURL is connected.
+func (n *Node) HasPeer(enodeURL string) bool {
+	return slices.ContainsFunc(n.stack.Server().Peers(), func(peer *p2p.Peer) bool { return peer.ID() == enode.MustParse(enodeURL).ID() })
 }
 
 // Close stops the node.

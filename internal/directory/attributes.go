@@ -24,13 +24,8 @@ type attributeTable struct {
 	attributesByID  map[string]map[string]string
 }
 
-// ReadAttributes reads a CSV file whose header has the column id, and returns the nonempty
-// values of the other columns for each id. Unlike a listing, it fails on any invalid row.
-func ReadAttributes(file io.Reader) (map[string]map[string]string, error) {
-	return ReadAttributeFile(file, "")
-}
-
-// ReadAttributeFile is ReadAttributes with the ids in keyColumn, or in id if that is empty.
+// ReadAttributeFile reads a CSV file whose header has keyColumn, or id if that is empty. It returns the
+// nonempty values of the other columns for each key. Unlike a listing, it fails on any invalid row.
 func ReadAttributeFile(file io.Reader, keyColumn string) (map[string]map[string]string, error) {
 	text, err := readLimited(file, maxAttributeFileSize)
 	if err == nil {
@@ -39,8 +34,13 @@ func ReadAttributeFile(file io.Reader, keyColumn string) (map[string]map[string]
 	if err != nil {
 		return nil, err
 	}
-	reader := newCSVReader(text)
 	table := attributeTable{keyColumn: cmp.Or(keyColumn, "id"), attributesByID: map[string]map[string]string{}}
+	reader, header := findHeader(text, attribute.Fold(table.keyColumn))
+	if header == nil {
+		reader = newCSVReader(text) // its first row gives the error
+	} else if err := table.setHeader(header); err != nil {
+		return nil, err
+	}
 	for {
 		row, line, err := readRow(reader)
 		switch {

@@ -13,9 +13,10 @@ func TestAttributeFileVariantsAreEqual(t *testing.T) {
 		"id,provider,country\n007,\"A, Inc.\",NA\nb,,CH\n",
 		"\ufeffsep=;\r\n# comment\r\nprovider;ID;country;\r\nA, Inc. ; 007;NA;\r\n;;\r\n;b;CH",
 		"id\tprovider\tcountry\r007\tA, Inc.\tNA\rid\tprovider\tcountry\rb\t\tCH\rb\t\tCH\r",
+		"Providers\nid,Provider,COUNTRY\n007,\"A, Inc.\",NA\nb,,CH\n",
 		",id,provider,country\n0,007,\"A, Inc.\",NA\n1,b,,CH\n",
 	} {
-		actual, err := ReadAttributes(strings.NewReader(text))
+		actual, err := ReadAttributeFile(strings.NewReader(text), "")
 		require.NoError(t, err, text)
 		require.Equal(t, expected, actual, text)
 	}
@@ -31,7 +32,13 @@ func TestInvalidAttributeFileNamesCause(t *testing.T) {
 		`but an earlier row has "x"`:    "id,provider\na,x\na,y\n",
 		"exceeds the limit of 33554432": strings.Repeat("\n", maxAttributeFileSize+1),
 	} {
-		_, err := ReadAttributes(strings.NewReader(text))
+		_, err := ReadAttributeFile(strings.NewReader(text), "")
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestKeyColumnIsChosen(t *testing.T) {
+	actual, err := ReadAttributeFile(strings.NewReader("owner,Pub_Key\nA,007\n"), "pub_key")
+	require.NoError(t, err)
+	require.Equal(t, map[string]map[string]string{"007": {"owner": "A"}}, actual)
 }

@@ -16,6 +16,8 @@ import (
 	"gossipmap/internal/directory/attribute"
 )
 
+const maxTitleCount = 4
+
 var (
 	// defaultColumns are the columns of a CSV document without a header.
 	defaultColumns = []string{nameID, nameAddress, nameRegion}
@@ -51,43 +53,56 @@ func newCSVReader(text []byte) *csv.Reader {
 }
 
 func (b *listingBuilder) addCSV(text []byte) error {
-	var header, paths []string
-	for reader := newCSVReader(text); ; {
-		row, line, err := readRow(reader)
+	reader, header, paths, err := b.readHeader(text)
+	for err == nil {
+		row, line, readErr := readRow(reader)
 		if row == nil {
-			return err
-		}
-		if paths == nil {
-			if paths, header = b.findColumns(row); paths == nil {
-				return fmt.Errorf("line %d is %.100q, expected a header with the columns %s and %s, or a row of id, address and region; "+
-					"--directory-fields can name other columns", line, strings.Join(row, string(reader.Comma)), b.mapping.pathsByName[nameID], b.mapping.pathsByName[nameAddress])
-			}
+			return readErr
 		}
 		for len(paths) < len(row) && b.mapping.isPositional() {
 			paths = append(paths, strconv.Itoa(len(paths)))
 		}
 		if !slices.Equal(row, header) { // concatenated files repeat the header
-			if err := b.addRow(line, paths, row); err != nil {
-				return err
-			}
+			err = b.addRow(line, paths, row)
 		}
 	}
+	return err
 }
 
-// findColumns returns the path of each column, or nil if firstRow is invalid, and firstRow if it is a header.
-func (b *listingBuilder) findColumns(firstRow []string) (paths, header []string) {
-	names := foldNames(firstRow)
-	hasID, hasAddress := slices.Contains(names, b.mapping.pathsByName[nameID]), slices.Contains(names, b.mapping.pathsByName[nameAddress])
-	switch {
-	case b.mapping.isPositional():
-		return []string{}, nil
-	case hasAddress && (hasID || b.mapping.pathsByName[nameID] == addressPath):
-		return names, firstRow
-	case hasID || hasAddress || len(b.Fields) > 0 || len(firstRow) > len(defaultColumns) || len(firstRow) > 1 && !strings.Contains(firstRow[1], ":"):
-		return nil, nil
-	default:
-		return defaultColumns, nil
+// readHeader returns a reader of the rows after any titles and header, and the path of each column.
+func (b *listingBuilder) readHeader(text []byte) (reader *csv.Reader, header, paths []string, err error) {
+	if b.mapping.isPositional() {
+		return newCSVReader(text), nil, nil, nil
 	}
+	idPath, addressPath := b.mapping.pathsByName[nameID], b.mapping.pathsByName[nameAddress]
+	if reader, header = findHeader(text, addressPath); slices.Contains(foldNames(header), idPath) || header != nil && idPath == firstAddressPath {
+		return reader, header, foldNames(header), nil
+	}
+	row, line, err := readRow(newCSVReader(text))
+	if err == nil && (header != nil || len(b.Fields) > 0 || len(row) > len(defaultColumns) || len(row) > 1 && !strings.Contains(row[1], ":")) {
+		err = fmt.Errorf("line %d has %d fields, expected a header with the columns %s and %s, or a row of id, address and region; "+
+			"--directory-fields can name other columns", line, len(row), idPath, addressPath) // the row can have an address or a credential
+	}
+	return newCSVReader(text), nil, defaultColumns, err
+}
+
+// findHeader returns the first row with the given column, after at most maxTitleCount other
+// rows, and a reader of the later rows. Both are nil if there is no such row.
+func findHeader(text []byte, column string) (*csv.Reader, []string) {
+	offset, titleCount := 0, 0
+	for line := range bytes.Lines(text) {
+		row, _, _ := readRow(newCSVReader(line)) // a title need not be valid CSV
+		if slices.Contains(foldNames(row), column) {
+			blankLines := bytes.Repeat([]byte("\n"), bytes.Count(text[:offset], []byte("\n"))) // they keep the line numbers
+			reader := newCSVReader(append(blankLines, text[offset:]...))
+			_, _, _ = readRow(reader) // it equals row
+			return reader, row
+		}
+		if offset, titleCount = offset+len(line), titleCount+min(1, len(row)); titleCount > maxTitleCount {
+			break
+		}
+	}
+	return nil, nil
 }
 
 func (b *listingBuilder) addRow(line int, paths, row []string) error {

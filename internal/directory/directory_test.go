@@ -40,6 +40,7 @@ func TestFormatsGiveEqualListings(t *testing.T) {
 		"object":          `{"peers":[{"id":"007","address":"h:1","region":"europe"},{"id":"ü","address":"h:2","region":null}],"crawler":1}`,
 		"array with BOM":  "\ufeff\r\n" + `[{"ID":"007","Address":"h:1","region":"europe"},{"id":"ü","address":"h:2"}]`,
 		"clean":           clean,
+		"title":           "Crawl of 1 May, 12:00\n\nPeers\n" + strings.ReplaceAll(clean, ",", ";"),
 		"concatenated":    clean + clean,
 		"UTF-16":          utf16,
 		"carriage return": strings.ReplaceAll(clean, "\n", "\r"),

@@ -23,8 +23,8 @@ const (
 const (
 	// keyPath is the path of an entry's key in a JSON object of entries.
 	keyPath = "@key"
-	// addressPath, as the path of the id, selects the first address with its port.
-	addressPath = "@address"
+	// firstAddressPath, as the path of the id, selects the first address with its port.
+	firstAddressPath = "@address"
 )
 
 // field is one nonempty value of an entry. The elements of a JSON array share a path.
@@ -106,7 +106,7 @@ func (m fieldMapping) buildRecord(fields []field) (r record, err error) {
 	}
 	r.id = cmp.Or(r.id, key)
 	r.addresses, err = m.joinPort(r.addresses, port)
-	if r.addresses = append(r.addresses, alternates...); m.pathsByName[nameID] == addressPath && len(r.addresses) > 0 {
+	if r.addresses = append(r.addresses, alternates...); m.pathsByName[nameID] == firstAddressPath && len(r.addresses) > 0 {
 		r.id = r.addresses[0]
 	}
 	return r, err

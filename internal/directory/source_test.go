@@ -17,6 +17,9 @@ func TestErrorsHaveNoCredential(t *testing.T) {
 		switch request.URL.Query().Get("case") {
 		case "redirect":
 			http.Redirect(writer, request, request.URL.String(), http.StatusFound)
+		case "location":
+			writer.Header().Set("Location", "/%zz?"+request.URL.RawQuery)
+			writer.WriteHeader(http.StatusFound)
 		case "echo":
 			_, _ = fmt.Fprint(writer, "error: invalid key ", request.URL.Query().Get("api_key"))
 		default:
@@ -31,7 +34,8 @@ func TestErrorsHaveNoCredential(t *testing.T) {
 	}
 	requireError(location, "returned 403 Forbidden")
 	requireError(location+"&case=redirect", "redirects")
-	requireError(location+"&case=echo", "invalid key")
+	requireError(location+"&case=echo", "expected a header")
+	requireError(location+"&case=location", "Location")
 	requireError("x"+location, "expected an http")
 	requireError("peers?api_key=SECRET4", "no such file")
 	server.Close()

@@ -7,9 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/eth/ethconfig"
+	"github.com/ethereum/go-ethereum/p2p"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -37,6 +41,7 @@ var (
 	relayCount      = flag.Int("relays", 1, "hidden nodes with two links, each between two nodes without a link")
 	relayPairCount  = flag.Int("relay-pairs", 2, "pairs of such nodes in parallel, each of which is close to a different end")
 	relayDelay      = flag.Duration("relay-delay", 700*time.Millisecond, "delay of the slow links of all such pairs but the first")
+	smallPoolCount  = flag.Int64("small-pools", 0, "nodes whose pools hold 200 transactions, and so overflow during the sweep")
 	emptyBlockCount = flag.Int("empty-blocks", 60, "blocks before the sweep, each of which lowers the base fee by 12.5%")
 )
 
@@ -66,7 +71,12 @@ func listRelayGroups() [][]testnet.Relay {
 }
 
 func TestSweepMapsNetwork(t *testing.T) {
-	d := newDeployment(t, loadScenario(t), writeGenesis(t, userSecret, userCount), listRelayGroups())
+	var nodeCount atomic.Int64
+	d := newDeployment(t, loadScenario(t), writeGenesis(t, userSecret, userCount), listRelayGroups(), func(_ *p2p.Config, config *ethconfig.Config) {
+		if nodeCount.Add(1) <= *smallPoolCount {
+			config.TxPool.GlobalSlots, config.TxPool.GlobalQueue = 100, 100
+		}
+	})
 	d.startMapper(t, d.fundAccounts(t, fundedAccountCount)...)
 	d.startTraffic(t)
 
@@ -85,6 +95,9 @@ func TestSweepMapsNetwork(t *testing.T) {
 	assert.Zero(t, report.FalseLinks)
 	assert.Zero(t, report.FalseAbsences)
 	assert.Empty(t, report.ListBrokenPromises())
+	if *smallPoolCount > 0 {
+		return // the pairs of those nodes are undecided
+	}
 	assert.GreaterOrEqual(t, report.Recall.Stable.GetFraction(), 0.99, "recall")
 	if *scenarioPath == smallScenarioPath {
 		assert.Equal(t, report.Recall.Stable.Total, report.Recall.Stable.Count, "links found")
@@ -115,6 +128,17 @@ func TestSweepStopsAtGasLimit(t *testing.T) {
 	require.Contains(t, result.Record.Reason, "gas")
 	require.LessOrEqual(t, result.Record.Cost, maxGas)
 	d.checkSettlement(t, result.Record.Cost)
+}
+
+func TestProbersConnectWithPrintedKeys(t *testing.T) {
+	d := newDeployment(t, loadTinyScenario(t), writeGenesis(t, testSecret, defaultAccountCount), nil)
+	d.startMapper(t)
+	output, err := runCommand(t, newEnodesCommand(), "--account-secret-file", writeTemporaryFile(t, testSecret), "p0")
+	require.NoError(t, err)
+	go func() { _, _ = d.runSweep() }() // the end of the test cancels it
+	require.Eventually(t, func() bool {
+		return slices.ContainsFunc(d.network.ListNodes(), func(node *testnet.Node) bool { return node.HasPeer(strings.TrimSpace(output)) })
+	}, time.Minute, 100*time.Millisecond)
 }
 
 func TestSweepRefusesNodeThatRelaysStagedVersions(t *testing.T) {

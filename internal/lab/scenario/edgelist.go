@@ -20,12 +20,15 @@ func parseEdgeList(content []byte) (edges [][2]int32, peerCount int, err error) 
 	}
 	rows, err := readIDPairs(text, "\t;,|")
 	// Punctuation can also be a part of the ids. The right split has more ids in both columns.
-	if hasSpace := func(row edgeRow) bool { return strings.Contains(row.fields[0]+row.fields[1], " ") }; slices.ContainsFunc(rows, hasSpace) {
-		if spaced, err := readIDPairs(text, "\t"); err == nil && computeEndSimilarity(spaced) > computeEndSimilarity(rows) {
-			rows = spaced
+	if hasSpace := func(row edgeRow) bool { return strings.Contains(row.getField(0)+row.getField(1), " ") }; slices.ContainsFunc(rows, hasSpace) {
+		if spaced, spacedErr := readIDPairs(text, "\t"); computeEndSimilarity(spaced) > computeEndSimilarity(rows) {
+			rows, err = spaced, spacedErr
 		}
 	}
-	if err := cmp.Or(err, checkOutlierRows(rows), checkPeerTable(rows)); err != nil {
+	if err == nil {
+		err = cmp.Or(checkOutlierRows(rows), checkPeerTable(rows))
+	}
+	if err != nil {
 		return nil, 0, err
 	}
 	indexes, seen := map[string]int32{}, map[[2]int32]bool{}
@@ -51,21 +54,24 @@ func parseEdgeList(content []byte) (edges [][2]int32, peerCount int, err error) 
 	return edges, len(indexes), nil
 }
 
-// readIDPairs takes the arguments of splitRows.
+// readIDPairs takes the arguments of splitRows. If it finds no id columns, it returns the whole rows with the error.
 func readIDPairs(text, separators string) ([]edgeRow, error) {
 	rows, comment, err := splitRows(text, separators)
 	if err != nil {
 		return nil, err
 	}
-	rows, err = selectIDColumns(rows, comment)
-	for _, row := range rows {
+	pairs, err := selectIDColumns(rows, comment)
+	if err != nil {
+		return rows, err
+	}
+	for _, row := range pairs {
 		for end, id := range row.fields {
 			if integer := strings.TrimSuffix(id, ".0"); isInteger(integer) { // pandas can write one column as floats
 				row.fields[end] = integer
 			}
 		}
 	}
-	return rows, err
+	return pairs, nil
 }
 
 func computeEndSimilarity(rows []edgeRow) float64 {

@@ -66,6 +66,7 @@ func TestAmbiguousEdgeListsAndOtherFormatsAreRefused(t *testing.T) {
 		{formatRing(",source", "%[3]d,%[1]d"), "has no name"},
 		{formatRing("", "%[1]d @City,+XA \t(1) -> <%[2]d> =r%[1]d"), "no id is on two lines"},
 		{"a\tb c\nb\tc\nc\ta b\n", "adjacency list"},
+		{formatRing("", "City,+Land%[1]d City,+Land%[2]d") + " 5 6", "line 5 has 4"},
 		{"1 2 3 4\n2 3\n3 4\n", "adjacency list"},
 		{"0 1 1\n1 0 1\n1 1 0\n", "adjacency matrix"},
 		{formatRing("graph G {", "%[1]d -- %[2]d;") + " }", "DOT"},
