@@ -137,8 +137,8 @@ type Check struct {
 	// PeerCount and HorizonBatches are those of the batch.
 	PeerCount      int
 	HorizonBatches []measurement.BatchID
-	// The prober spreads its queries so that their answers arrive within Spread after NotBefore.
-	NotBefore, Spread time.Duration
+	// NotBefore and AnswerBy apply to the queries as those of a Grant do to its writes.
+	NotBefore, AnswerBy time.Duration
 }
 
 // split returns commands that have the effect of c, each with one element of its lists.

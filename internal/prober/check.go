@@ -65,7 +65,7 @@ func (p *Prober) applyCheck(check control.Check) {
 			batch.horizons = append(batch.horizons, measurement.HorizonRecord{Batch: id})
 		}
 	}
-	running := &runningCheck{batch: batch, sendWindow: sendWindow{max(now, check.NotBefore), check.NotBefore + check.Spread}, unsent: make([]scheduledQuery, len(p.peers))}
+	running := &runningCheck{batch: batch, sendWindow: sendWindow{max(now, check.NotBefore), check.AnswerBy}, unsent: make([]scheduledQuery, len(p.peers))}
 	for index, peer := range p.peers {
 		running.unsent[index] = scheduledQuery{peer, running.getDueTime(peer)}
 	}

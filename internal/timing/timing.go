@@ -115,8 +115,6 @@ const (
 	ReceiptSpreadTime = 2 * time.Second
 	// MaxCheckDelay limits how long a check waits for the end of a wave.
 	MaxCheckDelay = time.Second
-	// QuietCheckTime is control.Check.Spread in a quiet batch.
-	QuietCheckTime = 1500 * time.Millisecond
 	// ObservationTimeout is how long a batch waits for a responsive prober's observation.
 	ObservationTimeout = 6 * time.Second
 )

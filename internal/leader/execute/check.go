@@ -38,9 +38,6 @@ func (c checker) startChecks(now time.Time) {
 	if overdue < 0 || isNearWave && overdue <= timing.MaxCheckDelay {
 		return
 	}
-	if b.Batch.IsQuiet {
-		window.ReportBy = now.Add(timing.QuietCheckTime)
-	}
 	c.startCheck(b, window, now)
 }
 

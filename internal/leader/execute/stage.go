@@ -29,11 +29,6 @@ func (s stager) stageNextBatch(now time.Time) *batch {
 	}
 	b := queue[0]
 	if b.state == batchQueued {
-		if slices.ContainsFunc(s.batches, func(other *batch) bool {
-			return other.state > batchStaging && other.state < batchSaving && (b.Batch.IsQuiet || other.Batch.IsQuiet)
-		}) {
-			return nil
-		}
 		s.startStaging(b, now)
 	}
 	if now.Sub(b.enteredAt) > min(timing.MaxStagedTime, s.rules.expiry.Shortest*2/3) {
@@ -54,7 +49,7 @@ func (s stager) startStaging(b *batch, now time.Time) {
 	b.peers, b.stagingStartAt, b.progressAt = make([]peerProgress, len(s.rules.bumps)), now, now
 	for peer := range measurement.PeerIndex(len(b.peers)) {
 		if b.isSeed() {
-			b.peers[peer].isStaged = s.placement.Roster.Listed[peer]
+			b.peers[peer].isStaged = s.placement.Roster.Listed[peer] && s.placement.IsLive(peer)
 		} else if s.rules.tested.Test(uint(peer)) && b.Batch.Members.Contains(peer) {
 			b.waiting = append(b.waiting, peer)
 		}

@@ -110,7 +110,10 @@ func (p *Placement) IsStable(now time.Time) bool {
 }
 
 // IsAvailable reports whether a prober can reach peer.
-func (p *Placement) IsAvailable(peer measurement.PeerIndex) bool { return len(p.senders[peer]) > 0 }
+func (p *Placement) IsAvailable(peer measurement.PeerIndex) bool { return p.Available.Test(uint(peer)) }
+
+// IsLive reports whether peer has been available to this leader.
+func (p *Placement) IsLive(peer measurement.PeerIndex) bool { return p.live.Test(uint(peer)) }
 
 // MayHaveOccupiedSlots reports whether connections of failed probers can still keep others from peers.
 func (p *Placement) MayHaveOccupiedSlots(now time.Time) bool {
@@ -284,7 +287,7 @@ func (p *Placement) applyConnections(prober *Prober, now time.Time) {
 
 func (p *Placement) updateAvailability(peer measurement.PeerIndex, connectDeadline, now time.Time) {
 	switch wasAvailable := p.Available.Test(uint(peer)); {
-	case wasAvailable == p.IsAvailable(peer):
+	case wasAvailable == (len(p.senders[peer]) > 0):
 		return
 	case wasAvailable:
 		p.lostAt[peer] = now
