@@ -106,7 +106,7 @@ func TestForgeryWithRecomputedChecksumsFails(t *testing.T) {
 		"changed estimate": {func(s *evidencetest.Sweep) { s.Snapshot.Coverage.ExpectedFalseLinks++ }, byChecksum},
 		"changed number":   {func(s *evidencetest.Sweep) { s.Snapshot.Number++ }, byChecksum},
 		"changed address":  {func(s *evidencetest.Sweep) { s.Events[0].Roster.Joined[0].Address = "forged" }, byDigest},
-		"changed timing":   {func(s *evidencetest.Sweep) { s.Events[1].Result.Observations[0].Peers[0].RoundTrip++ }, byDigest},
+		"changed timing":   {func(s *evidencetest.Sweep) { s.Events[2].Result.Observations[0].Peers[0].RoundTrip++ }, byDigest},
 	} {
 		s := runSweep(t)
 		manifest, _ := publishSweep(t, s)

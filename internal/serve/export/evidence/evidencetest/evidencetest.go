@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/gossip"
+	"gossipmap/internal/leader"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/codec"
 	"gossipmap/internal/sweep"
@@ -43,7 +44,7 @@ func RunSweep(t testing.TB, id measurement.SweepID, peerIDs ...string) *Sweep {
 	t.Helper()
 	now := time.Date(2027, time.January, int(id), 0, 0, 0, 0, time.UTC)
 	s := &Sweep{Record: measurement.Sweep{ID: id, StartedAt: now, Outcome: measurement.OutcomeRunning, Settings: newSettings()}}
-	engine, err := sweep.New(s.Record, nil, 1)
+	engine, err := leader.NewSweepEngine(s.Record, nil, 1)
 	require.NoError(t, err)
 	applyEvent := func(event measurement.Event) {
 		engine.Apply(event)
@@ -51,13 +52,20 @@ func RunSweep(t testing.TB, id measurement.SweepID, peerIDs ...string) *Sweep {
 		now = now.Add(batchPeriod)
 	}
 	applyEvent(measurement.Event{Roster: newRoster(peerIDs, now)})
+	calibration := &measurement.Calibration{At: now}
+	for peer := range measurement.PeerIndex(len(peerIDs)) {
+		calibration.Peers = append(calibration.Peers, measurement.PeerCalibration{Peer: peer, Rules: measurement.PeerRules{ReplaceBumpPercent: 10}})
+	}
+	applyEvent(measurement.Event{Calibration: calibration})
+	previous := &measurement.Result{}
 	for batchID := measurement.BatchID(1); engine.GetStep() != sweep.StepPublish; batchID++ {
 		require.Less(t, int(batchID), maxBatchCount, "the sweep does not end")
 		if engine.GetStep() == sweep.StepCommitInstant {
 			applyEvent(measurement.Event{Instant: new(now)})
 		} else if plan, exists := engine.PlanBatch(measurement.Constraints{Batch: batchID, Shape: measurement.Shape{LayerCount: 5, SinkRoleLimit: 1}}); exists {
 			batch := &measurement.Batch{Plan: plan, ID: batchID, Sweep: id, PeerCount: len(peerIDs), ReleasedAt: now, CheckedAt: now.Add(batchPeriod / 2)}
-			applyEvent(measurement.Event{Result: executeBatch(batch)})
+			previous = executeBatch(batch, previous)
+			applyEvent(measurement.Event{Result: previous})
 		}
 	}
 	s.Snapshot, err = engine.BuildSnapshot(now)
@@ -68,7 +76,7 @@ func RunSweep(t testing.TB, id measurement.SweepID, peerIDs ...string) *Sweep {
 func newSettings() measurement.Settings {
 	return measurement.Settings{
 		Rules:  gossip.Rules{FloodLimit: 10, ReplaceBumpPercent: 10},
-		Budget: 10, MaxLinkDelay: 3 * time.Second, MaxFalseLinks: 1, MaxWindow: 6 * time.Hour,
+		Budget: 10, MaxLinkDelay: 3 * time.Second, MaxFalseLinks: 1, MaxWindow: 6 * time.Hour, Calibrated: true, AbsenceHorizon: batchPeriod,
 	}
 }
 
@@ -80,7 +88,8 @@ func newRoster(peerIDs []string, at time.Time) *measurement.RosterChange {
 	return change
 }
 
-func executeBatch(batch *measurement.Batch) *measurement.Result {
+// executeBatch also confirms the absences of previous, which may be empty.
+func executeBatch(batch *measurement.Batch, previous *measurement.Result) *measurement.Result {
 	result := &measurement.Result{Batch: batch}
 	for _, prober := range []string{"p0", "p1"} {
 		observation := &measurement.Observation{Sweep: batch.Sweep, Batch: batch.ID, Prober: prober, EpochTime: batch.ReleasedAt}
@@ -89,6 +98,13 @@ func executeBatch(batch *measurement.Batch) *measurement.Result {
 		}
 		result.Observations = append(result.Observations, observation)
 		batch.Observations = append(batch.Observations, observation.ID())
+	}
+	if previous.Batch != nil {
+		horizon := measurement.HorizonRecord{Batch: previous.Batch.ID}
+		for _, record := range previous.Observations[0].Peers {
+			horizon.Peers, horizon.Held = append(horizon.Peers, record.Peer), append(horizon.Held, record.Held)
+		}
+		batch.HorizonBatches, result.Observations[0].Horizons = []measurement.BatchID{horizon.Batch}, []measurement.HorizonRecord{horizon}
 	}
 	return result
 }
