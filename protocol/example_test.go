@@ -17,8 +17,9 @@ import (
 // A mapper for peers that exchange one JSON object for each frame.
 func Example() {
 	newDialer := func(_, _ string) (protocol.Dialer, error) { return jsonDialer{}, nil }
-	coordinator := server.NewCoordinatorCommand(protocol.Capabilities{ExpiresChannels: true}, nil)
-	os.Exit(server.Execute("gossipmap-json", coordinator, server.NewProberCommand(newDialer)))
+	capabilities := protocol.Capabilities{ExpiresChannels: true}
+	coordinator := server.NewCoordinatorCommand(capabilities, nil)
+	os.Exit(server.Execute("gossipmap-json", coordinator, server.NewProberCommand(newDialer), server.NewDirectoryCommand(capabilities)))
 }
 
 // jsonFrame is a request, an answer or, without an ID, an echo.

@@ -43,8 +43,7 @@ func (e *Engine) gradeDirectory(result *snapshot.Snapshot, quality *snapshot.Qua
 	if entryCount := summary.SkippedCount + roster.CountListed(); float64(summary.SkippedCount) > maxSkippedEntryShare*float64(entryCount) {
 		degradeQuality(quality, missingPeers, "%d of the %d directory entries are invalid and were skipped", summary.SkippedCount, entryCount)
 	}
-	baseline := max(summary.BaselinePeerCount, e.previousPeerCount)
-	if count := result.CountMappedPeers(); float64(count) < minBaselinePeerShare*float64(baseline) {
+	if count, baseline := result.CountMappedPeers(), summary.BaselinePeerCount; float64(count) < minBaselinePeerShare*float64(baseline) {
 		degradeQuality(quality, missingPeers, "the directory gave %d mapped peers, against %d in the previous map with a complete directory", count, baseline)
 	}
 }
