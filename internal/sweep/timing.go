@@ -18,6 +18,9 @@ const (
 	minProofYield, minSampleYield = 0.2, 0.1
 	// Noisy timing delays the map until these shares of the links have one and two deferred samples.
 	onceSampledShare, twiceSampledShare = 0.95, 0.6
+	// Passes of timing batches can take twice as long on each side of the instant. That multiplies
+	// the expected number of reopened links by less than maxRiskGrowth.
+	maxRiskGrowth = 6
 	// A layer takes one message of the budget in its burst, one in its window, and one in the next burst.
 	messagesPerDeferredLayer = 3
 )
@@ -43,8 +46,8 @@ func (t *timingTask) applyEvent(e *Engine, event measurement.Event) {
 	case event.Calibration != nil:
 		t.budget = cmp.Or(event.Calibration.Budget, t.budget)
 		if jitter := event.Calibration.Jitter; jitter > 0 {
-			t.lag.Jitter = min(cmp.Or(t.lag.Jitter, jitter), jitter)
-			e.estimator.SetQuietJitter(t.lag.Jitter)
+			t.lag.Jitter = jitter
+			e.estimator.SetQuietJitter(jitter)
 		}
 	case event.Result != nil:
 		if hasLagged := t.lag.AddResult(event.Result); event.Result.Batch.IsTiming() {
@@ -66,7 +69,7 @@ func (t *timingTask) planBatch(e *Engine, slot batchSlot) (measurement.Plan, boo
 	case !t.lag.IsWaveLagging():
 	case isFree:
 		return t.planSamples(e, slot)
-	default:
+	case maxRiskGrowth*e.sequencer.forecast.estimateRefreshedRisk(e.sequencer) < e.record.Settings.MaxFalseLinks:
 		return t.planProofs(e, slot)
 	}
 	return measurement.Plan{}, false

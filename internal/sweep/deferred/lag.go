@@ -12,7 +12,7 @@ const (
 	quartilePerJitter = 3.4
 	// Beyond that, a wave and a marker window may lag by these multiples of the jitter, or of minAccuracy
 	// if that is more. Deferring markers costs little, and a longer window delays the map.
-	waveTolerance, windowTolerance = 1, 3
+	waveTolerance, windowTolerance = 2, 3
 	minAccuracy                    = 2 * time.Millisecond
 	// A layer causes about as many frames as a wave, so the lag of waves predicts the time that it
 	// needs. That time grows by slowdownFactor after a timing batch that lagged.
