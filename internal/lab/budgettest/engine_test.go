@@ -12,7 +12,8 @@ import (
 // randomEngine plans batches forever. The leader never calls the methods that it lacks.
 type randomEngine struct {
 	leader.Engine
-	random *rand.Rand
+	random        *rand.Rand
+	defersMarkers bool
 }
 
 func (randomEngine) Apply(measurement.Event)                               {}
@@ -47,6 +48,9 @@ func (e randomEngine) PlanBatch(constraints measurement.Constraints) (measuremen
 		if e.random.Float64() < originFraction {
 			plan.Origins = append(plan.Origins, index)
 		}
+	}
+	if e.defersMarkers {
+		plan = deferMarkers(plan, e.random)
 	}
 	return plan, true
 }
