@@ -126,7 +126,7 @@ func New(config Config, host Host, now time.Time) *Calibrator {
 		c.restoreEvent(*event)
 	}
 	c.config.Events = nil
-	c.startPresenceTest()
+	c.presence.hasPassed = c.state.Generation > 0 || c.events.latest.Ready
 	return c
 }
 

@@ -24,7 +24,7 @@ const (
 type presenceTest struct {
 	// storedPeriods is parallel to entries.
 	entries       []*entry
-	storedPeriods []int64
+	storedPeriods [presencePeerCount]int64
 	vacancyCount  int
 	// hasPassed is true once the sweep may send marked messages.
 	hasPassed bool
@@ -37,22 +37,23 @@ func newPresenceMessage(period int64) gossip.Message {
 	return gossip.Message{Channel: uint64(uint32(period)), Sequence: firstSequence, Rank: baseRank}
 }
 
-func (c *Calibrator) startPresenceTest() {
-	if c.config.Sweep.Settings.Receipts { // such a protocol has no channel that clusters share
-		c.presence.hasPassed = true
-		return
-	}
+// selectPresenceEntries runs once, with the first roster.
+func (c *Calibrator) selectPresenceEntries() {
 	entries := slices.SortedStableFunc(slices.Values(c.entries), func(a, b *entry) int { return cmp.Compare(c.getID(a.Peer), c.getID(b.Peer)) })
-	entries = slices.Clone(entries[:min(len(entries), presencePeerCount)])
-	c.presence = presenceTest{entries: entries, storedPeriods: make([]int64, len(entries)), hasPassed: c.state.Generation > 0 || len(entries) == 0}
+	c.presence.entries = slices.Clone(entries[:min(len(entries), presencePeerCount)])
 }
 
 // RepeatPresenceTest makes the sweep look for another cluster again before its next beacon.
 func (c *Calibrator) RepeatPresenceTest() {
-	c.presence.hasPassed, c.presence.vacancyCount, c.presence.firstQueryAt = len(c.presence.entries) == 0, 0, 0
+	c.presence.hasPassed, c.presence.vacancyCount, c.presence.firstQueryAt = false, 0, 0
 }
 
 func (c *Calibrator) stepPresence() {
+	if c.config.Sweep.Settings.Receipts { // such a protocol has no channel that clusters share
+		c.presence.hasPassed = true
+	} else if len(c.presence.entries) == 0 {
+		c.selectPresenceEntries()
+	}
 	test, period, availableCount := &c.presence, c.getTime().UnixNano()/int64(presencePeriod), 0
 	for index, e := range test.entries {
 		if !c.host.IsAvailable(e.Peer) {
