@@ -184,7 +184,6 @@ func (c *Calibrator) stepEntry(e *entry) {
 		}
 		switch e.stage {
 		case stageIdentity:
-			c.current.hasUnattributedCredits = c.current.hasUnattributedCredits || c.host.CountUsedCredits(e.Peer) > 0
 			c.stepIdentity(e)
 		case stageFlood:
 			c.stepFlood(e)
@@ -202,9 +201,8 @@ func (c *Calibrator) stepEntry(e *entry) {
 	} else if (e.stage == stageBump || e.stage == stageTested) && c.config.Roster.Listed[e.Peer] && e.identity.stored != c.state.Generation {
 		c.current.hasUnprotectedPeer = true
 	}
-	if e.stage == stageIdentity && c.state.Epoch > 1 && c.host.CountUsedCredits(e.Peer) > 1 {
-		// An earlier leader's write has stalled, and another entry may claim its peer.
-		c.identity.occupiedUntil = max(c.identity.occupiedUntil, c.now+2*exchangeSpacing)
+	if e.stage == stageIdentity {
+		c.countUnattributedCredits(e)
 	}
 	if e.stage < stageBump && !e.openFloodFrameAt.IsZero() {
 		c.countOpenFrame(e)

@@ -83,6 +83,22 @@ func TestUnusableStorageRulesAreRefused(t *testing.T) {
 	}
 }
 
+func TestUnobservedTruncationFramesLowerTheBudgetUntilTheCooldownEnds(t *testing.T) {
+	config := Config{Sweep: measurement.Sweep{ID: 1, StartedAt: time.Unix(0, 0)}, MinBudget: 3, Roster: &measurement.Roster{}}
+	config.Sweep.Settings.Budget = 10
+	c := New(config, &mockPeer{}, config.Sweep.StartedAt)
+	for batch := measurement.BatchID(1); c.CountMissingFrames() > 0; batch++ {
+		require.Equal(t, 10, c.GetBudget())
+		c.RecordFrame(batch, config.Sweep.StartedAt)
+		c.EndFrame(batch, false)
+	}
+	config.Sweep.ID, config.State = 2, c.state
+	for delay, expected := range map[time.Duration][2]int{floodCooldown: {3, 0}, 2 * floodCooldown: {10, truncationFrameCount}} {
+		next := New(config, &mockPeer{}, config.Sweep.StartedAt.Add(delay))
+		require.Equal(t, expected, [2]int{next.GetBudget(), next.CountMissingFrames()})
+	}
+}
+
 func TestBreakerToleratesOnlyRareLosses(t *testing.T) {
 	var breaker Breaker
 	now := time.Unix(0, 0)

@@ -74,6 +74,18 @@ func (c *Calibrator) hasUnattributedMessages() bool {
 	return c.identity.openClaimCount > 0 || c.now < c.identity.occupiedUntil || c.previous.hasUnattributedCredits
 }
 
+// countUnattributedCredits notes the messages that can still reach e, whose peer is unknown.
+func (c *Calibrator) countUnattributedCredits(e *entry) {
+	count := c.host.CountUsedCredits(e.Peer)
+	if count > 1 && c.state.Epoch > 1 { // an earlier leader's write has stalled, and another entry may claim its peer
+		c.identity.occupiedUntil = max(c.identity.occupiedUntil, c.now+2*exchangeSpacing)
+	}
+	// If no working prober reaches the entry again, its peer does not answer under another id either.
+	if count > 0 && (c.host.IsAvailable(e.Peer) || c.host.IsConnecting() || c.now < e.nextExchangeAt) {
+		c.current.hasUnattributedCredits = true
+	}
+}
+
 func (c *Calibrator) startGeneration() {
 	c.state.Generation++
 	c.identity.startedAt, c.identity.buckets = c.now, make([]gossip.Message, bucketCount)
@@ -125,7 +137,6 @@ func (c *Calibrator) sendClaim(e *entry) {
 			c.delayIdentity(e)
 		} else {
 			e.nextExchangeAt = c.now + claimRetryDelay
-			c.identity.occupiedUntil = max(c.identity.occupiedUntil, e.nextExchangeAt) // another prober reaches the entry by then
 		}
 	}) {
 		c.identity.openClaimCount++
