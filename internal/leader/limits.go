@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"fmt"
 	"maps"
 	"time"
 
@@ -61,16 +62,38 @@ func (r *sweepRun) checkLimits(now time.Time) *measurement.RefusalError {
 	} else if now.Sub(r.sufficientAt) > timing.CapacityTimeout {
 		return refusal
 	}
-	return checkWindow(r.readClusterTime(now).Sub(r.record.StartedAt), r.view.progress.Fraction, r.record.Settings.MaxWindow)
+	elapsed := r.readClusterTime(now).Sub(r.record.StartedAt)
+	if refusal = checkWindow(elapsed, updateFraction(r.view.progress, elapsed), r.record.Settings.MaxWindow); refusal != nil {
+		refusal.Reason += "; " + describeDelay(r.view.progress, elapsed)
+	}
+	return refusal
+}
+
+// updateFraction returns the fraction at elapsed. The engine's is as old as its latest event, so
+// it would project an outage onto the work that is left.
+func updateFraction(progress *measurement.Progress, elapsed time.Duration) float64 {
+	if progress.RemainingSeconds == 0 { // no estimate, and so no projection
+		return 1
+	}
+	return elapsed.Seconds() / (elapsed.Seconds() + progress.RemainingSeconds)
+}
+
+// describeDelay names what most of the elapsed time went to.
+func describeDelay(progress *measurement.Progress, elapsed time.Duration) string {
+	if idleTime := elapsed - time.Duration(progress.ProbingSeconds)*time.Second; idleTime > elapsed/2 {
+		return fmt.Sprintf("no batch ran for %s of that time, as during an outage, a calibration or the wait for a channel", idleTime.Round(time.Second))
+	}
+	return fmt.Sprintf("the message budget allows too few probes: %d pairs are undecided, and %d of %d candidate links lack a proof",
+		progress.UndecidedPairs, progress.CandidateLinks-progress.ProvedTwice, progress.CandidateLinks)
 }
 
 func checkWindow(elapsed time.Duration, fraction float64, maxWindow time.Duration) *measurement.RefusalError {
 	if elapsed > maxWindow {
-		return measurement.NewRefusal(measurement.RefusalWindow, "the sweep exceeded max_window (%s) at %.0f%% progress", maxWindow, 100*fraction)
+		return measurement.NewRefusal(measurement.RefusalWindow, "the sweep exceeded max_window (%s)", maxWindow)
 	}
 	if elapsed > max(minProjectionTime, maxWindow/projectionInverse) && elapsed.Seconds() > fraction*projectionSlack*maxWindow.Seconds() {
 		return measurement.NewRefusal(measurement.RefusalWindow,
-			"the sweep would exceed max_window (%s): progress is %.2f%% after %s", maxWindow, 100*fraction, elapsed.Round(time.Second))
+			"the sweep would exceed max_window (%s): after %s it needs about %.0f s more", maxWindow, elapsed.Round(time.Second), elapsed.Seconds()*(1/fraction-1))
 	}
 	return nil
 }

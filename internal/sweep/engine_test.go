@@ -39,11 +39,13 @@ func TestProgressRisesThroughThePhases(t *testing.T) {
 
 	first, last := run.Progress[0], run.Progress[len(run.Progress)-1]
 	assert.Equal(t, measurement.Progress{Phase: sweep.PhaseDiscover, PeerCount: 80, UndecidedPairs: 80 * 79 / 2}, first)
+	last.RemainingSeconds, last.ProbingSeconds = 0, 0
 	assert.Equal(t, measurement.Progress{Phase: sweep.PhasePublish, Fraction: 0.98, PeerCount: 80, CandidateLinks: 320, ProvedOnce: 320, ProvedTwice: 320}, last)
 	for index, progress := range run.Progress[1:] {
 		assert.GreaterOrEqual(t, progress.ProvedTwice, run.Progress[index].ProvedTwice)
 		assert.LessOrEqual(t, progress.ProvedTwice, run.Progress[index].ProvedTwice+80, "a peer is a sink once a batch")
 		assert.GreaterOrEqual(t, progress.Fraction, run.Progress[index].Fraction)
+		assert.InDelta(t, float64(index+1)/float64(len(run.Progress)), progress.Fraction, 0.1)
 	}
 }
 

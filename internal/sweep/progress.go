@@ -1,6 +1,10 @@
 package sweep
 
-import "gossipmap/internal/measurement"
+import (
+	"math"
+
+	"gossipmap/internal/measurement"
+)
 
 // The values of measurement.Progress.Phase, in order.
 const (
@@ -24,6 +28,7 @@ func (e *Engine) GetProgress() measurement.Progress {
 	s.updatePhase()
 	progress := measurement.Progress{
 		Phase:          PhaseProve,
+		ProbingSeconds: math.Round(s.pace.probingTime.Seconds()),
 		PeerCount:      e.state.GetRoster().CountListed(),
 		UndecidedPairs: s.work.undecidedPairCount,
 		CandidateLinks: s.work.linkCount,
@@ -35,7 +40,11 @@ func (e *Engine) GetProgress() measurement.Progress {
 		progress.Phase, progress.ProvedTwice = PhaseProveAgain, s.work.linkCount-s.work.notProvedTwiceCount
 	}
 	if elapsed := e.state.GetTime().Sub(e.record.StartedAt).Seconds(); s.pace.hasProbed() && elapsed > 0 {
-		estimate := publishFraction * elapsed / (elapsed + s.estimateSecondsLeft())
+		secondsLeft := s.estimateSecondsLeft()
+		if !math.IsInf(secondsLeft, 1) {
+			progress.RemainingSeconds = math.Ceil(secondsLeft)
+		}
+		estimate := publishFraction * elapsed / (elapsed + secondsLeft)
 		s.fraction = min(max(s.fraction, estimate), estimate+fractionTolerance*(1-estimate))
 	}
 	if s.phase == (publishPhase{}) {
