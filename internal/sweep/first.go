@@ -40,7 +40,7 @@ func (*discoveryPhase) chooseNext(s *sequencer) phase {
 }
 
 func (*discoveryPhase) listDemand(s *sequencer) demand {
-	needed := demand{requests: s.work.requests}
+	needed := demand{requests: s.work.requests, isPerturbed: s.stall.needsPerturbation()}
 	if s.work.undecidedPairCount <= tailPairRatio*int64(s.work.linkCount) {
 		needed.optional = s.forecast.listRefreshes(s, false)
 	}
@@ -54,7 +54,7 @@ func (*discoveryPhase) listDemand(s *sequencer) demand {
 type waitPhase struct{}
 
 func (*waitPhase) getTimeLeft(s *sequencer) time.Duration {
-	return s.channelWait - s.pace.estimatePassTime() - resultDelay
+	return s.channelWait - s.estimatePassTime() - resultDelay
 }
 
 func (p *waitPhase) chooseNext(s *sequencer) phase {
@@ -80,7 +80,7 @@ type refreshPhase struct {
 // chooseNext ends the phase once a channel is exclusive, and either the risk is low or a whole
 // pass has ended. Further passes would only hold the risk where it is.
 func (p *refreshPhase) chooseNext(s *sequencer) phase {
-	passTime := s.pace.estimatePassTime() + resultDelay
+	passTime := s.estimatePassTime() + resultDelay
 	switch {
 	case s.channelWait > 2*passTime: // the channel expiry is longer than estimated
 		return &waitPhase{}

@@ -36,7 +36,7 @@ type riskForecast struct {
 
 func (f *riskForecast) update(s *sequencer) {
 	if f.expiresAt <= s.pace.probingTime {
-		*f = riskForecast{expiresAt: s.pace.probingTime + forecastLifetime, rates: estimateChurnRates(&s.state), links: listCandidates(&s.state)}
+		*f = riskForecast{expiresAt: s.pace.probingTime + forecastLifetime, rates: estimateChurnRates(&s.state, false), links: listCandidates(&s.state)}
 		f.returnRates = f.rates.listReturnRates(f.links)
 	}
 	if now := s.state.GetTime(); !now.Equal(f.exposureTime) {
@@ -59,7 +59,7 @@ func (f *riskForecast) getExposure(index int) float64 {
 }
 
 func (f *riskForecast) convertExposure(s *sequencer, totalExposure float64) float64 {
-	return reopenedCountMargin * f.rates.closureRate * totalExposure * (resultDelay.Seconds() + passDelayShare*s.pace.estimatePassTime().Seconds())
+	return reopenedCountMargin * f.rates.closureRate * totalExposure * (resultDelay.Seconds() + passDelayShare*s.estimatePassTime().Seconds())
 }
 
 func (f *riskForecast) estimateRisk(s *sequencer) float64 {
@@ -67,14 +67,13 @@ func (f *riskForecast) estimateRisk(s *sequencer) float64 {
 	return f.convertExposure(s, f.meanExposure*float64(len(f.links)))
 }
 
-// estimateRefreshedRisk is estimateRisk after a whole refresh.
-func (f *riskForecast) estimateRefreshedRisk(s *sequencer) float64 {
-	f.update(s)
-	rateSum := 0.0
-	for _, rate := range f.returnRates {
+// estimateRefreshedRisk returns the risk after a whole refresh in exclusive batches.
+func estimateRefreshedRisk(s *sequencer) float64 {
+	f, rateSum := riskForecast{rates: estimateChurnRates(&s.state, s.record.Settings.ExclusiveChannels)}, 0.0
+	for _, rate := range f.rates.listReturnRates(listCandidates(&s.state)) {
 		rateSum += rate
 	}
-	return f.convertExposure(s, rateSum*passDelayShare*s.pace.estimatePassTime().Seconds())
+	return f.convertExposure(s, rateSum*passDelayShare*s.estimatePassTime().Seconds())
 }
 
 func (f *riskForecast) isRiskHigh(s *sequencer) bool {

@@ -1,6 +1,7 @@
 package sweep
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -16,17 +17,18 @@ const (
 	trendBatchCount = 8
 	// linkDensityMargin allows for links being denser among the last undecided pairs.
 	linkDensityMargin = 2
-	// passShare is the usual ratio of the duration of a proof pass to that of discovery.
-	passShare = 0.25
+	// passLayersPerDegree is the usual length of a proof pass, for each unit of the mean degree of a link's end.
+	passLayersPerDegree = 3.0
 )
 
-// pace measures how fast a sweep gets on. It counts only the batches that can do the phase's work.
+// pace measures how fast a sweep gets on.
 type pace struct {
-	batchCount int
-	// probingTime is the duration of those batches, and discoveryTime that of the ones which
-	// tested undecided pairs.
-	probingTime, discoveryTime time.Duration
-	lastReleasedAt             time.Time
+	// batchCount leaves out open batches if they cannot do the work.
+	batchCount    int
+	maxLayerCount int
+	// probingTime is the duration of all batches with layers, and layerTime the recent time for each layer with a sink.
+	probingTime, layerTime time.Duration
+	lastReleasedAt         time.Time
 	// first is the first survey for the current objective, and recent the latest ones, oldest first.
 	first  workSample
 	recent []workSample
@@ -46,9 +48,10 @@ func (p *pace) addBatch(batch *measurement.Batch, needsExclusiveBatch bool) {
 	}
 	period := min(maxBatchPeriod, batch.ReleasedAt.Sub(p.lastReleasedAt))
 	p.lastReleasedAt = batch.ReleasedAt
-	isDiscovery := slices.ContainsFunc(batch.Layers, func(layer measurement.Layer) bool { return len(layer.Sinks) > len(layer.Targets) })
-	if isDiscovery && !batch.IsTiming() && len(p.recent) > 0 && p.getLatest().undecidedPairCount > leftoverShare*p.getLatest().linkCount {
-		p.discoveryTime += period
+	p.maxLayerCount = max(p.maxLayerCount, len(batch.Layers))
+	if len(batch.Layers[0].Sinks) > 0 && !batch.IsTiming() && len(batch.Layers) >= p.maxLayerCount/2 { // otherwise the work ran out
+		p.layerTime = cmp.Or(p.layerTime, period/time.Duration(len(batch.Layers)))
+		p.layerTime += (period/time.Duration(len(batch.Layers)) - p.layerTime) / trendBatchCount
 	}
 	if batch.Members != nil || !needsExclusiveBatch {
 		p.batchCount++
@@ -58,9 +61,6 @@ func (p *pace) addBatch(batch *measurement.Batch, needsExclusiveBatch bool) {
 
 func (p *pace) recordWork(current *work, isRestart bool) {
 	sample := workSample{p.probingTime, float64(current.linkCount), float64(current.undecidedPairCount), current.countUnfinished()}
-	if len(p.recent) == 0 { // a replay has no surveys
-		p.discoveryTime = p.probingTime
-	}
 	if isRestart {
 		p.first, p.recent = sample, nil
 	}
@@ -71,8 +71,12 @@ func (p *pace) recordWork(current *work, isRestart bool) {
 func (p *pace) getLatest() workSample { return p.recent[len(p.recent)-1] }
 
 // estimatePassTime returns the time that one proof of every link takes.
-func (p *pace) estimatePassTime() time.Duration {
-	return time.Duration(passShare * float64(p.discoveryTime))
+func (s *sequencer) estimatePassTime() time.Duration {
+	table, squareSum := s.state.GetTable(), 0
+	for peer := range measurement.PeerIndex(table.GetPeerCount()) {
+		squareSum += len(table.GetNeighbors(peer)) * len(table.GetNeighbors(peer))
+	}
+	return time.Duration(passLayersPerDegree * float64(squareSum) / float64(max(1, 2*table.GetCandidateCount())) * float64(s.pace.layerTime))
 }
 
 // estimateMissedLinks estimates the links among the undecided pairs, from their share among the

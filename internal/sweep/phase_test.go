@@ -116,3 +116,13 @@ func TestNoisyTimingIsMeasuredAgainWithinTheTimeout(t *testing.T) {
 	}))
 	assert.Less(t, run.Elapsed, quietDuration+16*time.Second)
 }
+
+func TestBaselinePlannersFindEveryLink(t *testing.T) {
+	t.Parallel()
+	network := sweeptest.NewRandomNetwork(50, 200, 1)
+	for planner, layerCount := range map[string]int{"single-pair": 50*49/2 + 200, "single-sink": 50 + 2*200} {
+		run := startRunWithSettings(t, network, func(s *measurement.Settings) { s.Planner = planner })
+		assert.InDelta(t, 1, checkMap(t, network, finishRun(t, run)), 0, planner)
+		assert.Less(t, len(run.Events), 2*layerCount/5, "%s needs about %d layers, at 5 for each batch", planner, layerCount)
+	}
+}

@@ -55,7 +55,7 @@ func (e *Engine) GetProgress() measurement.Progress {
 }
 
 func (s *sequencer) estimateSecondsLeft() float64 {
-	passSeconds, stallSeconds := s.pace.estimatePassTime().Seconds(), 0.0
+	passSeconds, stallSeconds := s.estimatePassTime().Seconds(), 0.0
 	switch s.phase.(type) {
 	case *waitPhase, *refreshPhase, instantPhase:
 	default: // a wait without gain is expected to last as long again, up to its timeout
@@ -70,7 +70,7 @@ func (s *sequencer) estimateSecondsLeft() float64 {
 		if s.channelWait > 0 && s.needsExclusiveProofs() {
 			waitSeconds += passSeconds
 		}
-		return max(discoverySeconds, waitSeconds, stallSeconds) + passSeconds + passShare*discoverySeconds + resultDelay.Seconds()
+		return max(discoverySeconds, waitSeconds, stallSeconds) + passSeconds + resultDelay.Seconds()
 	}
 	// A star that awaits its rechecks is half done. The usual duration counts less as the pass goes on.
 	leftShare := (float64(s.work.unfinishedCount) - float64(len(s.work.recheckLinks))/2) / float64(max(1, s.work.linkCount))

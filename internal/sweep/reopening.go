@@ -30,8 +30,8 @@ type churnRates struct {
 	hasExcessReturns bool
 }
 
-func estimateChurnRates(state *infer.State) churnRates {
-	churn := state.MeasureChurn()
+func estimateChurnRates(state *infer.State, exclusiveOnly bool) churnRates {
+	churn := state.MeasureChurn(exclusiveOnly)
 	rates := churnRates{
 		closureRate: max(minClosureRate, float64(churn.ClosureCount)/max(churn.LinkSeconds, 1)),
 		odds:        newPairHistogram(churn.Links, state.GetPeerCount()),

@@ -112,7 +112,10 @@ func (*secondProofPhase) chooseNext(s *sequencer) phase {
 }
 
 func (p *secondProofPhase) listDemand(s *sequencer) demand {
-	return demand{requests: requestStars(s, p.loadLimit), awaitsHorizon: s.work.unconfirmedPairCount > 0 || s.work.unconfirmedCount > 0}
+	return demand{
+		requests: requestStars(s, p.loadLimit), isPerturbed: s.stall.needsPerturbation(),
+		awaitsHorizon: s.work.unconfirmedPairCount > 0 || s.work.unconfirmedCount > 0,
+	}
 }
 
 // finishPhase has its proofs, and waits for the tasks.
@@ -125,10 +128,8 @@ func (*finishPhase) chooseNext(s *sequencer) phase {
 		return nil
 	}
 	proved, err := s.collectProvedMap()
-	if limit := s.record.Settings.MaxFalseLinks; err == nil && sumRisks(proved.links) > limit {
-		if s.forecast = (riskForecast{}); s.forecast.estimateRefreshedRisk(s) < limit && s.rejectInstant() {
-			return nil
-		}
+	if limit := s.record.Settings.MaxFalseLinks; err == nil && sumRisks(proved.links) > limit && estimateRefreshedRisk(s) < limit && s.rejectInstant() {
+		return nil
 	}
 	return publishPhase{}
 }

@@ -24,6 +24,8 @@ type demand struct {
 	idleTime time.Duration
 	// awaitsHorizon asks for a batch even if it has no probe.
 	awaitsHorizon bool
+	// isPerturbed asks for a plan that differs from the earlier ones.
+	isPerturbed bool
 }
 
 // objective determines which proofs the links need. The phases restart when it changes.

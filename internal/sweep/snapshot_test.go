@@ -102,7 +102,7 @@ func TestSlowClosedAndChangedLinksAreUndecided(t *testing.T) {
 	network.Links[6].Delay += 200 * time.Millisecond
 	result := finishRun(t, run)
 
-	assert.Subset(t, result.UndecidedPairs, [][2]string{{"0", "1"}, {"3", "4"}, {"6", "7"}})
+	assert.Equal(t, [][2]string{{"0", "1"}, {"3", "4"}, {"6", "7"}}, result.UndecidedPairs)
 	assert.InDelta(t, 10000, result.Coverage.AbsenceHorizonMs, 0)
 }
 
@@ -134,16 +134,24 @@ func TestWeaknessesDegradeTheMap(t *testing.T) {
 }
 
 // Each closed link returns with its old delay, which neither the topology nor a transit reveals.
-func TestRedialedLinksAreEstimatedAndRefused(t *testing.T) {
+// No peer has two such links, so none looks like the neighbor of a hidden relay.
+func TestRedialedLinksAreEstimatedAndWithheld(t *testing.T) {
 	t.Parallel()
-	network, random := sweeptest.NewRandomNetwork(100, 400, 1), rand.New(rand.NewPCG(1, 1))
+	network, random := sweeptest.NewRandomNetwork(300, 900, 1), rand.New(rand.NewPCG(1, 1))
 	for index := range 150 {
-		start := time.Duration(random.Int64N(int64(80 * time.Second)))
-		network.Links[index].Closed = sweeptest.Interval{Start: start, End: start + 10*time.Second}
+		start := time.Duration(random.Int64N(int64(120 * time.Second)))
+		network.Links[2*index].Closed = sweeptest.Interval{Start: start, End: start + 10*time.Second}
 	}
-	_, err := startCalibratedRun(t, network, 1).FinishSweep()
-	require.Error(t, err)
-	assert.Regexp(t, "closed and reopened around the instant|passed only some probes", err.Error())
+	run := startRun(t, network, 1)
+	finishRun(t, run)
+	result := buildSnapshot(t, run.Events)
+
+	require.NotEmpty(t, result.UncertainLinks)
+	assert.InDelta(t, 0.0475, result.Coverage.ExpectedFalseLinks, 0.0025, "no more links are withheld than the limit requires")
+	assert.Equal(t, snapshot.GradeDegraded, result.Quality.Grade)
+	assert.Contains(t, strings.Join(result.Quality.Reasons, "\n"), "closed and reopened around the instant")
+	assert.Greater(t, len(result.Links)+len(result.UncertainLinks), 750)
+	assert.Positive(t, checkMap(t, network, result))
 }
 
 func TestPairsThatPassAgainInExclusiveBatchesMakeRelaysCount(t *testing.T) {

@@ -60,6 +60,11 @@ func (d *stallDetector) recordWork(measured *pace, current *work, receiptProgres
 
 func (d *stallDetector) isStalled() bool { return d.gainTime >= stallTimeout }
 
-func (d *stallDetector) isBlocked() bool { return d.countBatchesWithoutProgress() >= blockedBatchCount }
+func (d *stallDetector) isBlocked() bool {
+	return d.batchCount-d.progressBatchCount >= blockedBatchCount
+}
 
-func (d *stallDetector) countBatchesWithoutProgress() int { return d.batchCount - d.progressBatchCount }
+// needsPerturbation reports whether the latest batch had no progress, or the progress is being retracted.
+func (d *stallDetector) needsPerturbation() bool {
+	return d.batchCount > d.progressBatchCount || d.gainTime > stallTimeout/3
+}

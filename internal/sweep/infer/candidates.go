@@ -12,7 +12,7 @@ const (
 	// maxRelayOdds is the highest ratio of the chance that a holder has a link to an earlier
 	// holder to the chance that it has one to the source, at which it becomes a candidate. A
 	// wrong candidate costs one probe, and a missed one a further search.
-	maxRelayOdds = 4
+	maxRelayOdds = 4.0
 	// minMeanDegree bounds the assumed link density from below while few links are known.
 	minMeanDegree = 8
 )

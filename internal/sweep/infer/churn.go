@@ -1,6 +1,10 @@
 package infer
 
-import "gossipmap/internal/platform/parallel"
+import (
+	"slices"
+
+	"gossipmap/internal/platform/parallel"
+)
 
 // peersPerTask is the number of peers whose pairs one core reads at a time.
 const peersPerTask = 1024
@@ -17,10 +21,26 @@ type Churn struct {
 	ClosedSeconds float64
 }
 
-// MeasureChurn observes each link from its first pass that no relay can have carried.
-func (s *State) MeasureChurn() (churn Churn) {
+// HasExclusiveFirstPasses reports whether most links have an exclusive trial before the instant.
+func (s *State) HasExclusiveFirstPasses() bool {
+	isFirstPass := func(tested trial) bool {
+		return tested.layer.batch.isExclusive() && tested.layer.batch.checkedAt.Before(s.instant)
+	}
+	count := 0
+	for history := range s.Histories() {
+		if slices.ContainsFunc(history.current.trials, isFirstPass) {
+			count++
+		}
+	}
+	return 2*count > s.openPairCount
+}
+
+// MeasureChurn observes each link from its first pass. With exclusiveOnly, or if a relay is detected,
+// that must be exclusive: a pair that a relay has carried looks like a link that closed.
+func (s *State) MeasureChurn(exclusiveOnly bool) (churn Churn) {
+	exclusiveOnly = exclusiveOnly || s.isRelayDetected
 	parts := make([]Churn, (len(s.peers)+peersPerTask-1)/peersPerTask)
-	parallel.ProcessRanges(len(s.peers), peersPerTask, func(start, end int) { parts[start/peersPerTask] = s.measureChurnInRange(start, end) })
+	parallel.ProcessRanges(len(s.peers), peersPerTask, func(start, end int) { parts[start/peersPerTask] = s.measureChurnInRange(start, end, exclusiveOnly) })
 	for _, part := range parts {
 		churn.Links = append(churn.Links, part.Links...)
 		churn.ClosureCount += part.ClosureCount
@@ -31,11 +51,11 @@ func (s *State) MeasureChurn() (churn Churn) {
 	return churn
 }
 
-func (s *State) measureChurnInRange(start, end int) (churn Churn) {
+func (s *State) measureChurnInRange(start, end int, exclusiveOnly bool) (churn Churn) {
 	for history := range s.listHistories(start, end) {
 		if len(history.failedRuns) > 0 {
-			s.addClosedPair(&churn, history)
-		} else if first := s.findFirstPass(&history.current, s.isRelayDetected); first != nil && !history.IsReopened() {
+			s.addClosedPair(&churn, history, exclusiveOnly)
+		} else if first := s.findFirstPass(&history.current, exclusiveOnly); first != nil && !history.IsReopened() {
 			churn.Links = append(churn.Links, history)
 			churn.LinkSeconds += history.GetLatestTrialTime().Sub(first.releasedAt).Seconds()
 		}
@@ -43,12 +63,12 @@ func (s *State) measureChurnInRange(start, end int) (churn Churn) {
 	return churn
 }
 
-func (s *State) addClosedPair(churn *Churn, history *History) {
+func (s *State) addClosedPair(churn *Churn, history *History, exclusiveOnly bool) {
 	closed := &history.failedRuns[0]
-	exclusiveOnly := s.isRelayDetected || s.settings.ExclusiveChannels || s.settings.Receipts
-	returned := s.findFirstPass(&history.current, exclusiveOnly)
+	needsExclusiveReturn := s.isRelayDetected || s.settings.ExclusiveChannels || s.settings.Receipts
+	returned := s.findFirstPass(&history.current, needsExclusiveReturn)
 	for index := 1; index < len(history.failedRuns) && returned == nil; index++ {
-		returned = s.findFirstPass(&history.failedRuns[index].run, exclusiveOnly)
+		returned = s.findFirstPass(&history.failedRuns[index].run, needsExclusiveReturn)
 	}
 	closedUntil := s.now
 	if returned != nil && s.isRefutationConfirmed(closed) {
@@ -57,7 +77,7 @@ func (s *State) addClosedPair(churn *Churn, history *History) {
 	}
 	churn.ClosedSeconds += closedUntil.Sub(closed.refutedBy.releasedAt).Seconds()
 	// A pair that is a link later has hardly passed through a relay before.
-	if first := s.findFirstPass(&closed.run, s.isRelayDetected && returned == nil); first != nil && !closed.isReopened {
+	if first := s.findFirstPass(&closed.run, exclusiveOnly && returned == nil); first != nil && !closed.isReopened {
 		churn.Links = append(churn.Links, history)
 		churn.ClosureCount++
 		churn.LinkSeconds += closed.refutedBy.releasedAt.Sub(first.releasedAt).Seconds()
