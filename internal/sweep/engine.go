@@ -49,10 +49,8 @@ type Engine struct {
 	tasks     taskList
 	random    *rand.Rand
 	// inFlight holds the planned batches without a result, oldest first.
-	inFlight          []plannedBatch
-	previousPeerCount int
-	firstExclusiveAt  time.Time
-	remeasurement     repetition
+	inFlight      []plannedBatch
+	remeasurement repetition
 	// work and proved describe the applied events, and are nil until they are needed.
 	work   *work
 	proved *provedMap
@@ -77,14 +75,13 @@ func New(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (*E
 		return nil, err
 	}
 	e := &Engine{
-		record:            record,
-		state:             *infer.NewState(record.Settings),
-		estimator:         delay.NewEstimator(record.Settings),
-		receipts:          receipt.NewTracker(record.Settings),
-		planner:           layerPlanner{Planner: planner, budget: record.Settings.Budget},
-		tasks:             newTasks(record.Settings),
-		random:            rand.New(rand.NewPCG(seed, uint64(record.ID))),
-		previousPeerCount: previous.CountMappedPeers(),
+		record:    record,
+		state:     *infer.NewState(record.Settings),
+		estimator: delay.NewEstimator(record.Settings),
+		receipts:  receipt.NewTracker(record.Settings),
+		planner:   layerPlanner{Planner: planner, budget: record.Settings.Budget},
+		tasks:     newTasks(record.Settings),
+		random:    rand.New(rand.NewPCG(seed, uint64(record.ID))),
 	}
 	e.sequencer = &sequencer{Engine: e, surveyor: surveyor{previous: previous}}
 	if record.Settings.ExclusiveChannels {

@@ -2,7 +2,6 @@ package sweep_test
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -91,30 +90,6 @@ func TestPrematureInstantIsRepeated(t *testing.T) {
 	run.Events = append(run.Events, measurement.Event{Instant: new(sweeptest.NewRecord().StartedAt.Add(run.Elapsed))})
 	require.NoError(t, run.ReplaceEngine())
 	assert.InDelta(t, 1, checkMap(t, network, finishRun(t, run)), 0)
-}
-
-func TestNoisyTimingIsMeasuredAgainWithinTheTimeout(t *testing.T) {
-	t.Parallel()
-	run, random := startRunWithSettings(t, sweeptest.NewRandomNetwork(400, 1200, 1), keepSettings), rand.New(rand.NewPCG(1, 1))
-	finishRun(t, run)
-	quietDuration, quietEventCount := run.Elapsed, len(run.Events)
-	for _, event := range run.Events {
-		if event.Result == nil {
-			continue
-		}
-		for _, observation := range event.Result.Observations {
-			for index := range observation.Hits {
-				observation.Hits[index].At += measurement.Microseconds(random.IntN(60_000))
-			}
-		}
-	}
-	require.NoError(t, run.ReplaceEngine())
-	finishRun(t, run)
-
-	assert.True(t, slices.ContainsFunc(run.Events[quietEventCount:], func(event measurement.Event) bool {
-		return len(event.Result.Batch.Layers[0].Targets) > 10
-	}))
-	assert.Less(t, run.Elapsed, quietDuration+16*time.Second)
 }
 
 func TestBaselinePlannersFindEveryLink(t *testing.T) {

@@ -2,7 +2,6 @@ package sweep
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -53,10 +52,10 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 	e.describeCoverage(result, proved.links)
 	result.Quality = e.gradeSnapshot(result, proved)
 	if len(uncertain) > 0 {
-		result.UncertainLinks, result.Quality.Grade = e.buildLinks(uncertain, result.Peers), snapshot.GradeDegraded
-		result.Quality.Reasons = append(result.Quality.Reasons, fmt.Sprintf(
+		result.UncertainLinks = e.buildLinks(uncertain, result.Peers)
+		degradeQuality(&result.Quality, missingLinks,
 			"%d proved links may have closed and reopened around the instant, and are in uncertain_links to keep within max_false_links (%g)",
-			len(uncertain), e.record.Settings.MaxFalseLinks))
+			len(uncertain), e.record.Settings.MaxFalseLinks)
 	}
 	return result, nil
 }

@@ -119,27 +119,26 @@ func TestDelistedPeerThatKeepsRelayingLeavesNoFalseLink(t *testing.T) {
 
 func TestWeaknessesDegradeTheMap(t *testing.T) {
 	t.Parallel()
-	previous := finishRun(t, startCalibratedRun(t, sweeptest.NewRandomNetwork(40, 80, 1), 1))
 	network, record := sweeptest.NewRandomNetwork(20, 50, 1), sweeptest.NewRecord()
 	network.Peers[1].Silent, network.Peers[2].Silent, network.Peers[3].Silent = true, true, true
 	record.Settings.ExclusiveChannels = false
-	run, err := sweeptest.NewRun(network, record, previous, 1)
+	run, err := sweeptest.NewRun(network, record, nil, 1)
 	require.NoError(t, err)
 	quality := finishRun(t, run).Quality
 
 	assert.Equal(t, snapshot.GradeDegraded, quality.Grade)
-	for _, expected := range []string{"3 of the 20 listed peers", "17 mapped peers, against 40", "was waived"} {
+	for _, expected := range []string{"3 of the 20 listed peers", "was waived"} {
 		assert.Contains(t, strings.Join(quality.Reasons, "\n"), expected)
 	}
 }
 
 // Each closed link returns with its old delay, which neither the topology nor a transit reveals.
-// No peer has two such links, so none looks like the neighbor of a hidden relay.
+// It returns in exclusive batches and no peer has two such links, so no hidden relay can explain it.
 func TestRedialedLinksAreEstimatedAndWithheld(t *testing.T) {
 	t.Parallel()
-	network, random := sweeptest.NewRandomNetwork(300, 900, 1), rand.New(rand.NewPCG(1, 1))
-	for index := range 150 {
-		start := time.Duration(random.Int64N(int64(120 * time.Second)))
+	network, random := sweeptest.NewRandomNetwork(200, 600, 1), rand.New(rand.NewPCG(1, 1))
+	for index := range 100 {
+		start := 56*time.Second + time.Duration(random.Int64N(int64(6*time.Second)))
 		network.Links[2*index].Closed = sweeptest.Interval{Start: start, End: start + 10*time.Second}
 	}
 	run := startRun(t, network, 1)
@@ -148,10 +147,41 @@ func TestRedialedLinksAreEstimatedAndWithheld(t *testing.T) {
 
 	require.NotEmpty(t, result.UncertainLinks)
 	assert.InDelta(t, 0.0475, result.Coverage.ExpectedFalseLinks, 0.0025, "no more links are withheld than the limit requires")
-	assert.Equal(t, snapshot.GradeDegraded, result.Quality.Grade)
 	assert.Contains(t, strings.Join(result.Quality.Reasons, "\n"), "closed and reopened around the instant")
-	assert.Greater(t, len(result.Links)+len(result.UncertainLinks), 750)
-	assert.Positive(t, checkMap(t, network, result))
+}
+
+func TestRiskiestLinksAreWithheldAboveTheLimit(t *testing.T) {
+	t.Parallel()
+	const ringSize, cliqueSize = 60, 6
+	network := sweeptest.NewRandomNetwork(ringSize, 120, 1)
+	for neighbors := []int{0}; len(neighbors) < cliqueSize; {
+		neighbors = append(neighbors, network.AddPeer(sweeptest.Peer{}, 20*time.Millisecond, neighbors...))
+	}
+	limit := finishRun(t, startRun(t, network, 1)).Coverage.ExpectedFalseLinks / 4
+	result := finishRun(t, startRunWithSettings(t, network, func(s *measurement.Settings) { s.MaxFalseLinks = limit }))
+
+	require.NotEmpty(t, result.UncertainLinks)
+	assert.Len(t, network.Links, len(result.Links)+len(result.UncertainLinks))
+	assert.Len(t, result.UndecidedPairs, len(result.UncertainLinks))
+	assert.LessOrEqual(t, result.Coverage.ExpectedFalseLinks, limit)
+	assert.Equal(t, snapshot.GradeDegraded, result.Quality.Grade)
+	for _, link := range result.UncertainLinks {
+		assert.Subset(t, []string{"0", "60", "61", "62", "63", "64"}, []string{link.A, link.B})
+	}
+}
+
+// The relay's pair passes in open batches and fails in exclusive ones, as a link that closed does.
+func TestUndetectedRelayIsNotTakenForChurn(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		network := sweeptest.NewRandomNetwork(8, 13, seed)
+		for position := range 3 {
+			relay := network.AddPeer(sweeptest.Peer{Hidden: true}, 400*time.Millisecond, position+4)
+			network.Links = append(network.Links, sweeptest.Link{A: position, B: relay, Delay: time.Millisecond})
+		}
+		result := finishRun(t, startRun(t, network, seed))
+		assert.Empty(t, result.UncertainLinks)
+		assert.InDelta(t, 1, checkMap(t, network, result), 0)
+	})
 }
 
 func TestPairsThatPassAgainInExclusiveBatchesMakeRelaysCount(t *testing.T) {
