@@ -43,6 +43,8 @@ func (*discoveryPhase) listDemand(s *sequencer) demand {
 	needed := demand{requests: s.work.requests, isPerturbed: s.stall.needsPerturbation()}
 	if s.work.undecidedPairCount <= tailPairRatio*int64(s.work.linkCount) {
 		needed.optional = s.forecast.listRefreshes(s, false)
+	} else { // the next peer to vanish with many undecided pairs would void them again
+		needed.requests = slices.DeleteFunc(slices.Clone(needed.requests), func(r request) bool { return r.isVoided })
 	}
 	if s.needsExclusiveProofs() && s.work.undecidedPairCount <= int64(s.work.linkCount) {
 		needed.idleTime = s.channelWait // the exclusive proofs will decide the last pairs too

@@ -24,8 +24,10 @@ const (
 // riskForecast predicts the reopened links of a map whose instant is now, and orders the proofs
 // by that risk. The zero value measures the churn when it is first used.
 type riskForecast struct {
-	expiresAt time.Duration
-	rates     churnRates
+	// exclusiveOnly is the argument of State.MeasureChurn.
+	exclusiveOnly bool
+	expiresAt     time.Duration
+	rates         churnRates
 	// returnRates is parallel to links, which holds the candidates.
 	links       []*infer.History
 	returnRates []float64
@@ -36,7 +38,8 @@ type riskForecast struct {
 
 func (f *riskForecast) update(s *sequencer) {
 	if f.expiresAt <= s.pace.probingTime {
-		*f = riskForecast{expiresAt: s.pace.probingTime + forecastLifetime, rates: estimateChurnRates(&s.state, false), links: listCandidates(&s.state)}
+		f.expiresAt, f.exposureTime = s.pace.probingTime+forecastLifetime, time.Time{}
+		f.rates, f.links = estimateChurnRates(&s.state, f.exclusiveOnly), listCandidates(&s.state)
 		f.returnRates = f.rates.listReturnRates(f.links)
 	}
 	if now := s.state.GetTime(); !now.Equal(f.exposureTime) {
@@ -67,10 +70,11 @@ func (f *riskForecast) estimateRisk(s *sequencer) float64 {
 	return f.convertExposure(s, f.meanExposure*float64(len(f.links)))
 }
 
-// estimateRefreshedRisk returns the risk after a whole refresh in exclusive batches.
-func estimateRefreshedRisk(s *sequencer) float64 {
-	f, rateSum := riskForecast{rates: estimateChurnRates(&s.state, s.record.Settings.ExclusiveChannels)}, 0.0
-	for _, rate := range f.rates.listReturnRates(listCandidates(&s.state)) {
+// estimateRefreshedRisk is estimateRisk after a whole refresh.
+func (f *riskForecast) estimateRefreshedRisk(s *sequencer) float64 {
+	f.update(s)
+	rateSum := 0.0
+	for _, rate := range f.returnRates {
 		rateSum += rate
 	}
 	return f.convertExposure(s, rateSum*passDelayShare*s.estimatePassTime().Seconds())

@@ -128,7 +128,8 @@ func (*finishPhase) chooseNext(s *sequencer) phase {
 		return nil
 	}
 	proved, err := s.collectProvedMap()
-	if limit := s.record.Settings.MaxFalseLinks; err == nil && sumRisks(proved.links) > limit && estimateRefreshedRisk(s) < limit && s.rejectInstant() {
+	next := riskForecast{exclusiveOnly: s.record.Settings.ExclusiveChannels}
+	if limit := s.record.Settings.MaxFalseLinks; err == nil && sumRisks(proved.links) > limit && next.estimateRefreshedRisk(s) < limit && s.rejectInstant() {
 		return nil
 	}
 	return publishPhase{}

@@ -90,7 +90,8 @@ func (s *sequencer) updatePhase() phase {
 func (s *sequencer) updateWork() {
 	isRestart := s.phase == nil || s.getObjective() != s.objective
 	if isRestart {
-		s.objective, s.phase, s.forecast = s.getObjective(), &discoveryPhase{}, riskForecast{}
+		s.objective, s.phase = s.getObjective(), &discoveryPhase{}
+		s.forecast = riskForecast{exclusiveOnly: s.record.Settings.ExclusiveChannels && !s.rejectedInstant.IsZero()}
 		s.stall = newStallDetector(s.pace.batchCount + len(s.inFlight))
 		if s.hasInstant() {
 			s.phase = newStarPhase(s)

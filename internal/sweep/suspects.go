@@ -12,8 +12,8 @@ const (
 	priorTargetCount = 3.0
 )
 
-// suspectTracker estimates which suspects are links. A suspect is a candidate that has passed
-// only in open batches of a sweep that has detected a relay, so it may be a path through one.
+// suspectTracker estimates which suspects are links. A suspect is a candidate that lacks its first proof
+// and has passed only in open batches, so it may be a path through a hidden relay.
 // Refuting it as a target costs a sink role. Planned as an undecided pair, it shares a role with
 // many others, and no longer keeps its ends apart.
 type suspectTracker struct {
@@ -34,7 +34,7 @@ func (c passCount) estimateRate(priorRate float64) float64 {
 
 // recordTargets must precede the batch's result in state, and recordOutcomes must follow it.
 func (t *suspectTracker) recordTargets(state *infer.State, batch *measurement.Batch) {
-	if t.targets = t.targets[:0]; batch.Members == nil || !state.IsRelayDetected() || state.HasInstant() {
+	if t.targets = t.targets[:0]; batch.Members == nil || state.HasInstant() {
 		return
 	}
 	for _, layer := range batch.Layers {
@@ -72,5 +72,5 @@ func (t *suspectTracker) isDoubtful(suspect *infer.History) bool {
 		return false
 	}
 	rate := t.total.estimateRate(1)
-	return t.missed[suspect] || min(t.peers[suspect.A].estimateRate(rate), t.peers[suspect.B].estimateRate(rate)) < minLinkChance
+	return t.missed[suspect] || suspect.IsReopened() || min(t.peers[suspect.A].estimateRate(rate), t.peers[suspect.B].estimateRate(rate)) < minLinkChance
 }

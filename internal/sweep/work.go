@@ -27,7 +27,9 @@ type request struct {
 	probeCount uint8
 	// needsExclusiveBatch is true if a probe in an open batch would add nothing.
 	needsExclusiveBatch bool
-	// suspect is the pair if only open batches, which a detected relay can deceive, have shown it.
+	// isVoided is true if the pair has passed, and only an unaccounted peer keeps that from being a proof.
+	isVoided bool
+	// suspect is the pair if only open batches, which a hidden relay can deceive, have shown it.
 	suspect *infer.History
 }
 

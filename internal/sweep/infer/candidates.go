@@ -95,3 +95,14 @@ func (h *History) HasExclusiveTrial() bool {
 	}
 	return false
 }
+
+// HasExpectedPass reports whether AppendExpectedProofs would return a proof of link if no peer had
+// been unaccounted for. With exclusiveOnly, that proof must be exclusive.
+func (s *State) HasExpectedPass(link *History, usable pairs.Set, exclusiveOnly bool) bool {
+	for index := range link.current.trials {
+		if tested := &link.current.trials[index]; (!exclusiveOnly || tested.layer.batch.isExclusive()) && s.isAbsentWithHolders(tested, usable) {
+			return true
+		}
+	}
+	return false
+}
