@@ -21,6 +21,25 @@ type ChannelHistory struct {
 	// Lacking lists, in ascending order, the peers that answered the query of a renewal
 	// without the channel's first sequence.
 	Lacking []PeerIndex `cbor:",omitempty"`
+	// Fill is nil unless the channel is reused.
+	Fill *Fill `cbor:",omitempty"`
+}
+
+// IgnoreDuration is how long a peer ignores an expired channel from which it has relayed.
+const IgnoreDuration = 10 * time.Minute
+
+// Fill describes the first use of a reused channel, in which every peer got versions that no marker replaces.
+type Fill struct {
+	// SequenceCount is the number of sequences with such versions, from 0.
+	SequenceCount uint32
+	// ReleasedAt is the cluster time of the last release among them.
+	ReleasedAt time.Time
+}
+
+// GetLongestExpiry returns the longest expiry with which a peer can have accepted a second seed
+// by seededUntil. With a longer one, it ignored the channel or still held the fill.
+func (f *Fill) GetLongestExpiry(seededUntil time.Time) time.Duration {
+	return seededUntil.Sub(f.ReleasedAt) - IgnoreDuration
 }
 
 // Renewal is a set of writes whose messages stay staged, and so postpone a channel's expiry only at Peers.

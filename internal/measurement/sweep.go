@@ -39,6 +39,14 @@ type Settings struct {
 	// ExclusiveChannels requires each second proof to come from an exclusive batch.
 	// It needs peers that expire a channel after gossip.ChannelExpiry.
 	ExclusiveChannels bool `json:"exclusive_channels,omitempty"`
+	// Canaries makes the sweep test for hidden peers that keep channels, and continue on reused
+	// channels after an Alarm. Earlier releases had neither.
+	Canaries bool `json:"canaries,omitempty"`
+	// ReusedChannels requires reused channels from the start. They also exclude the relays that canaries
+	// miss. It is off because it adds 12 minutes: turn it on if hidden peers may run other software (journal/canaries.md).
+	ReusedChannels bool `json:"reused_channels,omitempty"`
+	// AlarmRetention is how long after an Alarm later sweeps get ReusedChannels.
+	AlarmRetention time.Duration `json:"alarm_retention_ns,omitempty"`
 	// AbsenceHorizon is the age at which a batch's decoys are queried again. With 0, as in
 	// sweeps of earlier releases, the first check is final.
 	AbsenceHorizon time.Duration `json:"absence_horizon_ns,omitempty"`
@@ -75,6 +83,8 @@ type Sweep struct {
 	Reason       string    `json:"reason,omitempty"`
 	// ReasonCode classifies the Reason of a refused sweep.
 	ReasonCode RefusalCode `json:"reason_code,omitempty"`
+	// AlarmAt is the time of the latest Alarm, in this sweep or in an earlier one within Settings.AlarmRetention.
+	AlarmAt time.Time `json:"alarm_at,omitzero"`
 	// Provenance is zero in sweeps of earlier releases.
 	Provenance Provenance `json:"provenance,omitzero"`
 	// Cost is what the sweep's messages can cost on the network, in CostUnit.
@@ -87,6 +97,11 @@ type Sweep struct {
 	PeakProbesInFlight int    `json:"peak_probes_in_flight"`
 }
 
+// ReusesChannels reports whether only batches on reused channels are exclusive.
+func (s *Sweep) ReusesChannels() bool {
+	return s.Settings.ExclusiveChannels && (s.Settings.ReusedChannels || !s.AlarmAt.IsZero())
+}
+
 // Event is one entry of a sweep's saved log. Exactly one field is set. Applying
 // the events in order rebuilds the state of inference.
 type Event struct {
@@ -95,7 +110,11 @@ type Event struct {
 	Instant *time.Time
 	// Calibration precedes every batch that relies on it.
 	Calibration *Calibration `cbor:",omitempty"`
+	Alarm       *Alarm       `cbor:",omitempty"`
 }
+
+// PhasePrepareChannels is the Progress.Phase of a sweep that waits for reused channels.
+const PhasePrepareChannels = "prepare-channels"
 
 // Progress describes a running sweep.
 type Progress struct {

@@ -18,7 +18,7 @@ func (e *Engine) isDefenseWaived() bool {
 // isExclusionDoubtful reports whether pairs that may have failed because a hidden relay
 // carried their markers have passed again in exclusive batches.
 func (e *Engine) isExclusionDoubtful(proved *provedMap) bool {
-	return e.record.Settings.ExclusiveChannels && e.state.IsRelayDetected() && proved.churn.hasExcessReturns
+	return e.record.Settings.ExclusiveChannels && !e.record.Settings.ReusedChannels && e.state.IsRelayDetected() && proved.churn.hasExcessReturns
 }
 
 // estimateRisk returns the estimates of proved, or an error if they exceed max_false_links.
@@ -26,7 +26,7 @@ func (e *Engine) estimateRisk(proved *provedMap) (snapshot.Coverage, error) {
 	relayCount := e.state.EstimateRelayCount(e.state.SelectPeers(func(peer measurement.PeerIndex) bool {
 		return e.state.IsMeasurable(peer) && e.state.HasEchoed(peer)
 	}))
-	relayedCount, reopenedCount := e.receipts.EstimateFalseLinks(), reopenedCountMargin*proved.churn.estimateReopenedLinks(proved.links, e.state.GetInstant())
+	relayedCount, reopenedCount := e.receipts.EstimateFalseLinks(), sumRisks(proved.links)
 	if e.isDefenseWaived() || e.isExclusionDoubtful(proved) {
 		// A relay that always copies one neighbor links it to each of the others.
 		relayedCount = relayCount * max(minFalseLinksPerRelay, e.getMeanDegree())

@@ -15,7 +15,7 @@ const silentResultCount = 3
 // ListRelaying returns the peers that should be members. A silent one would add nothing, and
 // void every proof once it left.
 func (p *Pool) ListRelaying() *bitset.BitSet {
-	relaying := p.Placement.Available.Intersection(p.Tested)
+	relaying := p.Placement.Available.Intersection(p.Tested).Difference(&p.Keepers)
 	for peer, count := range p.echolessCounts {
 		if count == silentResultCount {
 			relaying.Clear(uint(peer))

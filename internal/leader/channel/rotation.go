@@ -37,10 +37,10 @@ type Choice struct {
 func (p *Pool) ChooseChannel(leadTime time.Duration, now time.Time) (best *Choice, wait time.Duration) {
 	wait, relaying, releaseAt := p.getLongestExpiry(), p.ListRelaying(), p.readClock(now)+leadTime
 	for _, c := range p.channels {
-		members := c.listHolders(releaseAt, p.getLifetime())
+		members := c.listHolders(releaseAt, p.getChannelLifetime(c))
 		if members == nil || p.Expiry.Longest == 0 {
 			if !c.IsRelaying {
-				wait = min(wait, c.RelayedUntil+p.getLifetime()-releaseAt)
+				wait = min(wait, c.RelayedUntil+p.getChannelLifetime(c)-releaseAt)
 			}
 			continue
 		}
@@ -107,12 +107,12 @@ func (p *Pool) ReserveChannel(now time.Time) { p.record.ReservedAt = p.readClock
 func (p *Pool) isRedundant(due *Channel, now time.Time) bool {
 	relaying := p.ListRelaying()
 	countMissing := func(c *Channel) uint {
-		return p.countMissingPeers(c.listUsable(cmp.Or(c.listHolders(p.readClock(now), p.getLifetime()), relaying.Difference(c.Lacking))), relaying)
+		return p.countMissingPeers(c.listUsable(cmp.Or(c.listHolders(p.readClock(now), p.getChannelLifetime(c)), relaying.Difference(c.Lacking))), relaying)
 	}
 	missingCount := countMissing(due)
 	alternatives := slices.DeleteFunc(slices.Clone(p.channels), func(c *Channel) bool {
 		return c == due || c.RenewalCount < max(1, due.RenewalCount) || countMissing(c) > missingCount
 	})
 	isTurnNeeded := p.hasVanishedPeers() || p.Tested.Len() > p.record.InitialPeerCount || p.readClock(now)-p.record.RenewedAt > p.Expiry.Shortest/minChannelCount
-	return len(alternatives) >= minChannelCount && (!isTurnNeeded || int(missingCount) > p.Placement.GetToleratedCount())
+	return due.Fill == nil && len(alternatives) >= minChannelCount && (!isTurnNeeded || int(missingCount) > p.Placement.GetToleratedCount())
 }

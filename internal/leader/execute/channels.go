@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -13,11 +14,14 @@ import (
 
 // restoreChannels takes over the saved channels if areUsable, and otherwise discards them.
 func (e *Executor) restoreChannels(config Config, areUsable bool) error {
-	e.pool.Anchor = &e.anchor
-	return e.pool.Start(config.State, areUsable, config.PredecessorStoppedAt)
+	p := e.pool
+	p.Anchor, p.Canaries, p.Supply = &e.anchor, channel.CanaryTest{Pool: p, Guard: &e.guard}, channel.Supply{Pool: p}
+	return errors.Join(p.Start(config.State, areUsable, config.PredecessorStoppedAt),
+		p.Canaries.Start(config.State, areUsable, config.PredecessorStoppedAt), p.Supply.Start(config.State, areUsable))
 }
 
 func (e *Executor) stepChannels(now time.Time) {
+	e.discardBatchesBeforeAlarm(now)
 	var relays []channel.Relay
 	for _, b := range e.batches {
 		if b.IsVoid { // the next batch on its channel would lack the history of this one
@@ -26,9 +30,11 @@ func (e *Executor) stepChannels(now time.Time) {
 			relays = append(relays, b.describeRelay())
 		}
 	}
-	e.pool.EchoUncertainty = e.fleet.GetEchoUncertainty()
+	e.pool.EchoUncertainty, e.pool.SendWindow = e.fleet.GetEchoUncertainty(), e.findSendWindow(now)
 	e.pool.RecordRelays(relays, now)
 	e.pool.Step(now)
+	e.stepSupply(relays, now)
+	e.stepCanaries(now)
 }
 
 func (b *batch) describeRelay() channel.Relay {
@@ -41,8 +47,9 @@ func (b *batch) describeRelay() channel.Relay {
 
 // recordChannelRelease runs once, before the release of b is saved.
 func (r *releaser) recordChannelRelease(b *batch, now time.Time) {
+	r.pool.Supply.RecordRelease(b.Slot, len(b.Batch.Layers), now)
 	if b.Batch.Channel = (&measurement.ChannelHistory{Slot: b.Slot}); b.providesChannel {
-		r.pool.AddChannel(measurement.Slot{Channel: b.Slot.Channel, ReleaseSequence: b.Slot.ReleaseSequence + 1 + uint32(len(b.Batch.Layers))}, now)
+		r.pool.AddChannel(measurement.Slot{Channel: b.Slot.Channel, ReleaseSequence: b.Slot.ReleaseSequence + 1 + uint32(len(b.Batch.Layers))}, nil, now)
 		b.providesChannel = false
 	}
 	if b.channel == nil {

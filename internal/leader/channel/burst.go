@@ -1,0 +1,185 @@
+package channel
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"gossipmap/internal/control"
+	"gossipmap/internal/leader/budget"
+	"gossipmap/internal/leader/grant"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
+	"gossipmap/internal/timing"
+)
+
+const (
+	allCanaries measurement.CanaryMask = 1<<measurement.CanaryCount - 1
+	// The versions of each round replace those of the one before at any bump, until the ranks run out.
+	maxRoundCount = 32 / renewalRankShift
+)
+
+// canaryRound gives each of its sources one version on each of their canaries.
+type canaryRound struct {
+	sources []measurement.CanaryMask
+	// remaining holds the canaries without a burst. rank is 0 before the first.
+	remaining    measurement.CanaryMask
+	rank         uint32
+	isRepetition bool
+	// firstBatch is the first whose plan has left room for the round's late leaks, or 0.
+	firstBatch measurement.BatchID
+}
+
+// canaryBurst takes the turn of a release. A hidden peer that keeps channels relays one message for each of its canaries.
+type canaryBurst struct {
+	release  *budget.Release
+	payloads map[measurement.PeerIndex]*control.Payload
+	// waiting holds the sources without an open or answered write.
+	waiting []measurement.PeerIndex
+	// openCount counts the writes that have neither ended nor stalled.
+	openCount int
+}
+
+func newCanaryRound(sources []measurement.CanaryMask) *canaryRound {
+	round := &canaryRound{sources: sources}
+	for _, mask := range sources {
+		round.remaining |= mask
+	}
+	return round
+}
+
+func (t *CanaryTest) isRoundDue(at time.Time) bool {
+	return t.round != nil && t.round.remaining != 0 && t.Pool.Expiry.Longest != 0 && t.Pool.readClock(at) > t.record.RelayedUntil+t.Pool.getLifetime()
+}
+
+// ReserveLoad adds to backlog what the bursts before the given batch can leave unsettled at its release.
+func (t *CanaryTest) ReserveLoad(backlog budget.Backlog, batch measurement.BatchID, releaseAt time.Time) {
+	if t.isRoundDue(releaseAt) {
+		backlog.AddLoad(t.buildLoad(t.round.remaining))
+		if t.round.firstBatch == 0 {
+			t.round.firstBatch = batch
+		}
+	}
+}
+
+// buildLoad returns the late leaks of canaries. An unknown link can be slow.
+func (t *CanaryTest) buildLoad(canaries measurement.CanaryMask) *budget.Load {
+	load := &budget.Load{LayerCount: canaries.Count(), Replacements: make([]uint8, len(t.Pool.Placement.Roster.Peers))}
+	load.UnlistedReplacements = (canaries.Count() + measurement.MaxCanaryBurst - 1) / measurement.MaxCanaryBurst
+	for peer, mask := range t.roles.Sinks {
+		load.Replacements[peer] = uint8((mask & canaries).Count())
+	}
+	return load
+}
+
+// StartBurst injects as many canaries at startAt as the budget allows, if they are due before
+// the release of nextBatch. They reach a hidden peer within spreadTime.
+func (t *CanaryTest) StartBurst(nextBatch measurement.BatchID, startAt time.Time, spreadTime time.Duration, now time.Time) {
+	earliest, isKnown := t.Guard.GetBurstTime()
+	if !t.isRoundDue(now) || t.round.firstBatch == 0 || nextBatch < t.round.firstBatch || !isKnown || startAt.Before(earliest) || !t.Pool.Placement.IsStable(now) {
+		return
+	}
+	canaries := t.selectCanaries(startAt)
+	if canaries == 0 {
+		return
+	}
+	if t.round.remaining &^= canaries; t.round.rank == 0 {
+		t.round.rank = 1 << (t.record.RoundCount * renewalRankShift)
+		t.record.RoundCount++
+	}
+	b := t.addBurst(canaries, startAt)
+	b.release.LastEchoAt, t.record.IsInjecting = startAt.Add(spreadTime), true
+	for _, source := range selectPeers(t.round.sources, canaries) {
+		payload := &control.Payload{}
+		for index, id := range t.record.Channels {
+			if (t.round.sources[source]&canaries)>>index&1 != 0 {
+				payload.Messages = append(payload.Messages, measurement.NewCanaryVersion(id, t.getFirstNumber()+uint8(index), source, t.round.rank))
+			}
+		}
+		b.payloads[source], b.waiting = payload, append(b.waiting, source)
+	}
+	t.saveRecord()
+	t.advanceBurst(b, now)
+}
+
+// getFirstNumber returns the number in the versions of the first canary in the latest round.
+func (t *CanaryTest) getFirstNumber() uint8 {
+	return uint8((t.record.RoundCount - 1) * measurement.CanaryCount)
+}
+
+// selectCanaries returns the next canaries of the round that fit the flood window of every peer.
+func (t *CanaryTest) selectCanaries(startAt time.Time) measurement.CanaryMask {
+	backlog := t.Guard.CountBacklog(len(t.Pool.Placement.Roster.Peers), startAt)
+	fitsBudget := func(canaries measurement.CanaryMask) bool {
+		for peer, sinkMask := range t.roles.Sinks {
+			if ((t.round.sources[peer]|sinkMask)&canaries).Count()+backlog[peer] > t.Guard.Limit {
+				return false
+			}
+		}
+		return canaries.Count()+backlog[len(backlog)-1] <= t.Guard.Limit
+	}
+	canaries := t.round.remaining & ((1<<measurement.MaxCanaryBurst - 1) << bits.TrailingZeros16(uint16(t.round.remaining)))
+	for canaries != 0 && !fitsBudget(canaries) {
+		canaries &^= 1 << (bits.Len16(uint16(canaries)) - 1)
+	}
+	return canaries
+}
+
+func (t *CanaryTest) addBurst(canaries measurement.CanaryMask, startAt time.Time) *canaryBurst {
+	b := &canaryBurst{
+		release:  &budget.Release{Load: *t.buildLoad(canaries), StartAt: startAt, LastEchoAt: startAt},
+		payloads: map[measurement.PeerIndex]*control.Payload{},
+	}
+	t.bursts, t.Guard.Releases = append(t.bursts, b), append(t.Guard.Releases, b.release)
+	return b
+}
+
+func (t *CanaryTest) stepBursts(now time.Time) {
+	t.bursts = slices.DeleteFunc(t.bursts, func(b *canaryBurst) bool {
+		if !b.release.HasSpread {
+			t.advanceBurst(b, now)
+		}
+		isSettled := t.Guard.IsSettled(b.release, now) && now.Sub(b.release.LastEchoAt) > timing.AbsenceHorizon
+		t.Guard.Releases = slices.DeleteFunc(t.Guard.Releases, func(release *budget.Release) bool { return isSettled && release == b.release })
+		return isSettled
+	})
+	if t.round == nil || t.round.remaining != 0 {
+		return
+	}
+	leakTime := t.Pool.HitReserve
+	if t.round.isRepetition { // a leak that is late then counts as explained
+		leakTime = timing.AbsenceHorizon
+	}
+	if !slices.ContainsFunc(t.bursts, func(b *canaryBurst) bool { return !b.release.HasSpread || now.Sub(b.release.LastEchoAt) < leakTime }) {
+		t.round, t.report.IsRoundComplete = nil, true
+		members := slices.Concat(selectPeers(t.roles.Sources, allCanaries), selectPeers(t.roles.Sinks, allCanaries))
+		t.report.Unobserved = slices.DeleteFunc(members, t.Pool.Placement.IsAvailable)
+	}
+}
+
+// advanceBurst repeats a stalled write through another prober, so that it can deliver only duplicates.
+func (t *CanaryTest) advanceBurst(b *canaryBurst, now time.Time) {
+	group := t.Pool.Issuer.NewGroup(0, b.applyResult, now)
+	group.NotBefore = b.release.StartAt
+	b.waiting = slices.DeleteFunc(b.waiting, func(peer measurement.PeerIndex) bool {
+		if t.Pool.grantExchange(group, peer, b.payloads[peer]) {
+			b.openCount++
+			return true
+		}
+		return !t.Pool.Placement.IsAvailable(peer) && t.Pool.Placement.IsStable(now) || now.Sub(b.release.StartAt) > timing.ReconnectTimeout
+	})
+	if b.openCount+len(b.waiting) == 0 {
+		b.release.HasSpread, t.record.IsInjecting = true, false
+		t.saveRecord()
+	}
+}
+
+func (b *canaryBurst) applyResult(result grant.Result) {
+	if result.HadStalled {
+		return
+	}
+	b.openCount--
+	if b.release.LastEchoAt = clock.GetLater(b.release.LastEchoAt, result.EstimatedAt); result.Status != grant.Answered {
+		b.waiting = append(b.waiting, result.Peer)
+	}
+}

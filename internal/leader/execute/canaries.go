@@ -1,0 +1,56 @@
+package execute
+
+import (
+	"slices"
+	"time"
+
+	"gossipmap/internal/leader/channel"
+)
+
+// GetCanaryTest returns nil if the sweep needs no canaries.
+func (e *Executor) GetCanaryTest() *channel.CanaryTest {
+	if !e.sweep.Settings.Canaries || e.sweep.ReusesChannels() {
+		return nil
+	}
+	return &e.pool.Canaries
+}
+
+// stepCanaries must precede the release of a batch, whose turn a burst takes.
+func (e *Executor) stepCanaries(now time.Time) {
+	e.pool.Canaries.Step(now)
+	test := e.GetCanaryTest()
+	if test == nil || e.backoff.IsActive(now) {
+		return
+	}
+	nextBatch := e.counters.LastBatch + 1
+	for _, b := range e.batches {
+		if b.state <= batchStaging {
+			nextBatch = min(nextBatch, b.Batch.ID)
+		} else if b.SeedCount > 0 && b.HasSpread && !b.IsVoid {
+			firstOffset := 0
+			if b.IsTruncationTest { // open batches continue its first channel
+				firstOffset = 1
+			}
+			seed := b.describeRelay()
+			seed.Slot.Channel += uint64(firstOffset)
+			test.AddSeed(seed, min(b.SeedCount, e.rules.budget)-firstOffset, b.Batch.ReleasedAt)
+		}
+	}
+	test.StartBurst(nextBatch, now.Add(e.getReleaseLead()), e.policy.SpreadTime, now)
+}
+
+// queueCanarySeed queues the channels that the truncation test has not provided, and reports
+// whether it has. Like every new channel, they start a link delay after the previous one.
+func (e *Executor) queueCanarySeed(queue []*batch, now time.Time) bool {
+	test, startAt := e.GetCanaryTest(), e.predictRelease(now)
+	if test == nil || test.CountMissingChannels(now) == 0 || startAt.Sub(e.chains.startedAt) < min(e.sweep.Settings.MaxLinkDelay, e.rules.expiry.Shortest/3) ||
+		slices.ContainsFunc(e.batches, func(b *batch) bool { return b.SeedCount > 0 && b.state < batchFinished }) {
+		return false
+	}
+	count := min(test.CountMissingChannels(now), e.rules.budget-slices.Max(e.predictBacklog(queue, len(e.rules.bumps), startAt)))
+	if count > 0 {
+		e.queueSeed(count, now)
+		e.chains.startedAt, e.chains.usedAt = startAt, startAt
+	}
+	return count > 0
+}

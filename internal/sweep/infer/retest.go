@@ -1,0 +1,32 @@
+package infer
+
+import (
+	"sort"
+	"time"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/pairs"
+)
+
+// GetPairState returns what the probes have shown of the pair a-b. Unlike the table, it disregards requests for further probes.
+func (s *State) GetPairState(a, b measurement.PeerIndex) pairs.State { return s.getState(a, b) }
+
+// RetestAbsence reports whether a batch released after since has shown a confirmed absence of
+// the absent pair a-b. If no such batch has a verdict, it makes the planner test the pair.
+func (s *State) RetestAbsence(a, b measurement.PeerIndex, since time.Time) bool {
+	first := sort.Search(len(s.layers), func(number int) bool { return s.layers[number].batch.releasedAt.After(since) })
+	if !areAllAbsent(s.layers[first:], a, b) {
+		s.requestAbsence(a, b)
+	}
+	confirmed := s.getConfirmedLayers()
+	return areAllAbsent(confirmed[min(first, len(confirmed)):], a, b)
+}
+
+// ListRefutedPartners returns, by peer and in no order, the partners with which it has passed a probe and then failed one.
+func (s *State) ListRefutedPartners() map[measurement.PeerIndex][]measurement.PeerIndex {
+	partners := map[measurement.PeerIndex][]measurement.PeerIndex{}
+	for history := range s.failedPairs {
+		partners[history.A], partners[history.B] = append(partners[history.A], history.B), append(partners[history.B], history.A)
+	}
+	return partners
+}
