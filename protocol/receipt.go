@@ -25,7 +25,8 @@ type ReceiptQuerier interface {
 const (
 	// DelayableRank is the rank of the release of a batch with a receipt test, and of no other release.
 	DelayableRank = 1 << 20
-	// ReleaseDelaySetupTime and ReleaseDelay count from the call of ReceiptQuerier.DelayRelease.
+	// ReleaseDelaySetupTime is the time from ReceiptQuerier.DelayRelease to the release at the origins.
 	ReleaseDelaySetupTime = 700 * time.Millisecond
-	ReleaseDelay          = 5 * time.Second
+	// ReleaseDelay is the time from that call to the release at all other peers.
+	ReleaseDelay = 5 * time.Second
 )

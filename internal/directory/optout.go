@@ -119,7 +119,9 @@ func (l *optOutList) addName(name string) error {
 	}
 	if !isNetwork(name) {
 		parsed := parseAddress(name)
-		l.names[parsed.key], l.names[parsed.endpoint] = true, true
+		if l.names[parsed.key] = true; parsed.key == "" || parsed.endpoint != parsed.host { // NAME@HOST is no opt-out of the whole host
+			l.names[parsed.endpoint] = true
+		}
 		return nil
 	}
 	prefix, err := netip.ParsePrefix(leadingZerosPattern.ReplaceAllString(name, "$1"))
