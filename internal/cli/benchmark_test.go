@@ -42,6 +42,7 @@ func publishMonth(cluster *apitest.Cluster) {
 func BenchmarkFindings(b *testing.B) {
 	cluster, requestCount := apitest.StartCluster(b, nil), 0
 	publishMonth(cluster)
+	requireSuccess(b, http.MethodPost, cluster.GetFollowerURL()+"/v1/sweeps")
 	for _, finding := range []struct{ commandLine, path string }{
 		{"analyze", "analysis?"},
 		{"what-if --attribute region=asia", "what-if?attribute=region=asia"},
@@ -55,14 +56,22 @@ func BenchmarkFindings(b *testing.B) {
 				require.NoError(b, executeCommand(b, finding.commandLine+" --api "+cluster.GetFollowerURL(), io.Discard, io.Discard))
 			}
 		})
-		b.Run(name+"/request", func(b *testing.B) {
-			for b.Loop() {
-				requestCount++
-				response, err := http.Get(cluster.GetFollowerURL() + "/v1/snapshots/1/" + finding.path + strings.Repeat("&", requestCount))
-				require.NoError(b, err)
-				require.NoError(b, response.Body.Close())
-				require.Equal(b, http.StatusOK, response.StatusCode)
-			}
-		})
+		for index, role := range []string{"sweeping-leader", "follower"} {
+			b.Run(name+"/"+role, func(b *testing.B) {
+				for b.Loop() {
+					requestCount++
+					requireSuccess(b, http.MethodGet, cluster.Servers[index].URL+"/v1/snapshots/1/"+finding.path+strings.Repeat("&", requestCount))
+				}
+			})
+		}
 	}
+}
+
+func requireSuccess(b *testing.B, method, url string) {
+	request, err := http.NewRequestWithContext(b.Context(), method, url, http.NoBody)
+	require.NoError(b, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(b, err)
+	require.NoError(b, response.Body.Close())
+	require.Equal(b, http.StatusOK, response.StatusCode)
 }

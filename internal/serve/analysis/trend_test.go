@@ -142,7 +142,7 @@ func TestTrendMatchesPeersByAliasesOfEarlierMaps(t *testing.T) {
 	both := snapshottest.New(strings.Split("abcA", ""), parsePairs("ab ac")...)
 	both.Peers[0].Aliases, both.Peers[3] = []string{"A"}, snapshot.Peer{ID: "A", Status: snapshot.StatusUnknown, AliasOf: "a"}
 	indexes := []*query.Index{newTimedIndex(both, 0)}
-	for _, id := range strings.Split("aaAAa", "") {
+	for id := range strings.SplitSeq("aaAAa", "") {
 		indexes = append(indexes, newTimedIndex(snapshottest.New([]string{id, "b", "c"}, [2]string{id, "b"}, [2]string{id, "c"}), len(indexes)))
 	}
 	trend, err := computeTestTrend(t, indexes...)
@@ -153,12 +153,18 @@ func TestTrendMatchesPeersByAliasesOfEarlierMaps(t *testing.T) {
 	}
 }
 
-func TestYearOfSnapshotsIsNotRetained(t *testing.T) {
-	const snapshotCount = 1460
-	hours, loaded := make([]int, snapshotCount), make([]atomic.Pointer[weak.Pointer[snapshot.Snapshot]], snapshotCount)
-	for index := range hours {
-		hours[index] = index
+func listYearOfNumbers() []int {
+	numbers := make([]int, 4*365)
+	for index := range numbers {
+		numbers[index] = index
 	}
+	return numbers
+}
+
+func TestYearOfSnapshotsIsNotRetained(t *testing.T) {
+	hours := listYearOfNumbers()
+	snapshotCount := len(hours)
+	loaded := make([]atomic.Pointer[weak.Pointer[snapshot.Snapshot]], snapshotCount)
 	retainedCount := 0
 	trend, err := ComputeTrend(t.Context(), hours, func(_ context.Context, hour int) (*query.Index, error) {
 		source := snapshottest.NewRandom(6, 8, uint64(hour))
@@ -179,11 +185,12 @@ func TestYearOfSnapshotsIsNotRetained(t *testing.T) {
 	assert.LessOrEqual(t, retainedCount, runtime.GOMAXPROCS(0)+2)
 }
 
-func BenchmarkTrendOfTwoDocuments(b *testing.B) {
+// BenchmarkYearOfSnapshots decodes and analyzes one full-size document as each of 1,460 snapshots.
+func BenchmarkYearOfSnapshots(b *testing.B) {
 	document, err := snapshot.Encode(snapshottest.NewRandom(snapshottest.FullPeerCount, snapshottest.FullLinkCount, 1))
 	require.NoError(b, err)
 	for b.Loop() {
-		_, err := ComputeTrend(b.Context(), []int{1, 2}, func(_ context.Context, hour int) (*query.Index, error) {
+		_, err := ComputeTrend(b.Context(), listYearOfNumbers(), func(_ context.Context, hour int) (*query.Index, error) {
 			source, err := snapshot.DecodeWithoutEvidence(document)
 			return newTimedIndex(source, hour), err
 		}, finding.Options{})
