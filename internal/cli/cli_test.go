@@ -17,6 +17,8 @@ import (
 	"gossipmap/internal/serve/export/evidence/evidencetest"
 	"gossipmap/internal/storage/archive"
 	"gossipmap/internal/storage/replica/replicatest"
+	"gossipmap/snapshot"
+	"gossipmap/snapshot/snapshottest"
 )
 
 // startCluster directs later commands to a follower and an empty working directory.
@@ -69,9 +71,9 @@ func TestClusterAndFilesGiveEqualResults(t *testing.T) {
 		"pair b/?#% .. --snapshot SOURCE":              `(?s)linked.*1-\d+-p\d +strict`,
 		"pair c .. --snapshot SOURCE --json":           `"state": "absent"`,
 		"diff SOURCE latest":                           `(?s)gone +1 .*peer left +1 `,
-		"analyze SOURCE":                               `bridges among measured peers +2 +2`,
+		"analyze SOURCE":                               `bridges among measured peers +2 \(map only\) +2`,
 		"snapshot show SOURCE":                         `(?s)grade +\w+.*hidden peers +0 estimated`,
-		"what-if SOURCE --peer c":                      `isolated peers +0 +1`,
+		"what-if SOURCE --peer c":                      `isolated peers +0 \(map only\) +1 `,
 		"undecided SOURCE":                             `undecided pairs +0`,
 		"rank SOURCE":                                  `europe +4 +0 +0`,
 		"cut SOURCE --from-peer c --to-peer ..":        `link cut among measured peers +0`,
@@ -104,6 +106,21 @@ func TestClusterAndFilesGiveEqualResults(t *testing.T) {
 	requireFailure(t, "snapshot delete", "unknown command")
 	require.NoError(t, os.Truncate("snapshot-1.json", 500))
 	requireFailure(t, "analyze snapshot-1.json", "snapshot-1.json: snapshot document is truncated")
+}
+
+func TestTablesStateBoundsAndWeaknesses(t *testing.T) {
+	source := snapshottest.New([]string{"a", "b", "c", "d"}, [][2]string{{"a", "c"}, {"a", "b"}, {"b", "c"}, {"c", "d"}}...)
+	snapshottest.WithholdLinks(source, 1)
+	source.Coverage.SkippedEntryCount = 7
+	source.Quality = snapshot.Quality{Grade: snapshot.GradeDegraded, Reasons: []string{"reason"}, Weakens: []snapshot.ResultKind{snapshot.ResultChurn}}
+	startCluster(t).Publish(&evidencetest.Sweep{Snapshot: source})
+	requireOutput(t, "analyze", `(?s)weakened results +peer counts.*7 invalid entries.*1 of them uncertain.*`+
+		`largest component +at least 4 .*bridges among measured peers +at most 3 .*90% \(ms\) +at most `)
+	requireOutput(t, "what-if --peer b", `disconnected peers +at most 1 \(undecided pairs may connect 1\)`)
+	requireOutput(t, "rank", `\nasia +1 +at most 1 \(undecided pairs may connect 1\) +at least 2 `)
+	requireOutput(t, "cut --from-peer a --to-peer c", `link cut among measured peers +at least 1`)
+	requireOutput(t, "undecided", `uncertain link +a +c`)
+	requireOutput(t, "pair c a", `(?s)undecided.*uncertain link.*strict`)
 }
 
 func TestAttributesFileReachesFindingsAndExports(t *testing.T) {
