@@ -75,7 +75,7 @@ func TestClusterAndFilesGiveEqualResults(t *testing.T) {
 		"snapshot show SOURCE":                         `(?s)grade +\w+.*hidden peers +0 estimated`,
 		"what-if SOURCE --peer c":                      `isolated peers +0 \(map only\) +1 `,
 		"undecided SOURCE":                             `undecided pairs +0`,
-		"rank SOURCE":                                  `europe +4 +0 +0`,
+		"rank SOURCE":                                  `europe +4 +0 \(map only\) +0 `,
 		"cut SOURCE --from-peer c --to-peer ..":        `link cut among measured peers +0`,
 		"analyze SOURCE --seed 3 --json":               `"seed": 3`,
 		"snapshot export SOURCE --format csv -o -":     `^a,b,delay_ms`,
