@@ -19,8 +19,8 @@ const departedUndecidedInverse = 8
 type proofChecker struct {
 	*Verifier
 	*claims
-	// getPossibleNeighbors[peer] returns the peers with which peer has passed a probe, or has no absence.
-	getPossibleNeighbors []func() pairs.Set
+	// getPartners[peer] returns the peers with which peer has no absence, and those with which it has passed a probe.
+	getPartners []func() (unshown, passed pairs.Set)
 }
 
 // probe is the marker of source in one layer, as the evidence of a link to sink.
@@ -36,12 +36,12 @@ func (v *Verifier) newProofChecker(claimed *claims) *proofChecker {
 	c := &proofChecker{Verifier: v, claims: claimed}
 	all := slices.Collect(selectPeers(len(v.peers), func(peer peerIndex) bool { return v.peers[peer].isPeer() }).All())
 	for peer := range peerIndex(len(v.peers)) {
-		c.getPossibleNeighbors = append(c.getPossibleNeighbors, sync.OnceValue(func() pairs.Set {
-			possible := pairs.NewSet(len(v.peers), deleteAbsent(v.batches, peer, slices.Clone(all))...)
-			for _, passed := range v.peers[peer].passes {
-				possible.Add(passed.partner)
+		c.getPartners = append(c.getPartners, sync.OnceValues(func() (unshown, passed pairs.Set) {
+			passed = pairs.NewSet(len(v.peers))
+			for _, pass := range v.peers[peer].passes {
+				passed.Add(pass.partner)
 			}
-			return possible
+			return pairs.NewSet(len(v.peers), deleteAbsent(v.batches, peer, slices.Clone(all))...), passed
 		}))
 	}
 	return c
@@ -130,7 +130,8 @@ func (c *proofChecker) findPossibleRelay(p *probe) (peerIndex, bool) {
 	}
 	unvisited := c.listCarriers(p)
 	isAdjacent := func(carrier, peer peerIndex) (found bool) {
-		if c.getPossibleNeighbors[carrier]().Contains(peer) {
+		unshown, passed := c.getPartners[carrier]()
+		if found = unshown.Contains(peer); !found && passed.Contains(peer) {
 			_, found = c.findPossibleNeighbor(carrier, []peerIndex{peer}, p.batch)
 		}
 		return found
@@ -166,7 +167,7 @@ func (c *proofChecker) findPossibleRelay(p *probe) (peerIndex, bool) {
 func (c *proofChecker) listCarriers(p *probe) []peerIndex {
 	carriers := slices.Clone(p.unaccounted)
 	for _, peer := range p.departed {
-		if c.getPossibleNeighbors[peer]().Count() < p.requiredCount/departedUndecidedInverse {
+		if unshown, _ := c.getPartners[peer](); unshown.Count() < p.requiredCount/departedUndecidedInverse {
 			carriers = append(carriers, peer)
 		}
 	}

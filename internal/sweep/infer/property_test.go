@@ -119,7 +119,7 @@ func TestEveryLostProofIsReportedAsAChange(t *testing.T) {
 				roles[role] = append(roles[role], peer)
 			}
 			sources, sinks := slices.Concat(roles[1:3]...), slices.Concat(roles[3:9]...)
-			horizon := addHorizon(max(f.lastBatch, 5)-5, slices.Concat(roles[2:]...)...)
+			horizon := addHorizon(max(f.lastBatch, 5)-5, slices.Concat(roles[6:]...)...)
 			f.runLayer(sources, sinks, spreadMarkers(graph, sources, slices.Concat(roles[0], sinks), random), dropAnswers(roles[0]...), horizon)
 			f.joinPeers(random.IntN(10) / 9)
 			changed, _ := f.TakeChangedHistories()

@@ -66,6 +66,8 @@ func (s *State) requestAbsence(a, b measurement.PeerIndex) {
 	if s.table.GetState(a, b) == pairs.Absent {
 		s.table.SetState(a, b, pairs.Undecided)
 		s.peers[a].hasRecheckRequest, s.peers[b].hasRecheckRequest = true, true
+		s.peers[a].requestedWords.Set(uint(b >> 6))
+		s.peers[b].requestedWords.Set(uint(a >> 6))
 	}
 }
 
@@ -93,8 +95,18 @@ func (s *State) findRecheckableStar(link *History, usable pairs.Set) (best *tria
 // getState returns the state of the pair a-b without the effect of requestAbsence.
 func (s *State) getState(a, b measurement.PeerIndex) pairs.State {
 	state := s.table.GetState(a, b)
-	if state == pairs.Undecided && s.peers[a].hasRecheckRequest && s.peers[b].hasRecheckRequest && areAllAbsent(s.layers, a, b) {
+	if state == pairs.Undecided && s.peers[a].requestedWords.Test(uint(b>>6)) && s.peers[b].requestedWords.Test(uint(a>>6)) && areAllAbsent(s.layers, a, b) {
 		return pairs.Absent
 	}
 	return state
+}
+
+// subtractRequested removes from undecided the partners of peer that only requestAbsence has made so.
+func (s *State) subtractRequested(peer measurement.PeerIndex, undecided pairs.Set) {
+	doubtful := pairs.NewSet(len(s.peers))
+	for index := range s.peers[peer].requestedWords.EachSet() {
+		doubtful[index], undecided[index] = undecided[index], 0
+	}
+	subtractAbsent(s.layers, peer, doubtful)
+	undecided.AddAll(doubtful)
 }

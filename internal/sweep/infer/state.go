@@ -11,6 +11,8 @@ import (
 	"iter"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/carrier"
 	"gossipmap/internal/sweep/pairs"
@@ -59,6 +61,8 @@ type peerPairs struct {
 	starSources []measurement.PeerIndex
 	// undecided caches selectUndecided.
 	undecided *ruleCache[pairs.Set]
+	// requestedWords holds the index, in a pairs.Set, of the word of each partner that requestAbsence has had.
+	requestedWords bitset.BitSet
 	// hasFailedRun and hasRecheckRequest are true if a pair of the peer has ever had one.
 	hasFailedRun, hasRecheckRequest bool
 }
