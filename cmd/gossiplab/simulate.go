@@ -26,6 +26,8 @@ import (
 
 const simulatedFaultsNote = "Only kill, pause and partition of probers and the leader are simulated; `gossiplab run` applies all faults."
 
+const progressInterval = 15 * time.Second
+
 type simulateFlags struct {
 	options                  simulator.Options
 	seed                     uint64
@@ -35,8 +37,8 @@ type simulateFlags struct {
 	overrides                []string
 	outputDirectory          string
 	printProgress, printLog  bool
-	// verifyMaps finds a map that is true but unproved. It is off by default because it keeps
-	// every observation in memory; set it after a change of inference (journal/lab-checks.md).
+	// verifyMaps repeats the leader's verification on the published map. It is off by default because
+	// it can differ only after a change of verify.Verifier.Approve (journal/verifier.md).
 	verifyMaps bool
 }
 
@@ -58,7 +60,7 @@ func newSimulateCommand() *cobra.Command {
 	flags.Uint64Var(&f.seed, "seed", 0, "first seed (default: the scenario's)")
 	flags.IntVar(&f.seedCount, "seeds", 1, "number of consecutive seeds to run")
 	flags.IntVar(&f.parallelCount, "parallel", runtime.GOMAXPROCS(0), "number of seeds to run simultaneously")
-	flags.BoolVar(&f.verifyMaps, "verify", false, "verify each map against its events, which are all kept in memory")
+	flags.BoolVar(&f.verifyMaps, "verify", false, "verify each published map against its events again")
 	flags.StringVar(&f.planner, "planner", "", "planning strategy (default: the scenario's)")
 	flags.Float64Var(&f.maxFalseLinks, "max-false-links", 0, "expected false links above which a map is refused (default: the scenario's)")
 	flags.StringArrayVar(&f.overrides, "set", nil, "override a scenario key, as in network.peers=2000; repeatable")
@@ -67,7 +69,7 @@ func newSimulateCommand() *cobra.Command {
 	flags.BoolVar(&f.options.ColdStart, "cold", false, "do not let a map guide the next sweep")
 	flags.DurationVar(&f.options.TimeLimit, "time-limit", 0, "stop a sweep after this simulated time and extrapolate its duration")
 	flags.DurationVar(&f.options.MaxWindow, "max-window", simulator.DefaultMaxWindow, "duration above which the mapper refuses a sweep")
-	flags.BoolVar(&f.printProgress, "progress", false, "print a line for each batch")
+	flags.BoolVar(&f.printProgress, "progress", false, "print a line for each batch, and not only every "+progressInterval.String()+" of real time")
 	flags.BoolVar(&f.printLog, "log", false, "print the leader's log, in virtual time; implies --parallel 1")
 	addCoordinatorFlag(command, &f.options.MapperFlags)
 	addProfileFlag(command)
@@ -148,9 +150,10 @@ func (f *simulateFlags) runSeeds(command *cobra.Command, config *scenario.Scenar
 func (f *simulateFlags) runSeed(ctx context.Context, config *scenario.Scenario,
 	printBatch func(*measurement.Result, *simulator.Sweep),
 ) (*simulator.Result, []string, error) {
-	options := f.options
+	options, printedAt := f.options, time.Now()
 	options.HandleEvent = func(event measurement.Event, sweep *simulator.Sweep) {
-		if f.printProgress && event.Result != nil {
+		if event.Result != nil && (f.printProgress || time.Since(printedAt) > progressInterval) {
+			printedAt = time.Now()
 			printBatch(event.Result, sweep)
 		}
 	}

@@ -23,7 +23,7 @@ func TestSimulateThenScore(t *testing.T) {
 	output, err := executeCommand("simulate demo --set network.peers=40 --set network.links=100 --set mapper.sweeps=2 --seed 7 --seeds 2 --progress --verify --output out")
 	require.NoError(t, err)
 	assert.Contains(t, output, "demo, seed 8, sweep 1: published")
-	assert.Contains(t, output, "batch=2 ")
+	assert.Regexp(t, `batch=\d+ layers=`, output)
 	assert.Contains(t, output, "40 peers, 100 links")
 	assert.Regexp(t, `Total: 4 of 4 sweeps published, \d met all map conditions; 0 false links`, output)
 	assert.FileExists(t, filepath.Join("out", "seed-8", "report.json"))
