@@ -1,9 +1,6 @@
 package budget
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // maxExcessProbability bounds the chance that a peer relays hits of more batches in one flood
 // window than its backlog counts.
@@ -25,22 +22,19 @@ func (b Backlog) AddLoad(load *Load) {
 }
 
 // CountBacklog returns the replacements that can share a flood window with a burst at startAt or
-// later. The queued batches are assumed to be released before it, as late as possible.
+// later, which follows the queued batches.
 //
 // A link delivers one burst in a window, so hits of different batches come over different links,
 // whose delays are independent. For each age, the measured rates therefore bound how many of the
 // batches from that age on hit one peer together. A peer counts its fullest batches within those bounds.
 func (g *Guard) CountBacklog(peerCount int, startAt time.Time, queued ...Load) Backlog {
-	windowStart, releases := startAt.Add(-g.Spacing), slices.Clone(g.Releases)
-	for index, load := range queued {
-		releases = append(releases, &Release{Load: load, LastEchoAt: windowStart.Add(-time.Duration(len(queued)-1-index) * g.Spacing)})
-	}
+	windowStart := startAt.Add(-g.Spacing)
 	// excessProbabilities[n] is the chance that more than n of the batches so far hit a peer.
 	// fullest[n] holds, for each peer, the replacements of its counted batch of rank n.
 	var excessProbabilities []float64
 	var fullest []Backlog
 	open := make(Backlog, peerCount+1)
-	for _, release := range releases {
+	for _, release := range g.predictReleases(startAt, queued) {
 		if g.IsSettled(release, startAt) || release.LayerCount == 0 {
 			continue
 		}

@@ -63,12 +63,24 @@ func TestGuardCountsReplacementsUntilTheyAreSeenOrSettled(t *testing.T) {
 		Load: Load{LayerCount: 1, Replacements: []uint8{1, 1, 0}, UnlistedReplacements: 1}, LastEchoAt: getTime(0), HasSpread: true, Hits: []Hit{{0, getTime(1)}},
 	})
 	for expectedTime, load := range map[float64]Load{
-		1: {8, []uint8{0, 0, 1}, 0, 0}, 2: {8, []uint8{1, 0, 0}, 0, 0}, 4: {8, []uint8{0, 1, 0}, 0, 0}, 4.01: {8, []uint8{0, 0, 0}, 1, 0},
+		1: {Replacements: []uint8{0, 0, 1}}, 2: {Replacements: []uint8{1, 0, 0}}, 4: {Replacements: []uint8{0, 1, 0}},
+		4.01: {Replacements: []uint8{0, 0, 0}, UnlistedReplacements: 1},
 	} {
+		load.LayerCount = 8
 		require.False(t, guard.CanRelease(&load, getTime(expectedTime-0.1)), load)
 		require.True(t, guard.CanRelease(&load, getTime(expectedTime+0.1)), load)
 	}
-	require.False(t, guard.CanRelease(&Load{8, []uint8{2}, 0, 0}, getTime(60)))
+	require.False(t, guard.CanRelease(&Load{LayerCount: 8, Replacements: []uint8{2}}, getTime(60)))
+	require.False(t, guard.CanRelease(&Load{ExtraReleaseCount: 9}, getTime(3)), "a full frame needs an empty window")
+}
+
+func TestGuardLetsTwoCopiedBatchesShareAWindowWithinThePathReserve(t *testing.T) {
+	guard := newGuard(&Release{Load: Load{CopiedCount: 6}, LastEchoAt: getTime(0), HasSpread: true})
+	require.True(t, guard.CanRelease(&Load{CopiedCount: 5}, getTime(1)))
+	guard.PathReserve = 2 * time.Second
+	require.True(t, guard.CanRelease(&Load{CopiedCount: 4}, getTime(1)))
+	require.False(t, guard.CanRelease(&Load{CopiedCount: 5}, getTime(2.9)))
+	require.True(t, guard.CanRelease(&Load{CopiedCount: 5}, getTime(3.1)))
 }
 
 func TestGuardCountsMoreOldBatchesAsLateHitsBecomeCommon(t *testing.T) {

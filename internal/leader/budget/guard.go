@@ -17,6 +17,8 @@ type Load struct {
 	UnlistedReplacements int
 	// ExtraReleaseCount further releases lengthen the burst.
 	ExtraReleaseCount int
+	// CopiedCount bounds the messages that a peer relays without being staged. It is 0 if no peer can.
+	CopiedCount int
 }
 
 // Release is the guard's record of a released batch. Its owner keeps it current.
@@ -59,6 +61,9 @@ type Guard struct {
 	Rates      *HitRates
 	// Lateness is how long after a hit its marker can arrive at a further sink.
 	Lateness time.Duration
+	// PathReserve is how long after the last echo of a release an unstaged peer can relay it. If that
+	// peer then gains a faster link, it relays later batches at the same time.
+	PathReserve time.Duration
 	// Releases is in release order. The owner removes those that have settled.
 	Releases []*Release
 }
@@ -71,9 +76,32 @@ func (g *Guard) GetBurstTime() (earliest time.Time, isKnown bool) {
 	return earliest, !slices.ContainsFunc(g.Releases, func(release *Release) bool { return !release.HasSpread })
 }
 
+// CountOverlap returns the messages of the largest batch that an unstaged peer can relay together
+// with one that follows the queued batches at startAt.
+func (g *Guard) CountOverlap(startAt time.Time, queued ...Load) (count int) {
+	for _, release := range g.predictReleases(startAt, queued) {
+		if g.PathReserve > 0 && startAt.Sub(release.LastEchoAt) < g.PathReserve+g.Spacing {
+			count = max(count, release.CopiedCount)
+		}
+	}
+	return count
+}
+
+// predictReleases assumes that the queued batches are released as late as a burst at startAt allows.
+func (g *Guard) predictReleases(startAt time.Time, queued []Load) []*Release {
+	releases := slices.Clone(g.Releases)
+	for index, load := range queued {
+		releases = append(releases, &Release{Load: load, LastEchoAt: startAt.Add(-time.Duration(len(queued)-index) * g.Spacing)})
+	}
+	return releases
+}
+
 // CanRelease reports whether load may start at startAt. It must cover the whole roster.
 func (g *Guard) CanRelease(load *Load, startAt time.Time) bool {
 	if earliest, isKnown := g.GetBurstTime(); !isKnown || startAt.Before(earliest) {
+		return false
+	}
+	if load.CopiedCount > 0 && load.CopiedCount+g.CountOverlap(startAt) > g.Limit {
 		return false
 	}
 	backlog := g.CountBacklog(len(load.Replacements), startAt)

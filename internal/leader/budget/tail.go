@@ -14,6 +14,17 @@ const outlierLifetime = 45 * time.Second
 // sufficientRoleCount roles without a late hit show that hardly any peer has a slow link.
 const sufficientRoleCount = 1000
 
+const (
+	// In a sparse network, one peer in sparseInverse may have no fast link. A count of 0
+	// leaves unseenPeerCount such peers plausible.
+	sparseInverse   = 150
+	unseenPeerCount = 3
+	// slowPathLateness is the tail from which two paths to a peer can differ by several bursts.
+	slowPathLateness = 2 * time.Second
+	// After maxUnmeasuredBatchCount aged batches the tail counts as measured, however few roles they had.
+	maxUnmeasuredBatchCount = 8
+)
+
 // Tail measures the lateness of hits: how long after the last echo of a release a marker can arrive.
 type Tail struct {
 	// Repeated is the highest lateness that two batches have shown, and Outlier the highest of OutlierBatch.
@@ -21,8 +32,10 @@ type Tail struct {
 	OutlierBatch      measurement.BatchID
 	// AgedBatchCount batches have reached the horizon, with AgedRoleCount sink roles that were not hit.
 	AgedBatchCount, AgedRoleCount int
-	Rates                         HitRates
-	outlierAt                     time.Time
+	// UnreachedCount is the most peers that the gossip of one seed did not reach in time.
+	UnreachedCount int
+	Rates          HitRates
+	outlierAt      time.Time
 }
 
 // RecordHit reports whether lateness has changed the tail.
@@ -61,4 +74,19 @@ func (t *Tail) GetHitReserve(settings *measurement.Settings, peerCount int, now 
 		reserve = settings.MaxLinkDelay
 	}
 	return max(reserve, measured)
+}
+
+// GetPathReserve returns Guard.PathReserve. It is 0 unless the network is sparse and has slow links. A
+// small network is assumed to have them until the tail is measured, because its first minute has idle time.
+func (t *Tail) GetPathReserve(settings *measurement.Settings, peerCount int, now time.Time) time.Duration {
+	isMeasured := t.AgedRoleCount >= peerCount || t.AgedBatchCount >= maxUnmeasuredBatchCount
+	switch {
+	case peerCount > sparseInverse*(t.UnreachedCount+unseenPeerCount):
+		return 0
+	case !isMeasured && t.UnreachedCount > 0 && peerCount <= sparseInverse*unseenPeerCount:
+		return settings.AbsenceHorizon
+	case t.GetLateness(now) >= slowPathLateness:
+		return min(2*t.GetLateness(now), settings.AbsenceHorizon)
+	}
+	return 0
 }

@@ -5,6 +5,7 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/leader/budget"
+	"gossipmap/internal/leader/pacing"
 	"gossipmap/internal/timing"
 )
 
@@ -14,9 +15,11 @@ const burstJitterFactor = 20
 // applyLimits gives the guard, the ledger and the pool the current measurements.
 func (e *Executor) applyLimits(now time.Time) {
 	tail, slack := &e.record.Tail, max(timing.MinBurstSlack, burstJitterFactor*e.rules.jitter)
-	reserve := tail.GetHitReserve(&e.sweep.Settings, int(e.rules.tested.Count()), now)
+	peerCount := int(e.rules.tested.Count())
+	reserve := tail.GetHitReserve(&e.sweep.Settings, peerCount, now)
 	e.guard.Limit, e.guard.Spacing = e.rules.budget, gossip.FloodWindow+slack+e.releaser.getClockMargin()
 	e.guard.HitReserve, e.guard.Lateness, e.guard.Rates = reserve, tail.GetLateness(now), &tail.Rates
+	e.guard.PathReserve = tail.GetPathReserve(&e.sweep.Settings, peerCount, now)
 	if !e.isStopped { // the first full window of the next sweep waits for the rest of the horizon
 		e.guard.HitReserve = max(reserve, e.sweep.Settings.AbsenceHorizon)
 	}
@@ -30,4 +33,16 @@ func (s *releaseSchedule) predictBacklog(queue []*batch, peerCount int, startAt 
 		loads[index] = b.expectedLoad
 	}
 	return s.guard.CountBacklog(peerCount, startAt, loads...)
+}
+
+// predictDemand returns what earlier batches and stalled writes leave for a batch that follows queue at startAt.
+func (s *releaseSchedule) predictDemand(queue []*batch, peerCount, capacity int, startAt time.Time) pacing.Demand {
+	loads := make([]budget.Load, len(queue))
+	for index, b := range queue {
+		loads[index] = b.expectedLoad
+	}
+	return pacing.Demand{
+		Backlog: s.guard.CountBacklog(peerCount, startAt, loads...), Overlap: s.guard.CountOverlap(startAt, loads...), CanOverlap: s.guard.PathReserve > 0,
+		MaxLayerCount: max(min(1, capacity), min(3, capacity-1), capacity-2), // a release and a renewal need credits too
+	}
 }

@@ -51,6 +51,8 @@ type releaser struct {
 	nextGuardAt time.Time
 	clockTest   clockTest
 	frame       frameSpread
+	// extensionCount counts the peers that got the latest release after its origins.
+	extensionCount int
 }
 
 // A clock test that has found more than toleratedClockError is repeated, at most
@@ -93,11 +95,14 @@ func (r *releaser) releaseIfDue(b *batch, now time.Time) {
 		return
 	}
 	r.excludeLaggingPeers(b)
-	load := b.measureLoad(len(r.rules.bumps))
+	load, guard := b.measureLoad(len(r.rules.bumps)), r.guard
+	if b.IsTruncationTest { // only a path that changes between two particular bursts would overlap them
+		guard.PathReserve = 0
+	}
 	switch {
 	case !b.isSeed() && r.calibrator.CountMissingFrames() > 0: // the frame before it was abandoned
 		r.abandonBatch(b, now)
-	case r.guard.CanRelease(&load, startAt):
+	case guard.CanRelease(&load, startAt):
 		r.releaseBatch(b, &budget.Release{Load: load, StartAt: startAt, LastEchoAt: startAt}, now)
 	case (&budget.Guard{Limit: r.guard.Limit}).CanRelease(&load, startAt):
 		r.nextGuardAt = now.Add(backlogInterval)
@@ -167,7 +172,7 @@ func (r *releaser) startSpreading(b *batch, release *budget.Release, now time.Ti
 			b.waiting = append(b.waiting, peer)
 		}
 	}
-	r.guard.Releases = append(r.guard.Releases, release)
+	r.guard.Releases, r.extensionCount = append(r.guard.Releases, release), 0
 }
 
 func (r *releaser) chooseOrigins(b *batch) []measurement.PeerIndex {

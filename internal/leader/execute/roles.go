@@ -61,7 +61,11 @@ func (t *roleTable) buildLoad(peerCount int, copiers []int) budget.Load {
 	for _, index := range copiers {
 		counts[index] = uint8(t.copiedCount)
 	}
-	return budget.Load{LayerCount: t.layerCount, Replacements: counts[:peerCount], UnlistedReplacements: int(counts[peerCount])}
+	load := budget.Load{LayerCount: t.layerCount, Replacements: counts[:peerCount], UnlistedReplacements: int(counts[peerCount])}
+	if len(copiers) > 0 {
+		load.CopiedCount = 1 + t.layerCount + t.copiedCount
+	}
+	return load
 }
 
 // measureLoad returns what the release of b will cause, given the peers that are staged now.
@@ -74,5 +78,6 @@ func (b *batch) measureLoad(peerCount int) budget.Load {
 	}
 	load := b.roles.buildLoad(peerCount, copiers)
 	load.ExtraReleaseCount = max(0, b.SeedCount-1)
+	load.CopiedCount += load.ExtraReleaseCount
 	return load
 }

@@ -40,6 +40,9 @@ type Demand struct {
 	Copiers []int
 	// ChainLength is the number of times that a copied decoy can be replaced.
 	ChainLength int
+	// If CanOverlap, a copier can relay two batches in one window. Overlap is budget.Guard.CountOverlap.
+	CanOverlap bool
+	Overlap    int
 	// MaxLayerCount is the number of versions that the probers can stage in a window.
 	MaxLayerCount int
 }
@@ -51,7 +54,16 @@ func ChooseShape(limit int, demand Demand, constraints *measurement.Constraints)
 	for _, index := range demand.Copiers {
 		copierBacklog = max(copierBacklog, demand.Backlog[index])
 	}
-	largestCount := min(limit-1-demand.ChainLength, MaxLayerCount, demand.MaxLayerCount)
+	copiedLimit := limit // bounds the burst and the replacements of a copier
+	if len(demand.Copiers) > 0 && demand.CanOverlap {
+		if limit >= 2*budget.MinLimit {
+			copiedLimit = limit / 2
+		}
+		if copiedLimit+demand.Overlap > limit {
+			return false
+		}
+	}
+	largestCount := min(copiedLimit-1-demand.ChainLength, MaxLayerCount, demand.MaxLayerCount)
 	layerCount := min(largestCount, limit-1-slices.Max(demand.Backlog), limit-2-copierBacklog)
 	if layerCount < max(1, largestCount/2) {
 		return false
@@ -61,8 +73,8 @@ func ChooseShape(limit int, demand Demand, constraints *measurement.Constraints)
 		roleCount := min(layerCount, limit-1-layerCount-max(copierBacklog, demand.Backlog[peer]))
 		constraints.SinkRoleLimits[peer], constraints.Shape.SinkRoleLimit = uint8(roleCount), max(constraints.Shape.SinkRoleLimit, roleCount)
 	}
-	if demand.ChainLength > 1 { // the batch must fit even if a peer fails to be staged
-		constraints.SinkRoleCap = (limit - 1 - layerCount) / demand.ChainLength
+	if demand.ChainLength > 1 || copiedLimit < limit { // the batch must fit even if a peer fails to be staged
+		constraints.SinkRoleCap = (copiedLimit - 1 - layerCount) / demand.ChainLength
 	}
 	return constraints.Shape.SinkRoleLimit > 0
 }
