@@ -58,6 +58,16 @@ func TestGuardSpacesBurstsFromTheLastEcho(t *testing.T) {
 	require.True(t, newGuard(release).CanRelease(&Load{}, getTime(8)))
 }
 
+func TestGuardNeedsNoClockMarginAfterTheLastReport(t *testing.T) {
+	guard := newGuard(&Release{LastEchoAt: getTime(7), ReportedAt: getTime(7.25), HasSpread: true})
+	guard.ReportSpacing = 1250 * time.Millisecond
+	for spacing, expected := range map[time.Duration]float64{time.Second: 8, 2 * time.Second: 8.5} {
+		guard.Spacing = spacing
+		earliest, _ := guard.GetBurstTime()
+		require.Equal(t, getTime(expected), earliest)
+	}
+}
+
 func TestGuardCountsReplacementsUntilTheyAreSeenOrSettled(t *testing.T) {
 	guard := newGuard(&Release{
 		Load: Load{LayerCount: 1, Replacements: []uint8{1, 1, 0}, UnlistedReplacements: 1}, LastEchoAt: getTime(0), HasSpread: true, Hits: []Hit{{0, getTime(1)}},
@@ -71,7 +81,7 @@ func TestGuardCountsReplacementsUntilTheyAreSeenOrSettled(t *testing.T) {
 		require.True(t, guard.CanRelease(&load, getTime(expectedTime+0.1)), load)
 	}
 	require.False(t, guard.CanRelease(&Load{LayerCount: 8, Replacements: []uint8{2}}, getTime(60)))
-	require.False(t, guard.CanRelease(&Load{ExtraReleaseCount: 9}, getTime(3)), "a full frame needs an empty window")
+	require.False(t, guard.CanRelease(&Load{ExtraReleaseCount: 9, Replacements: make([]uint8, 3)}, getTime(3)), "a full frame needs an empty window")
 }
 
 func TestGuardLetsTwoCopiedBatchesShareAWindowWithinThePathReserve(t *testing.T) {

@@ -26,6 +26,8 @@ type Release struct {
 	Load
 	// StartAt is when the origins get the release, and LastEchoAt when the last observed peer relayed it.
 	StartAt, LastEchoAt time.Time
+	// ReportedAt, unless zero, bounds the last echo by causality alone.
+	ReportedAt time.Time
 	// HasSpread is true while every observable peer has relayed the release.
 	HasSpread bool
 	// Hits holds the observed replacements, each once.
@@ -56,6 +58,8 @@ type Guard struct {
 	Limit int
 	// Spacing separates two events that must not share a flood window.
 	Spacing time.Duration
+	// ReportSpacing separates Release.ReportedAt from the next start. It needs no margin for the clocks.
+	ReportSpacing time.Duration
 	// HitReserve is how long after the last echo of a release a marker can still arrive.
 	HitReserve time.Duration
 	Rates      *HitRates
@@ -71,7 +75,11 @@ type Guard struct {
 // GetBurstTime returns the earliest start of the next burst, or false while a release is spreading.
 func (g *Guard) GetBurstTime() (earliest time.Time, isKnown bool) {
 	for _, release := range g.Releases {
-		earliest = clock.GetLater(clock.GetLater(earliest, release.QuietUntil), release.LastEchoAt.Add(g.Spacing))
+		spacedAt := release.LastEchoAt.Add(g.Spacing)
+		if causalTime := release.ReportedAt.Add(g.ReportSpacing); !release.ReportedAt.IsZero() && causalTime.Before(spacedAt) {
+			spacedAt = causalTime
+		}
+		earliest = clock.GetLater(clock.GetLater(earliest, release.QuietUntil), spacedAt)
 	}
 	return earliest, !slices.ContainsFunc(g.Releases, func(release *Release) bool { return !release.HasSpread })
 }

@@ -1,0 +1,33 @@
+package budgettest
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/lab/scenario"
+	"gossipmap/internal/lab/score"
+	"gossipmap/internal/lab/simulator"
+)
+
+func TestBudgetHoldsAtPeersThatJoinOrGainLinks(t *testing.T) {
+	for name, network := range map[string]string{
+		"joiners": "{peers: 100, links: 500, unreachable_fraction: 0.5, churn: {peers_per_hour: 40}}",
+		"new links": `{peers: 100, links: 150, unreachable_fraction: 0.5, churn: {links_per_hour: 10},
+			delay: {slow_link_fraction: 0.3, slow_link_max: 6s}}`,
+	} {
+		for seed := range *seedCount / 4 {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				config, err := scenario.Parse(fmt.Appendf(nil, "{seed: %d, mapper: {probers: 6}, network: %s}", seed, network), "")
+				require.NoError(t, err)
+				result, err := simulator.Run(t.Context(), config, simulator.Options{TimeLimit: time.Minute})
+				require.NoError(t, err)
+				require.Greater(t, result.Sweeps[0].BatchCount, 10)
+				require.Empty(t, score.ListBudgetViolations(result.Network))
+			})
+		}
+	}
+}
