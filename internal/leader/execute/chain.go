@@ -35,8 +35,9 @@ func (e *Executor) assignOpenSlot(b *batch, now time.Time) (isLast bool) {
 	c, startAt := &e.chains, e.predictRelease(now)
 	interval := min(max(e.sweep.Settings.MaxLinkDelay, e.guard.Lateness+e.guard.Spacing), timing.AbsenceHorizon, e.rules.expiry.Shortest/3)
 	c.tails = slices.DeleteFunc(c.tails, func(tail *batch) bool { return tail.IsVoid || tail.state == batchFinished && tail.release == nil })
+	isAlone := startAt.Sub(c.usedAt) > e.rules.expiry.Shortest/6 || len(e.batches) > 0 && e.batches[len(e.batches)-1].Batch.Members != nil
 	switch age := startAt.Sub(c.startedAt); {
-	case b.isSeed() || e.sweep.Settings.Receipts || e.guard.PathReserve > 0 || startAt.Sub(c.usedAt) > interval:
+	case b.isSeed() || e.sweep.Settings.Receipts || e.guard.PathReserve > 0 || isAlone:
 		b.Slot.Channel, c.tails, isLast = e.allocateChannel(), nil, true
 	case len(c.tails) == 0 || len(c.tails) == 1 && age >= interval:
 		b.Slot.Channel = e.allocateChannel()
