@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -114,15 +115,27 @@ func (h *History) RemoveOptedOut(listing gossip.Directory) gossip.Directory {
 	return listing
 }
 
-// FindKnownPeers returns measurement.RosterChange.KnownPeers for entries.
+// FindKnownPeers returns measurement.RosterChange.KnownPeers for entries. An earlier description
+// only stands in for the rows that entries lack, and only with attributes that entries still use.
 func (h *History) FindKnownPeers(entries []gossip.DirectoryEntry) map[string]measurement.KnownPeer {
 	if len(entries) == 0 || len(h.Peers) == 0 {
 		return nil
 	}
-	known, peersByID := map[string]measurement.KnownPeer{}, h.indexPeers()
+	isListed, isUsedName := map[string]bool{}, map[string]bool{}
 	for _, entry := range entries {
-		if peer, found := peersByID[entry.ID]; found {
-			known[entry.ID] = peer.KnownPeer
+		isListed[entry.ID] = true
+		for name := range entry.Attributes {
+			isUsedName[name] = true
+		}
+	}
+	known := map[string]measurement.KnownPeer{}
+	for id, peer := range h.indexPeers() {
+		if !slices.ContainsFunc(peer.IDs, func(id string) bool { return !isListed[id] }) {
+			known[id] = measurement.KnownPeer{ID: peer.ID}
+		} else if isListed[id] {
+			peer.Attributes = maps.Clone(peer.Attributes)
+			maps.DeleteFunc(peer.Attributes, func(name, _ string) bool { return !isUsedName[name] })
+			known[id] = peer.KnownPeer
 		}
 	}
 	return known

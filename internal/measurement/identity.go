@@ -71,8 +71,8 @@ func (r *identityResolver) renamePeer(mapped PeerIndex, members []PeerIndex) {
 	holder, isListed := r.indexByID[known.ID]
 	var description gossip.PeerDescription
 	isMember := isListed && slices.Contains(members, holder)
-	if isMember { // the directory supersedes earlier maps
-		description, known.PeerDescription = r.Peers[holder].GetDescription(0), gossip.PeerDescription{}
+	if isMember {
+		description = r.Peers[holder].GetDescription(0)
 	}
 	for _, member := range members {
 		description = description.AddDefaults(r.Peers[member].GetDescription(0))
