@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// CanaryCount is the number of canaries: channels that are renewed only at peers without a known
-	// link among them, so that only a hidden peer that keeps channels can carry a message between two.
+	// CanaryCount is the number of canaries: channels that are renewed only at sources and at sinks without
+	// a known link to them, so that only a hidden peer that keeps channels can carry a message to a sink.
 	CanaryCount = 16
-	// MaxCanaryBurst consecutive canaries can share a flood window. A peer is a sink in at most one of them.
+	// The canaries form groups of MaxCanaryBurst, which can share a flood window. A peer is a sink at most once in each.
 	MaxCanaryBurst = 8
 	// canaryTagLength holds the source and a number. It differs from tagLength.
 	canaryTagLength = 4 + 1
@@ -38,6 +38,8 @@ type CanaryReport struct {
 	// At is a cluster time after the Leaks, which are those since the previous report.
 	At    time.Time
 	Leaks []Leak
+	// Relays holds the echoes of sources that got another source's version before their own.
+	Relays []Leak
 	// IsRoundComplete is true in one report for the first injection, and in one for each repetition.
 	IsRoundComplete bool
 	// Unobserved lists the members that no prober reached at the end of that round.
@@ -48,8 +50,8 @@ type CanaryReport struct {
 
 // CanaryVerdict is the engine's answer to a CanaryReport.
 type CanaryVerdict struct {
-	// Repetitions holds leaks that no link explains. Their sources must get another version.
-	Repetitions []Leak
+	// Repetitions holds the canaries that need another round, because no link explains a leak.
+	Repetitions CanaryMask
 	HasPassed   bool
 }
 

@@ -1,10 +1,10 @@
 package channel
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
+	"gossipmap/gossip"
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/budget"
 	"gossipmap/internal/leader/grant"
@@ -19,9 +19,8 @@ const (
 	maxRoundCount = 32 / renewalRankShift
 )
 
-// canaryRound gives each of its sources one version on each of their canaries.
+// canaryRound gives each source of its canaries one version.
 type canaryRound struct {
-	sources []measurement.CanaryMask
 	// remaining holds the canaries without a burst. rank is 0 before the first.
 	remaining    measurement.CanaryMask
 	rank         uint32
@@ -38,14 +37,6 @@ type canaryBurst struct {
 	waiting []measurement.PeerIndex
 	// openCount counts the writes that have neither ended nor stalled.
 	openCount int
-}
-
-func newCanaryRound(sources []measurement.CanaryMask) *canaryRound {
-	round := &canaryRound{sources: sources}
-	for _, mask := range sources {
-		round.remaining |= mask
-	}
-	return round
 }
 
 func (t *CanaryTest) isRoundDue(at time.Time) bool {
@@ -89,13 +80,10 @@ func (t *CanaryTest) StartBurst(nextBatch measurement.BatchID, startAt time.Time
 	}
 	b := t.addBurst(canaries, startAt)
 	b.release.LastEchoAt, t.record.IsInjecting = startAt.Add(spreadTime), true
-	for _, source := range selectPeers(t.round.sources, canaries) {
-		payload := &control.Payload{}
-		for index, id := range t.record.Channels {
-			if (t.round.sources[source]&canaries)>>index&1 != 0 {
-				payload.Messages = append(payload.Messages, measurement.NewCanaryVersion(id, t.getFirstNumber()+uint8(index), source, t.round.rank))
-			}
-		}
+	for _, source := range selectPeers(t.roles.Sources, canaries) {
+		payload := t.buildPayload(t.roles.Sources[source]&canaries, func(id uint64, index uint8) gossip.Message {
+			return measurement.NewCanaryVersion(id, t.getFirstNumber()+index, source, t.round.rank)
+		})
 		b.payloads[source], b.waiting = payload, append(b.waiting, source)
 	}
 	t.saveRecord()
@@ -112,15 +100,15 @@ func (t *CanaryTest) selectCanaries(startAt time.Time) measurement.CanaryMask {
 	backlog := t.Guard.CountBacklog(len(t.Pool.Placement.Roster.Peers), startAt)
 	fitsBudget := func(canaries measurement.CanaryMask) bool {
 		for peer, sinkMask := range t.roles.Sinks {
-			if ((t.round.sources[peer]|sinkMask)&canaries).Count()+backlog[peer] > t.Guard.Limit {
+			if ((t.roles.Sources[peer]|sinkMask)&canaries).Count()+backlog[peer] > t.Guard.Limit {
 				return false
 			}
 		}
 		return canaries.Count()+backlog[len(backlog)-1] <= t.Guard.Limit
 	}
-	canaries := t.round.remaining & ((1<<measurement.MaxCanaryBurst - 1) << bits.TrailingZeros16(uint16(t.round.remaining)))
+	canaries := limitCanaries(t.round.remaining, min(measurement.MaxCanaryBurst, t.Pool.Issuer.GetCommonCapacity(t.Pool.Placement)))
 	for canaries != 0 && !fitsBudget(canaries) {
-		canaries &^= 1 << (bits.Len16(uint16(canaries)) - 1)
+		canaries = limitCanaries(canaries, canaries.Count()-1)
 	}
 	return canaries
 }
@@ -150,11 +138,15 @@ func (t *CanaryTest) stepBursts(now time.Time) {
 	if t.round.isRepetition { // a leak that is late then counts as explained
 		leakTime = timing.AbsenceHorizon
 	}
-	if !slices.ContainsFunc(t.bursts, func(b *canaryBurst) bool { return !b.release.HasSpread || now.Sub(b.release.LastEchoAt) < leakTime }) {
+	if !t.hasBurstWithin(leakTime, now) {
 		t.round, t.report.IsRoundComplete = nil, true
 		members := slices.Concat(selectPeers(t.roles.Sources, allCanaries), selectPeers(t.roles.Sinks, allCanaries))
 		t.report.Unobserved = slices.DeleteFunc(members, t.Pool.Placement.IsAvailable)
 	}
+}
+
+func (t *CanaryTest) hasBurstWithin(age time.Duration, now time.Time) bool {
+	return slices.ContainsFunc(t.bursts, func(b *canaryBurst) bool { return !b.release.HasSpread || now.Sub(b.release.LastEchoAt) < age })
 }
 
 // advanceBurst repeats a stalled write through another prober, so that it can deliver only duplicates.

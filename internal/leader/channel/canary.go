@@ -1,9 +1,11 @@
 package channel
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
+	"gossipmap/gossip"
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/budget"
 	"gossipmap/internal/leader/grant"
@@ -12,9 +14,22 @@ import (
 	"gossipmap/internal/timing"
 )
 
-// The first canary is renewed at canaryRenewalPercent of the expiry, and each further one 1% later.
-// A later renewal would have a better map, and less time for a leader change.
-const canaryRenewalPercent = 70
+// These are ages of the canaries, in percent of the shortest expiry.
+const (
+	// No seed adds a canary after seedingPercent. From then on the progress of the map can be projected.
+	seedingPercent = 40
+	// A renewal starts at renewalPercent. A later one would have a better map, and less time for a leader change.
+	renewalPercent = 76
+	// After renewalEndPercent, it no longer waits for a few members.
+	renewalEndPercent = 92
+)
+
+const (
+	// renewalStepCount canaries are renewed in each percent of the expiry.
+	renewalStepCount = 2
+	// With more than maxUndecidedShare of the pairs undecided, unknown links would reach most sinks.
+	maxUndecidedShare = 0.1
+)
 
 // canaryRecord is the saved part of a CanaryTest, without its roles.
 type canaryRecord struct {
@@ -38,15 +53,22 @@ type CanaryTest struct {
 	Guard *budget.Guard
 
 	record canaryRecord
-	// roles is nil until the first renewal.
+	// roles is nil while all peers are members.
 	roles *measurement.CanaryRoles
-	// unrenewed is nil unless a renewal is running. It holds the members that each started canary has yet to reach.
-	unrenewed        [][]measurement.PeerIndex
-	renewalStartedAt time.Time
+	// renewal is nil unless one is running.
+	renewal *canaryRenewal
 	// round is nil unless versions are to be injected. bursts holds those that can still cause a message.
 	round  *canaryRound
 	bursts []*canaryBurst
 	report measurement.CanaryReport
+}
+
+// canaryRenewal stages one message on each canary at each of its members.
+type canaryRenewal struct {
+	startedAt time.Time
+	// missing holds, by peer, the canaries without a write.
+	missing  []measurement.CanaryMask
+	payloads map[measurement.CanaryMask]*control.Payload
 }
 
 // Start takes over the test of an earlier leader if isUsable. Leaks are not saved, so it repeats the injection.
@@ -62,7 +84,7 @@ func (t *CanaryTest) Start(saved map[string][]byte, isUsable bool, now time.Time
 		return err
 	}
 	if t.report.IsRoundComplete = t.record.HasPassed; !t.record.HasPassed {
-		t.round = newCanaryRound(t.roles.Sources)
+		t.round = &canaryRound{remaining: t.getSeededCanaries()}
 	}
 	if t.record.RoundCount > 0 { // the latest burst may still count against the budget
 		restored := t.addBurst(allCanaries, now)
@@ -75,7 +97,7 @@ func (t *CanaryTest) Start(saved map[string][]byte, isUsable bool, now time.Time
 
 // Restart discards the channels, so that the test begins again with new ones.
 func (t *CanaryTest) Restart() {
-	t.record, t.roles, t.unrenewed, t.round = canaryRecord{LastSeed: t.record.LastSeed}, nil, nil, nil
+	t.record, t.roles, t.renewal, t.round = canaryRecord{LastSeed: t.record.LastSeed}, nil, nil, nil
 	t.report = measurement.CanaryReport{IsRestarted: t.record.LastSeed != 0}
 	t.Pool.Issuer.Changes[state.CanaryRolesKey] = nil
 	t.saveRecord()
@@ -84,9 +106,9 @@ func (t *CanaryTest) Restart() {
 func (t *CanaryTest) saveRecord() { t.Pool.Issuer.Changes[state.CanaryKey] = &t.record }
 
 // CountMissingChannels returns the number of channels that seeds have yet to provide. Where the
-// budget cannot seed all of them in half of an expiry, the test has fewer.
+// budget cannot seed all of them in time, the test has fewer.
 func (t *CanaryTest) CountMissingChannels(now time.Time) int {
-	if t.roles != nil || len(t.record.Channels) > 0 && t.getAgePercent(now) > 100/2 {
+	if t.roles != nil || t.record.RenewalCount > 0 || len(t.record.Channels) > 0 && t.getAgePercent(now) > seedingPercent {
 		return 0
 	}
 	return measurement.CanaryCount - len(t.record.Channels)
@@ -94,7 +116,7 @@ func (t *CanaryTest) CountMissingChannels(now time.Time) int {
 
 // AddSeed takes the consecutive channels of a seed that has spread. It can be called repeatedly.
 func (t *CanaryTest) AddSeed(seed Relay, channelCount int, releasedAt time.Time) {
-	if first := seed.Slot.Channel; first > t.record.LastSeed && t.roles == nil {
+	if first := seed.Slot.Channel; first > t.record.LastSeed && t.record.RenewalCount == 0 && t.renewal == nil {
 		if len(t.record.Channels) == 0 {
 			t.record.RefreshedAt = releasedAt
 		}
@@ -116,66 +138,118 @@ func (t *CanaryTest) getAgePercent(now time.Time) int {
 	return int(100 * t.Pool.Anchor.Convert(now).Sub(t.record.RefreshedAt).Abs().Seconds() / t.Pool.Expiry.Shortest.Seconds())
 }
 
-// NeedsRoles reports whether the first renewal is due.
-func (t *CanaryTest) NeedsRoles(now time.Time) bool {
-	return t.roles == nil && len(t.record.Channels) > 0 && t.getAgePercent(now) >= canaryRenewalPercent
+// NeedsRoles reports whether the members must be chosen now. If the map will not be complete
+// enough by then, it renews the canaries at all peers instead, as early as the map's progress allows.
+func (t *CanaryTest) NeedsRoles(progress *measurement.Progress, now time.Time) bool {
+	agePercent := t.getAgePercent(now)
+	if t.roles != nil || t.renewal != nil || len(t.record.Channels) == 0 || agePercent <= seedingPercent {
+		return false
+	}
+	peerCount := float64(t.Pool.Tested.Count())
+	undecidedShare := float64(progress.UndecidedPairs) / (peerCount * peerCount / 2)
+	// Discovery slows down, so this projection errs on the side of no delay.
+	isMapReadyIn := func(percent int) bool {
+		seconds := t.Pool.Expiry.Shortest.Seconds() * float64(max(0, percent)) / 100
+		return undecidedShare-(1-undecidedShare)*seconds/max(1, progress.ProbingSeconds) <= maxUndecidedShare
+	}
+	if isMapReadyIn(renewalPercent-agePercent) || progress.ProvedTwice > 0 || t.record.RenewalCount >= maxRenewalCount/2 {
+		return agePercent >= renewalPercent
+	}
+	if agePercent >= renewalPercent || isMapReadyIn(renewalPercent) {
+		t.startRenewal(now)
+	}
+	return false
 }
 
-// SetRoles answers NeedsRoles. With nil, the test begins again.
+// SetRoles answers NeedsRoles.
 func (t *CanaryTest) SetRoles(roles *measurement.CanaryRoles) {
-	if roles == nil || len(t.record.Channels) == 0 {
-		t.Restart()
-		return
+	if len(t.record.Channels) > 0 {
+		t.roles, t.round, t.Pool.Issuer.Changes[state.CanaryRolesKey] = roles, &canaryRound{remaining: t.getSeededCanaries()}, roles
 	}
-	for peer := range roles.Sources {
-		roles.Sources[peer] &= allCanaries >> (measurement.CanaryCount - len(t.record.Channels))
-	}
-	t.roles, t.round, t.Pool.Issuer.Changes[state.CanaryRolesKey] = roles, newCanaryRound(roles.Sources), roles
+}
+
+func (t *CanaryTest) getSeededCanaries() measurement.CanaryMask {
+	return allCanaries >> (measurement.CanaryCount - len(t.record.Channels))
 }
 
 // Step renews the canaries, and follows their bursts.
 func (t *CanaryTest) Step(now time.Time) {
 	t.stepBursts(now)
 	switch {
-	case len(t.record.Channels) == 0, t.record.HasPassed, t.record.IsInjecting && len(t.bursts) > 0:
+	case len(t.record.Channels) == 0, t.record.HasPassed:
 	case t.getAgePercent(now) >= 100, t.record.RenewalCount == maxRenewalCount, t.round != nil && t.round.rank == 0 && t.record.RoundCount == maxRoundCount:
 		t.Restart()
-	case t.roles != nil && t.getAgePercent(now) >= canaryRenewalPercent:
-		t.renewCanaries(now)
+	case t.renewal != nil:
+		t.advanceRenewal(now)
+	case t.roles != nil && t.getAgePercent(now) >= renewalPercent:
+		t.startRenewal(now)
 	}
 }
 
-func (t *CanaryTest) renewCanaries(now time.Time) {
-	if t.unrenewed == nil {
-		t.renewalStartedAt = now
-	}
-	for index := len(t.unrenewed); index < min(len(t.record.Channels), t.getAgePercent(now)-canaryRenewalPercent+1); index++ {
-		t.unrenewed = append(t.unrenewed, slices.Concat(selectPeers(t.roles.Sources, 1<<index), selectPeers(t.roles.Sinks, 1<<index)))
-	}
-	isComplete := len(t.unrenewed) == len(t.record.Channels)
-	for index, members := range t.unrenewed {
-		if len(members) == 0 {
-			continue
+func (t *CanaryTest) startRenewal(now time.Time) {
+	t.renewal = &canaryRenewal{startedAt: now, missing: make([]measurement.CanaryMask, t.Pool.Tested.Len()), payloads: map[measurement.CanaryMask]*control.Payload{}}
+	for peer := range t.Pool.Tested.EachSet() {
+		if t.roles == nil {
+			t.renewal.missing[peer] = t.getSeededCanaries()
+		} else if int(peer) < len(t.roles.Sinks) {
+			t.renewal.missing[peer] = t.getSeededCanaries() & (t.roles.Sources[peer] | t.roles.Sinks[peer])
 		}
-		group, payload := t.Pool.Issuer.NewGroup(0, func(grant.Result) {}, now), newRenewalPayload(t.record.Channels[index], t.record.RenewalCount)
-		group.SendWindow = t.Pool.SendWindow
-		t.unrenewed[index] = slices.DeleteFunc(members, func(peer measurement.PeerIndex) bool { return t.Pool.grantExchange(group, peer, payload) })
-		isComplete = isComplete && len(t.unrenewed[index]) <= t.Pool.Placement.GetToleratedCount() && !slices.ContainsFunc(t.unrenewed[index], t.Pool.Placement.IsAvailable)
 	}
-	if isComplete || t.getAgePercent(now) >= (100+canaryRenewalPercent+measurement.CanaryCount)/2 && t.countUnrenewed() < len(t.roles.Sources)/measurement.CanaryCount {
-		t.unrenewed, t.record.RenewalCount, t.record.RefreshedAt = nil, t.record.RenewalCount+1, t.Pool.Anchor.Convert(t.renewalStartedAt)
+	if t.record.RenewalCount++; t.roles == nil { // a successor does not see these writes end
+		t.record.RelayedUntil = t.Pool.readClock(now) + t.Pool.Expiry.Shortest*(100-renewalPercent)/100
+	}
+	t.saveRecord()
+}
+
+func (t *CanaryTest) advanceRenewal(now time.Time) {
+	r, placement := t.renewal, t.Pool.Placement
+	elapsedPercent := int(100 * now.Sub(r.startedAt) / t.Pool.Expiry.Shortest)
+	due, missingCount, isBlocked := ^(allCanaries << ((elapsedPercent + 1) * renewalStepCount)), 0, false
+	group := t.Pool.Issuer.NewGroup(0, func(grant.Result) {}, now)
+	group.SendWindow = t.Pool.SendWindow
+	for _, peer := range selectPeers(r.missing, due) {
+		canaries := limitCanaries(r.missing[peer]&due, min(renewalStepCount, t.Guard.Limit/budget.MinLimit))
+		if t.Pool.grantExchange(group, peer, t.getRenewalPayload(canaries)) {
+			r.missing[peer] &^= canaries
+		}
+		if r.missing[peer] != 0 && placement.Roster.Listed[peer] {
+			missingCount, isBlocked = missingCount+1, isBlocked || placement.IsAvailable(peer)
+		}
+	}
+	isOverdue := elapsedPercent > renewalEndPercent-renewalPercent && 2*missingCount < int(t.Pool.Tested.Count())
+	if isOverdue || due == allCanaries && !isBlocked && missingCount <= placement.GetToleratedCount() {
+		if t.renewal, t.record.RefreshedAt = nil, t.Pool.Anchor.Convert(r.startedAt); t.roles == nil {
+			t.record.RelayedUntil = t.Pool.readClock(now) + timing.MaxSendWindow
+		}
 		t.saveRecord()
 	}
 }
 
-// countUnrenewed counts the missing renewals of listed peers.
-func (t *CanaryTest) countUnrenewed() (count int) {
-	for _, peer := range slices.Concat(t.unrenewed...) {
-		if t.Pool.Placement.Roster.Listed[peer] {
-			count++
+func (t *CanaryTest) getRenewalPayload(canaries measurement.CanaryMask) *control.Payload {
+	if t.renewal.payloads[canaries] == nil {
+		t.renewal.payloads[canaries] = t.buildPayload(canaries, func(id uint64, _ uint8) gossip.Message {
+			return newRenewalPayload(id, t.record.RenewalCount-1).Messages[0]
+		})
+	}
+	return t.renewal.payloads[canaries]
+}
+
+func (t *CanaryTest) buildPayload(canaries measurement.CanaryMask, newMessage func(id uint64, index uint8) gossip.Message) *control.Payload {
+	payload := &control.Payload{}
+	for index, id := range t.record.Channels {
+		if canaries>>index&1 != 0 {
+			payload.Messages = append(payload.Messages, newMessage(id, uint8(index)))
 		}
 	}
-	return count
+	return payload
+}
+
+// limitCanaries returns the first count of canaries.
+func limitCanaries(canaries measurement.CanaryMask, count int) measurement.CanaryMask {
+	for canaries.Count() > count {
+		canaries &^= 1 << (bits.Len16(uint16(canaries)) - 1)
+	}
+	return canaries
 }
 
 func selectPeers(masks []measurement.CanaryMask, canaries measurement.CanaryMask) (peers []measurement.PeerIndex) {
@@ -192,17 +266,25 @@ func (t *CanaryTest) AddLeaks(hits []control.Hit) {
 	for _, hit := range hits {
 		leak := measurement.Leak{Source: hit.Probe.Source, Sink: hit.Probe.Sink, Canary: hit.Layer - t.getFirstNumber()}
 		isKnown := t.record.RoundCount > 0 && uint(leak.Source) < uint(len(t.roles.Sources)) && leak.Sink >= 0 && t.Pool.Tested.Test(uint(leak.Sink))
-		if isKnown && t.roles.Sources[leak.Source]>>leak.Canary&1 != 0 {
+		switch {
+		case !isKnown || t.roles.Sources[leak.Source]>>leak.Canary&1 == 0:
+		case int(leak.Sink) < len(t.roles.Sources) && t.roles.Sources[leak.Sink]>>leak.Canary&1 != 0:
+			t.report.Relays = append(t.report.Relays, leak)
+		default:
 			t.report.Leaks = append(t.report.Leaks, leak)
 		}
 	}
 }
 
-// TakeReport returns what has happened since the last call, and false if nothing has.
+// TakeReport returns what has happened since the last report, or false. During a burst it returns
+// false, because the relays behind a leak may be reported after it.
 func (t *CanaryTest) TakeReport(now time.Time) (measurement.CanaryReport, bool) {
 	report := t.report
+	if !report.IsRestarted && !report.IsRoundComplete && (len(report.Leaks) == 0 || t.hasBurstWithin(t.Pool.EchoUncertainty+timing.HeartbeatInterval, now)) {
+		return report, false
+	}
 	report.At, t.report = t.Pool.Anchor.Convert(now), measurement.CanaryReport{}
-	return report, report.IsRestarted || report.IsRoundComplete || len(report.Leaks) > 0
+	return report, true
 }
 
 // ApplyVerdict takes the engine's latest verdict.
@@ -214,12 +296,7 @@ func (t *CanaryTest) ApplyVerdict(verdict measurement.CanaryVerdict) {
 		t.record.HasPassed = verdict.HasPassed
 		t.saveRecord()
 	}
-	if len(verdict.Repetitions) > 0 {
-		sources := make([]measurement.CanaryMask, len(t.roles.Sources))
-		for _, leak := range verdict.Repetitions {
-			sources[leak.Source] |= 1 << leak.Canary
-		}
-		t.round = newCanaryRound(sources)
-		t.round.isRepetition = true
+	if verdict.Repetitions != 0 {
+		t.round = &canaryRound{remaining: verdict.Repetitions, isRepetition: true}
 	}
 }

@@ -23,102 +23,120 @@ type version struct {
 	canary uint8
 }
 
-// suspect is a leak that no link has explained yet.
+// suspect is a leak at a sink that no link has explained yet.
 type suspect struct {
 	measurement.Leak
 	reportedAt time.Time
-	isRepeated bool
 }
 
 // Review follows the leaks of one test.
 //
 // A link that opened after its pair's probe leaks too. It passes the next probe, or has closed and
-// does not leak again. A leak therefore counts if its sink is then shown absent with every other
-// holder of the version, and a further version leaks in the same way.
+// does not leak again. A leak is therefore unexplained if its sink is then shown absent with every
+// other holder of the version, and confirmed if that happens in two rounds.
 type Review struct {
-	// holders lists the source and the sinks of each version that has leaked.
+	// holders lists the source and the relays of each version of the round that has spread.
 	holders  map[version][]measurement.PeerIndex
 	suspects []suspect
-	// isRoundComplete is false until the first injection has ended, and during a repetition.
+	// repeated holds the unexplained leaks of the earlier rounds.
+	repeated        []measurement.Leak
 	isRoundComplete bool
-	confirmed       *measurement.Leak
+	// unobserved lists the members that may have relayed in the round without an echo.
+	unobserved []measurement.PeerIndex
+	confirmed  *measurement.Leak
 }
 
-// AddReport takes the leaks that the executor has seen.
+// AddReport takes what the executor has seen.
 func (r *Review) AddReport(report measurement.CanaryReport) {
-	isRepetition := slices.ContainsFunc(r.suspects, func(s suspect) bool { return s.isRepeated })
-	for _, leak := range report.Leaks {
-		if isRepetition && slices.ContainsFunc(r.suspects, func(s suspect) bool { return s.isRepeated && s.Leak == leak }) {
-			r.confirmed = &leak
-		}
-		r.addLeak(leak, report.At)
+	if report.IsRestarted {
+		*r = Review{}
 	}
-	if report.IsRoundComplete {
-		r.isRoundComplete, r.suspects = true, slices.DeleteFunc(r.suspects, func(s suspect) bool { return s.isRepeated })
-	}
-}
-
-func (r *Review) addLeak(leak measurement.Leak, at time.Time) {
-	leaked := version{leak.Source, leak.Canary}
 	if r.holders == nil {
 		r.holders = map[version][]measurement.PeerIndex{}
 	}
+	for _, relay := range report.Relays {
+		r.addHolder(relay)
+	}
+	for _, leak := range report.Leaks {
+		if r.addHolder(leak) {
+			r.suspects = append(r.suspects, suspect{leak, report.At})
+		}
+	}
+	if report.IsRoundComplete {
+		r.isRoundComplete, r.unobserved = true, report.Unobserved
+	}
+}
+
+// addHolder reports whether the holder is new. Two probers report each.
+func (r *Review) addHolder(leak measurement.Leak) bool {
+	leaked := version{leak.Source, leak.Canary}
 	if r.holders[leaked] == nil {
 		r.holders[leaked] = []measurement.PeerIndex{leak.Source}
 	}
-	if !slices.Contains(r.holders[leaked], leak.Sink) {
-		r.holders[leaked], r.suspects = append(r.holders[leaked], leak.Sink), append(r.suspects, suspect{Leak: leak, reportedAt: at})
+	isNew := !slices.Contains(r.holders[leaked], leak.Sink)
+	if isNew {
+		r.holders[leaked] = append(r.holders[leaked], leak.Sink)
 	}
+	return isNew
 }
 
-// Update drops the suspects that a link explains or that cannot be probed, requests probes for
-// the others, and returns those that must be repeated now. Only the peers in usable can be
-// probed, and those in unobserved may have relayed a canary without an echo.
-func (r *Review) Update(evidence Evidence, usable, unobserved pairs.Set) (repetitions []measurement.Leak) {
-	remaining := r.suspects[:0]
-	for _, s := range r.suspects {
-		carriers := slices.DeleteFunc(slices.Clone(r.holders[version{s.Source, s.Canary}]), func(peer measurement.PeerIndex) bool { return peer == s.Sink })
-		hasCarrier := func(state pairs.State) bool {
-			return slices.ContainsFunc(carriers, func(peer measurement.PeerIndex) bool { return evidence.GetPairState(peer, s.Sink) == state })
-		}
-		isUnusable := func(peer measurement.PeerIndex) bool { return !usable.Contains(peer) }
+// Update drops the suspects that a link explains, and requests probes for the others. Only the
+// peers in usable can be probed. It returns the canaries that need another round.
+func (r *Review) Update(evidence Evidence, usable pairs.Set) (repetitions measurement.CanaryMask) {
+	var unexplained []measurement.Leak
+	isUnusable := func(peer measurement.PeerIndex) bool { return !usable.Contains(peer) }
+	r.suspects = slices.DeleteFunc(r.suspects, func(s suspect) bool {
+		holders := r.holders[version{s.Source, s.Canary}]
 		switch {
-		case s.isRepeated:
-		case isUnusable(s.Sink), slices.ContainsFunc(carriers, isUnusable), hasCarrier(pairs.Candidate):
-			continue
-		case hasCarrier(pairs.Undecided): // discovery will decide it
-		case s.retestCarriers(evidence, carriers) && r.isRoundComplete:
-			if s.hasUnobservedCarrier(evidence, unobserved) {
-				continue
-			}
-			s.isRepeated, repetitions = true, append(repetitions, s.Leak)
+		case slices.ContainsFunc(holders, isUnusable), hasPair(evidence, s.Sink, holders, pairs.Candidate):
+			return true
+		case hasPair(evidence, s.Sink, holders, pairs.Undecided), !s.retestHolders(evidence, holders), !r.isRoundComplete:
+		case r.hasUnobservedCarrier(evidence, s.Sink, holders):
+			return true
+		default:
+			unexplained = append(unexplained, s.Leak)
 		}
-		remaining = append(remaining, s)
+		return false
+	})
+	if index := slices.IndexFunc(unexplained, r.isRepeated); index >= 0 {
+		r.confirmed = &unexplained[index]
 	}
-	r.suspects, r.isRoundComplete = remaining, r.isRoundComplete && len(repetitions) == 0
+	if len(unexplained) == 0 || r.confirmed != nil || slices.ContainsFunc(r.suspects, func(s suspect) bool { return r.isRepeated(s.Leak) }) {
+		return 0
+	}
+	for _, s := range r.suspects {
+		repetitions |= 1 << s.Canary
+	}
+	*r = Review{repeated: append(r.repeated, unexplained...)}
 	return repetitions
 }
 
-func (s *suspect) retestCarriers(evidence Evidence, carriers []measurement.PeerIndex) (areAbsent bool) {
+func (r *Review) isRepeated(leak measurement.Leak) bool {
+	return slices.ContainsFunc(r.repeated, func(earlier measurement.Leak) bool { return earlier.Sink == leak.Sink })
+}
+
+func hasPair(evidence Evidence, peer measurement.PeerIndex, others []measurement.PeerIndex, state pairs.State) bool {
+	return slices.ContainsFunc(others, func(other measurement.PeerIndex) bool { return evidence.GetPairState(peer, other) == state })
+}
+
+func (s *suspect) retestHolders(evidence Evidence, holders []measurement.PeerIndex) (areAbsent bool) {
 	areAbsent = true
-	for _, peer := range carriers {
-		areAbsent = evidence.RetestAbsence(peer, s.Sink, s.reportedAt) && areAbsent
+	for _, holder := range holders {
+		areAbsent = (holder == s.Sink || evidence.RetestAbsence(holder, s.Sink, s.reportedAt)) && areAbsent
 	}
 	return areAbsent
 }
 
-func (s *suspect) hasUnobservedCarrier(evidence Evidence, unobserved pairs.Set) bool {
-	for peer := range unobserved.All() {
-		if evidence.GetPairState(peer, s.Source) != pairs.Absent && evidence.GetPairState(peer, s.Sink) != pairs.Absent {
-			return true
-		}
-	}
-	return false
+// hasUnobservedCarrier reports whether a path through a vanished member needs at most one new link.
+func (r *Review) hasUnobservedCarrier(evidence Evidence, sink measurement.PeerIndex, holders []measurement.PeerIndex) bool {
+	return slices.ContainsFunc(r.unobserved, func(member measurement.PeerIndex) bool {
+		return hasPair(evidence, member, holders, pairs.Candidate) || evidence.GetPairState(member, sink) == pairs.Undecided
+	})
 }
 
 // DropSuspects gives up the leaks whose pairs the sweep cannot decide.
 func (r *Review) DropSuspects(reportedBefore time.Time) {
-	r.suspects = slices.DeleteFunc(r.suspects, func(s suspect) bool { return !s.isRepeated && s.reportedAt.Before(reportedBefore) })
+	r.suspects = slices.DeleteFunc(r.suspects, func(s suspect) bool { return s.reportedAt.Before(reportedBefore) })
 }
 
 // HasPassed reports whether all canaries were injected and every leak is explained.

@@ -4,6 +4,7 @@ package canary
 
 import (
 	"cmp"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 
@@ -11,110 +12,61 @@ import (
 	"gossipmap/internal/sweep/pairs"
 )
 
-// maxSourceRoleCount limits the versions that a peer gets in one burst.
-const maxSourceRoleCount = 3
-
-// Graph is the map so far.
-type Graph struct {
-	Table *pairs.Table
-	// Usable holds the peers that may become members.
-	Usable pairs.Set
-	// Refuted holds, by peer, the partners with which it has passed a probe and then failed one.
-	Refuted map[measurement.PeerIndex][]measurement.PeerIndex
+// ChooseRoles gives the peers in usable their roles, so that no sink has a candidate link with
+// another member. A hidden relay leaks if it is adjacent to a source and a sink, so each canary
+// has as large a product of the two counts as a greedy choice finds.
+func ChooseRoles(table *pairs.Table, usable pairs.Set, random *rand.Rand) *measurement.CanaryRoles {
+	peerCount := table.GetPeerCount()
+	roles := &measurement.CanaryRoles{Sources: make([]measurement.CanaryMask, peerCount), Sinks: make([]measurement.CanaryMask, peerCount)}
+	order, keys := slices.Collect(usable.All()), make([]float64, peerCount)
+	for first := 0; first < measurement.CanaryCount; first += measurement.MaxCanaryBurst {
+		g := group{table: table, roles: roles, canaries: (1<<measurement.MaxCanaryBurst - 1) << first}
+		for index := range g.sourceCounts {
+			g.sourceCounts[index] = len(order)
+		}
+		for _, peer := range order {
+			roles.Sources[peer] |= g.canaries
+			keys[peer] = random.ExpFloat64() / float64(1+len(table.GetNeighbors(peer))) // a hub can be a sink only among the first
+		}
+		slices.SortFunc(order, func(a, b measurement.PeerIndex) int { return cmp.Compare(keys[a], keys[b]) })
+		for _, peer := range order {
+			g.addSink(peer)
+		}
+	}
+	return roles
 }
 
-// planner chooses the members of one canary after another.
-type planner struct {
-	Graph
-	roles  measurement.CanaryRoles
-	random *rand.Rand
-	// current is the canary being planned, and burst has the earlier ones that can share a burst with it.
-	current, burst measurement.CanaryMask
-	// free holds the usable peers that are neither members of current nor adjacent to one.
-	free pairs.Set
+// group holds canaries that can share a burst. Each peer starts as a source in all of them.
+type group struct {
+	table                    *pairs.Table
+	roles                    *measurement.CanaryRoles
+	canaries                 measurement.CanaryMask
+	sourceCounts, sinkCounts [measurement.CanaryCount]int
 }
 
-// ChooseRoles returns a maximal independent set of the candidate links for each canary.
-//
-// A hidden relay appears as links from the peer that it copies to its other neighbors, and leaks if
-// those include a source and a sink. The sets therefore take whole neighborhoods, in turn.
-func ChooseRoles(graph Graph, random *rand.Rand) *measurement.CanaryRoles {
-	peerCount := graph.Table.GetPeerCount()
-	p := planner{Graph: graph, random: random, roles: measurement.CanaryRoles{
-		Sources: make([]measurement.CanaryMask, peerCount), Sinks: make([]measurement.CanaryMask, peerCount),
-	}}
-	centers, priorities := slices.Collect(graph.Usable.All()), make([]float64, peerCount)
+// addSink makes peer a sink in the canary that gains most pairs by it, if any gains.
+func (g *group) addSink(peer measurement.PeerIndex) {
+	var lostCounts [measurement.CanaryCount]int
+	for _, neighbor := range g.table.GetNeighbors(peer) {
+		for mask := g.roles.Sources[neighbor] & g.canaries; mask != 0; mask &= mask - 1 {
+			lostCounts[bits.TrailingZeros16(uint16(mask))]++
+		}
+	}
+	best, bestGain := 0, 0
 	for index := range measurement.CanaryCount {
-		p.current, p.free = 1<<index, slices.Clone(graph.Usable)
-		p.burst = (p.current - 1) &^ (max(1, p.current>>(measurement.MaxCanaryBurst-1)) - 1)
-		for _, center := range centers {
-			priorities[center] = (1 + random.Float64()) * p.estimateUncoveredShare(graph.Table.GetNeighbors(center))
-		}
-		slices.SortFunc(centers, func(a, b measurement.PeerIndex) int { return cmp.Compare(priorities[b], priorities[a]) })
-		// Refuted pairs point at hidden relays. Half of the canaries disregard them, in case they are many.
-		for _, center := range centers {
-			if partners := graph.Refuted[center]; len(partners) > 0 && index%2 == 0 {
-				p.addGroup(append(slices.Sorted(slices.Values(partners)), center))
-			}
-		}
-		for _, center := range centers {
-			p.addGroup(graph.Table.GetNeighbors(center))
-		}
-		for _, center := range centers {
-			p.addGroup([]measurement.PeerIndex{center})
+		gain := g.sourceCounts[index] - (1+lostCounts[index])*(g.sinkCounts[index]+1)
+		if (g.canaries&g.roles.Sources[peer])>>index&1 != 0 && gain > bestGain {
+			best, bestGain = index, gain
 		}
 	}
-	return &p.roles
-}
-
-func (p *planner) isCovered(a, b measurement.PeerIndex) bool {
-	return p.roles.Sources[a]&p.roles.Sinks[b]|p.roles.Sinks[a]&p.roles.Sources[b] != 0
-}
-
-// sampleCount bounds the pairs that are examined for one neighborhood or one member.
-const sampleCount = 16
-
-// estimateUncoveredShare returns the share of the pairs of group that are source and sink in no canary.
-func (p *planner) estimateUncoveredShare(group []measurement.PeerIndex) (share float64) {
-	for index := 0; index < sampleCount && len(group) > 1; index++ {
-		first := p.random.IntN(len(group))
-		if !p.isCovered(group[first], group[(first+1+p.random.IntN(len(group)-1))%len(group)]) {
-			share += 1.0 / sampleCount
-		}
-	}
-	return share
-}
-
-// addGroup makes the free peers of group members, each in the role that covers more new pairs within group.
-func (p *planner) addGroup(group []measurement.PeerIndex) {
-	offset := p.random.IntN(max(1, len(group)))
-	for index := range group {
-		peer := group[(offset+index)%len(group)]
-		if !p.free.Contains(peer) {
-			continue
-		}
-		sinkGain := p.random.Float64() - 0.5
-		for distance := 1; distance < min(len(group), 2*sampleCount); distance++ {
-			if other := group[(offset+index+len(group)-distance)%len(group)]; !p.isCovered(peer, other) {
-				sinkGain += float64((p.roles.Sources[other] & p.current).Count() - (p.roles.Sinks[other] & p.current).Count())
-			}
-		}
-		p.addMember(peer, sinkGain > 0)
-	}
-}
-
-func (p *planner) addMember(peer measurement.PeerIndex, prefersSink bool) {
-	canBeSource := (p.roles.Sources[peer] & p.burst).Count() < maxSourceRoleCount
-	switch {
-	case p.roles.Sinks[peer]&p.burst == 0 && (prefersSink || !canBeSource):
-		p.roles.Sinks[peer] |= p.current
-	case canBeSource:
-		p.roles.Sources[peer] |= p.current
-	default:
+	if bestGain == 0 {
 		return
 	}
-	p.free.Remove(peer)
-	for _, neighbor := range p.Table.GetNeighbors(peer) {
-		p.free.Remove(neighbor)
+	g.roles.Sinks[peer] |= 1 << best
+	g.roles.Sources[peer] &^= 1 << best
+	g.sinkCounts[best]++
+	g.sourceCounts[best] -= 1 + lostCounts[best]
+	for _, neighbor := range g.table.GetNeighbors(peer) {
+		g.roles.Sources[neighbor] &^= 1 << best
 	}
 }

@@ -2,7 +2,6 @@ package canary
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -12,45 +11,44 @@ import (
 	"gossipmap/internal/sweep/pairs"
 )
 
-func newRandomGraph(peerCount, linkCount int, random *rand.Rand) Graph {
-	graph := Graph{Table: pairs.NewTable(peerCount), Usable: pairs.NewSet(peerCount).GetComplement(peerCount)}
+func newRandomGraph(peerCount, linkCount int, random *rand.Rand) (*pairs.Table, pairs.Set) {
+	table := pairs.NewTable(peerCount)
 	for range linkCount {
-		graph.Table.SetState(measurement.PeerIndex(random.IntN(peerCount)), measurement.PeerIndex(random.IntN(peerCount)), pairs.Candidate)
+		table.SetState(measurement.PeerIndex(random.IntN(peerCount)), measurement.PeerIndex(random.IntN(peerCount)), pairs.Candidate)
 	}
-	return graph
+	return table, pairs.NewSet(peerCount).GetComplement(peerCount)
 }
 
-func TestMembersAreIndependentAndFitABurst(t *testing.T) {
+func TestSinksHaveNoLinkWithAMember(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	graph := newRandomGraph(300, 1200, random)
-	graph.Usable.Remove(7)
-	roles := ChooseRoles(graph, random)
+	table, usable := newRandomGraph(300, 1200, random)
+	usable.Remove(7)
+	roles := ChooseRoles(table, usable, random)
 	require.Zero(t, roles.Sources[7]|roles.Sinks[7])
-	for peer := range measurement.PeerIndex(300) {
-		require.Zero(t, roles.Sources[peer]&roles.Sinks[peer])
-		for _, neighbor := range graph.Table.GetNeighbors(peer) {
-			require.Zero(t, (roles.Sources[peer]|roles.Sinks[peer])&(roles.Sources[neighbor]|roles.Sinks[neighbor]))
-		}
-		for burst := measurement.CanaryMask(1<<measurement.MaxCanaryBurst - 1); burst != 0; burst <<= 1 {
-			require.LessOrEqual(t, (roles.Sinks[peer] & burst).Count(), 1)
-			require.LessOrEqual(t, (roles.Sources[peer] & burst).Count(), maxSourceRoleCount)
+	for peer, sinks := range roles.Sinks {
+		require.Zero(t, sinks&roles.Sources[peer])
+		require.LessOrEqual(t, max((sinks<<measurement.MaxCanaryBurst).Count(), (sinks>>measurement.MaxCanaryBurst).Count()), 1)
+		for _, neighbor := range table.GetNeighbors(measurement.PeerIndex(peer)) {
+			require.Zero(t, sinks&(roles.Sources[neighbor]|roles.Sinks[neighbor]))
 		}
 	}
 }
 
 // measureDetectionShare adds a relay that always copies peer 0, and is also adjacent to the next peers.
-func measureDetectionShare(relayDegree int) (share float64) {
-	const trialCount = 50
+func measureDetectionShare(relayDegree measurement.PeerIndex) (share float64) {
+	const trialCount = 100
 	for seed := range uint64(trialCount) {
 		random := rand.New(rand.NewPCG(seed, 2))
-		graph, others := newRandomGraph(600, 2400, random), []measurement.PeerIndex{1, 2, 3, 4, 5, 6, 7}[:relayDegree-1]
-		for _, other := range others {
-			graph.Table.SetState(0, other, pairs.Candidate)
+		table, usable := newRandomGraph(600, 2400, random)
+		for other := range relayDegree {
+			table.SetState(0, other, pairs.Candidate)
 		}
-		p := planner{roles: *ChooseRoles(graph, random)}
-		if slices.ContainsFunc(others, func(a measurement.PeerIndex) bool {
-			return slices.ContainsFunc(others, func(b measurement.PeerIndex) bool { return p.isCovered(a, b) })
-		}) {
+		roles := ChooseRoles(table, usable, random)
+		var sources, sinks measurement.CanaryMask
+		for other := range relayDegree {
+			sources, sinks = sources|roles.Sources[other], sinks|roles.Sinks[other]
+		}
+		if sources&sinks != 0 {
 			share += 1.0 / trialCount
 		}
 	}
@@ -58,13 +56,14 @@ func measureDetectionShare(relayDegree int) (share float64) {
 }
 
 func TestRelayThatCopiesOnePeerMostlyHasASourceAndASink(t *testing.T) {
-	assert.Greater(t, measureDetectionShare(5), 0.85)
+	assert.Greater(t, measureDetectionShare(3), 0.65)
+	assert.Greater(t, measureDetectionShare(4), 0.9)
 }
 
 func BenchmarkChooseRoles(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 1))
-	graph := newRandomGraph(15000, 130000, random)
+	table, usable := newRandomGraph(15000, 130000, random)
 	for b.Loop() {
-		ChooseRoles(graph, random)
+		ChooseRoles(table, usable, random)
 	}
 }

@@ -21,12 +21,3 @@ func (s *State) RetestAbsence(a, b measurement.PeerIndex, since time.Time) bool 
 	confirmed := s.getConfirmedLayers()
 	return areAllAbsent(confirmed[min(first, len(confirmed)):], a, b)
 }
-
-// ListRefutedPartners returns, by peer and in no order, the partners with which it has passed a probe and then failed one.
-func (s *State) ListRefutedPartners() map[measurement.PeerIndex][]measurement.PeerIndex {
-	partners := map[measurement.PeerIndex][]measurement.PeerIndex{}
-	for history := range s.failedPairs {
-		partners[history.A], partners[history.B] = append(partners[history.A], history.B), append(partners[history.B], history.A)
-	}
-	return partners
-}
