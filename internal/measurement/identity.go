@@ -81,7 +81,7 @@ func (r *identityResolver) renamePeer(mapped PeerIndex, members []PeerIndex) {
 		r.identities[holder], r.indexByID[r.identities[mapped].ID] = r.identities[mapped], holder
 	}
 	if isListed && !isMember { // a dead entry, which now has an id at which the peer answered
-		r.identities[holder].AliasOf = known.ID
+		r.identities[holder].AliasOf, description = known.ID, description.AddDefaults(r.Peers[holder].GetDescription(0))
 	}
 	r.identities[mapped], r.indexByID[known.ID] = Identity{ID: known.ID, PeerDescription: description.AddDefaults(known.PeerDescription)}, mapped
 }
