@@ -233,3 +233,15 @@ func TestQuantityHasOneValueInAllFindings(t *testing.T) {
 	europe := ranking.Values[slices.IndexFunc(ranking.Values, func(damage finding.Damage) bool { return damage.Value == "europe" })]
 	assert.Equal(t, whatIf.After.Broadcast, europe.Broadcast)
 }
+
+func TestArrivalsAreIndependentOfHorizon(t *testing.T) {
+	g := newTestAnalyzer(t, snapshottest.NewRandom(300, 600, 1), finding.Options{}).graph
+	for source := range g.getPeerCount() {
+		expected, actual := newFloodSearch(g), newFloodSearch(g)
+		actual.bulkDuration = 3 * float64(source)
+		expected.computeArrivals(source, delayEstimate)
+		actual.computeArrivals(source, delayEstimate)
+		require.Equal(t, expected.times, actual.times)
+		require.Equal(t, expected.selectTime(90), actual.selectTime(90))
+	}
+}

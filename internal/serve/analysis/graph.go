@@ -31,7 +31,7 @@ type graph struct {
 	// peers is sorted by ID.
 	peers []snapshot.Peer
 	edges []edge
-	// The neighbors of peer p, and the delays to them, are at offsets[p]:offsets[p+1].
+	// The neighbors of peer p, and the delays to them, are at offsets[p]:offsets[p+1], by ascending estimated delay.
 	offsets   []int32
 	neighbors []int32
 	delays    [delayKindCount][]float64
@@ -100,7 +100,9 @@ func newGraph(peers []snapshot.Peer, edges []edge) *graph {
 		}
 		next[from]++
 	}
-	for _, link := range edges {
+	byDelay := slices.Clone(edges)
+	slices.SortFunc(byDelay, func(x, y edge) int { return cmp.Compare(x.delay.Estimate, y.delay.Estimate) })
+	for _, link := range byDelay {
 		addArc(link.a, link.b, link.delay)
 		addArc(link.b, link.a, link.delay)
 	}

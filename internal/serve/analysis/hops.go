@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 )
@@ -33,6 +34,9 @@ func extendByOneHop(g *graph, reached, next []sourceSet) (pairCount int) {
 		// Unlike the elements of an array, variables stay in registers.
 		a, b, c, d := reached[peer][0], reached[peer][1], reached[peer][2], reached[peer][3]
 		for _, neighbor := range g.getNeighbors(peer) {
+			if a&b&c&d == math.MaxUint64 {
+				break
+			}
 			set := &reached[neighbor]
 			a, b, c, d = a|set[0], b|set[1], c|set[2], d|set[3]
 		}
