@@ -17,7 +17,7 @@ const (
 	// layer. It takes a free slot if it has minSampleYield probes for each.
 	minProofYield, minSampleYield = 0.2, 0.1
 	// Noisy timing delays the map until these shares of the links have one and two deferred samples.
-	onceSampledShare, twiceSampledShare = 0.95, 0.6
+	onceSampledShare, twiceSampledShare = 0.97, 0.8
 	// Passes of timing batches can take twice as long on each side of the instant. That multiplies
 	// the expected number of reopened links by less than maxRiskGrowth.
 	maxRiskGrowth = 6
@@ -36,16 +36,19 @@ type timingTask struct {
 	isOverdue bool
 }
 
-// canDeferMarkers is false for protocols whose messages cost money, or must be known to probers in advance.
-func canDeferMarkers(settings measurement.Settings) bool {
-	return settings.ExclusiveChannels && !settings.Receipts && settings.RelayModel != delay.RelayPushOrAnnounce
+// canDeferMarkers is false for small networks, whose waves cause no load, and for protocols whose
+// messages cost money or must be known to probers in advance.
+func canDeferMarkers(e *Engine) bool {
+	settings := &e.record.Settings
+	return settings.ExclusiveChannels && !settings.Receipts && settings.RelayModel != delay.RelayPushOrAnnounce &&
+		e.state.GetTable().GetCandidateCount() >= delay.MinGradedLinkCount
 }
 
 func (t *timingTask) applyEvent(e *Engine, event measurement.Event) {
 	switch {
 	case event.Calibration != nil:
 		t.budget = cmp.Or(event.Calibration.Budget, t.budget)
-		if jitter := event.Calibration.Jitter; jitter > 0 {
+		if jitter := event.Calibration.Jitter; event.Calibration.Ready {
 			t.lag.Jitter = jitter
 			e.estimator.SetQuietJitter(jitter)
 		}
@@ -59,7 +62,7 @@ func (t *timingTask) applyEvent(e *Engine, event measurement.Event) {
 func (t *timingTask) planBatch(e *Engine, slot batchSlot) (measurement.Plan, bool) {
 	isFree := slot.idleTime > deferred.MinWindow && len(slot.proofs) < slot.usable.Count()/10
 	switch {
-	case !canDeferMarkers(e.record.Settings) || e.state.GetTable().GetCandidateCount() < delay.MinGradedLinkCount:
+	case !canDeferMarkers(e):
 	case slot.idleTime == unlimitedIdleTime:
 		if t.isOverdue && !t.hasEnoughSamples(e) {
 			planned, isUseful := t.planSamples(e, slot)
@@ -95,10 +98,14 @@ func (t *timingTask) planProofs(e *Engine, slot batchSlot) (measurement.Plan, bo
 }
 
 func (t *timingTask) buildRequest(e *Engine, slot batchSlot) *deferred.Request {
+	messageCount := messagesPerDeferredLayer
+	if !slot.IsExclusive { // the guard sees no hit at hidden peers, and counts their roles in one more burst
+		messageCount++
+	}
 	return &deferred.Request{
 		Constraints: slot.Constraints, Table: e.state.GetTable(), Usable: slot.usable, EstimateDelay: e.timing.EstimateDelay,
 		Samples: &t.samples, InFlight: listTimingPlans(e.inFlight), LayerTime: t.lag.GetLayerTime(),
-		MaxLayerCount: max(1, (cmp.Or(t.budget, e.record.Settings.Budget)-1)/messagesPerDeferredLayer),
+		MaxLayerCount: max(1, (cmp.Or(t.budget, e.record.Settings.Budget)-1)/messageCount),
 	}
 }
 
@@ -106,12 +113,18 @@ func (t *timingTask) isFinished(e *Engine) bool {
 	now := e.state.GetTime()
 	if t.deadline.IsZero() {
 		t.deadline = now.Add(now.Sub(e.record.StartedAt) / 2)
-		if canDeferMarkers(e.record.Settings) && !t.hasEnoughSamples(e) {
-			proved, err := e.collectProvedMap() // BuildSnapshot reports an error
-			t.isOverdue = err == nil && proved.delays.IsNoisy
-		}
+		t.isOverdue = canDeferMarkers(e) && !t.hasEnoughSamples(e) && t.isTimingNoisy(e)
 	}
 	return now.After(t.deadline) || (!t.isOverdue || t.hasEnoughSamples(e)) && len(listTimingPlans(e.inFlight)) == 0
+}
+
+// isTimingNoisy relies on the lag if most samples exist. The rest then takes about as long as an estimation.
+func (t *timingTask) isTimingNoisy(e *Engine) bool {
+	if t.lag.IsWaveLagging() && 2*t.samples.OnceCount > e.state.GetTable().GetCandidateCount() {
+		return true
+	}
+	proved, err := e.collectProvedMap() // BuildSnapshot reports an error
+	return err == nil && proved.delays.IsNoisy
 }
 
 // hasEnoughSamples counts the probes in flight as samples. First samples are planned before second ones.

@@ -89,7 +89,7 @@ func (j *jitterTest) updateEstimate(current time.Duration) time.Duration {
 		return current
 	}
 	estimate := time.Duration(float64(slices.Min(j.estimates)) * (1 + minimumBias*math.Log(float64(len(j.estimates)))))
-	if (estimate - current).Abs() <= max(current/5, time.Millisecond/2) {
+	if (estimate - current).Abs() <= max(current/10, time.Millisecond/10) {
 		return current
 	}
 	return estimate

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/measurement"
 )
 
 // newSparseModel returns a network in which the fit has about as many parameters as links.
@@ -30,6 +32,46 @@ func TestSmallMapsReachRequiredCoverage(t *testing.T) {
 			}
 			assert.LessOrEqual(t, len(failedSeeds), 1, "seeds with a coverage under 95%%: %v", failedSeeds)
 		})
+	}
+}
+
+// addStalls delays a share of the answers, and of the echoes at both probers, as a busy machine does.
+func (s *syntheticSweep) addStalls(share, meanDuration float64) {
+	drawStall := func() measurement.Microseconds {
+		if s.random.Float64() >= share {
+			return 0
+		}
+		return measurement.Microseconds(1000 * meanDuration * s.random.ExpFloat64())
+	}
+	for _, result := range s.results {
+		echoStalls, hitStalls := make([]measurement.Microseconds, s.peerCount), make([]measurement.Microseconds, s.peerCount)
+		for peer := range s.peerCount {
+			echoStalls[peer], hitStalls[peer] = drawStall(), drawStall()
+		}
+		for _, observation := range result.Observations {
+			for index := range observation.Peers {
+				record := &observation.Peers[index]
+				if record.RoundTrip += drawStall(); record.EchoAt != 0 {
+					record.EchoAt += echoStalls[record.Peer]
+				}
+			}
+			for index, hit := range observation.Hits {
+				observation.Hits[index].At += hitStalls[hit.Peer]
+			}
+		}
+	}
+}
+
+func TestRareStallsKeepTheCoverageOfSmallMapsWithoutJitter(t *testing.T) {
+	t.Parallel()
+	model := newSparseModel()
+	model.peerCount, model.jitter, model.hostLag, model.proberLag, model.proofCount = 50, 0, 0.05, 0.02, 3
+	for seed := range uint64(30) {
+		sweep := generateSweep(model, seed)
+		sweep.addStalls(0.05, 3)
+		measured := sweep.measureAccuracy(sweep.estimateDelays(t))
+		assert.GreaterOrEqual(t, measured.coverage, 0.95, "seed %d", seed)
+		assert.Less(t, measured.medianHalfWidth, 10.0, "seed %d", seed)
 	}
 }
 

@@ -20,6 +20,9 @@ const (
 	errorDrawBudget                      = 100_000
 	// minJitter, in ms, keeps weights finite on input without noise.
 	minJitter = 0.01
+	// An answer follows its marker in a frame of its own, whose jitter delays the earlier of a deferred
+	// source's readings by answerDelayPerJitter on average.
+	answerDelayPerJitter = 0.125
 	// maxLeverage keeps margins finite if the fit leaves no residual.
 	maxLeverage = 0.9
 )
@@ -34,7 +37,9 @@ type offsetFit struct {
 	model        *offsetModel
 	relay        relayModel
 	jitter       float64
-	system       *linearSystem
+	// roundTripMargin is the least margin for noise, or 0 in a large map.
+	roundTripMargin float64
+	system          *linearSystem
 	// errorDraws holds random draws from the error distribution of model.parameters.
 	errorDraws [][]float64
 }
@@ -45,6 +50,9 @@ func (e *Estimator) fitOffsets(links []linkSamples) (*offsetFit, error) {
 	fit := &offsetFit{
 		links: links, batches: e.batches, model: model, relay: getRelayModel(e.settings.RelayModel),
 		jitter: max(min(estimateJitter(e.roundTripChanges), e.maxJitter), minJitter), system: newLinearSystem(len(model.parameters), model.knotCount, len(links)),
+	}
+	if len(links) < MinGradedLinkCount {
+		fit.roundTripMargin = estimateRoundTripMargin(e.roundTripChanges)
 	}
 	fit.batchSamples = groupSamplesByBatch(links, len(e.batches))
 	fit.alignSamples()
@@ -100,6 +108,9 @@ func (f *offsetFit) alignSamples() {
 	parallel.ProcessIndexes(len(f.batchSamples), func(batch int) {
 		for _, timing := range f.batchSamples[batch] {
 			relayedAt := f.alignEnd(int32(batch), &timing.source)
+			if f.batches[batch].class == deferredClass {
+				relayedAt -= answerDelayPerJitter * f.jitter
+			}
 			timing.transit, timing.relayedAt = f.alignEnd(int32(batch), &timing.sink)-relayedAt, float32(relayedAt)
 		}
 	})

@@ -17,23 +17,24 @@ const (
 	minGapGroupCount, minGapChangeCount = 4, 300
 )
 
-// quietJitterTolerance and quietJitterResolution, in ms, cover the error of Calibration.Jitter.
-const quietJitterTolerance, quietJitterResolution = 1.3, 0.5
+// These are about the standard error of Calibration.Jitter, and its resolution in ms.
+const quietJitterTolerance, quietJitterResolution = 1.1, 0.1
 
 // SetQuietJitter takes the jitter that pings showed in the quietest moments. Noise beyond it is the sweep's own lag.
 func (e *Estimator) SetQuietJitter(jitter time.Duration) {
-	e.maxJitter = quietJitterTolerance*toMilliseconds(jitter) + quietJitterResolution
+	e.maxJitter = max(quietJitterTolerance*toMilliseconds(jitter), quietJitterResolution)
 }
 
 // changeSummary describes a group of absolute differences between consecutive round trips
 // of a connection, or between consecutive echo gaps of a peer.
 type changeSummary struct {
-	median float64
-	count  int
+	// tail is the quantile at targetCoverage.
+	median, tail float64
+	count        int
 }
 
 func summarizeChanges(changes []float64) changeSummary {
-	return changeSummary{computeQuantile(changes, 0.5), len(changes)}
+	return changeSummary{computeQuantile(changes, 0.5), computeQuantile(changes, targetCoverage), len(changes)}
 }
 
 // estimateJitter returns the mean delay that jitter adds to one frame. It uses the groups with

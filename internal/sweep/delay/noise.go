@@ -15,6 +15,8 @@ const (
 	maxMarginPerQuartile = 2.7
 	// marginPerJitter is the margin that exponential jitter of mean 1 explains by itself.
 	marginPerJitter = 2.1
+	// tailPerMargin is the ratio of changeSummary.tail to the margin if there is only jitter.
+	tailPerMargin = 2.5
 	// smallSampleCount is the number of sample pairs at which the margin is doubled,
 	// because a few residuals understate the tail of their distribution.
 	smallSampleCount = 20
@@ -93,6 +95,16 @@ func newNoiseModel(fit *offsetFit, pairs []samplePair) *noiseModel {
 	return model
 }
 
+// estimateRoundTripMargin returns the margin that the tail of the round trips suggests. The residuals
+// of a small map are too few to show rare lag, and its fit takes much of that for asymmetric legs.
+func estimateRoundTripMargin(batches []changeSummary) float64 {
+	tails := make([]float64, len(batches))
+	for index, changes := range batches {
+		tails[index] = changes.tail
+	}
+	return computeQuantile(tails, 0.5) / tailPerMargin
+}
+
 // computeLevels returns the noise level of each group of residuals. A group's
 // median counts as sampling error up to twice the median of all residuals.
 func computeLevels(groups [][]float64, medianResidual float64) []float64 {
@@ -129,6 +141,6 @@ func (m *noiseModel) computePairLevel(pair samplePair) float64 {
 
 // computeLagMargin returns the part of the margin at level that jitter does not explain.
 func (m *noiseModel) computeLagMargin(level float64) float64 {
-	margin, jitterMargin := m.marginPerLevel*level, marginPerJitter*m.fit.jitter
+	margin, jitterMargin := max(m.marginPerLevel*level, m.fit.roundTripMargin), marginPerJitter*m.fit.jitter
 	return math.Sqrt(max(0, margin*margin-jitterMargin*jitterMargin))
 }

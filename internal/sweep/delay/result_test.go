@@ -48,7 +48,7 @@ func TestGradeOfTheBounds(t *testing.T) {
 		"high jitter on slow links":   {60, 0.2, 0.1, 500, "^$"},
 		"high jitter on fast links":   {60, 0.2, 0.1, 50, "above half of the median delay"},
 		"lag at the peers":            {2, 5, 0.1, 50, "timing was noisy"},
-		"lag in every check and echo": {2, 0.2, 20, 500, "above the limit of 8.4 ms"},
+		"lag in every check and echo": {2, 0.2, 20, 500, "above the limit of 6.0 ms"},
 	} {
 		model := newSweepModel()
 		model.jitter, model.hostLag, model.proberLag, model.medianDelay = testCase.jitter, testCase.hostLag, testCase.proberLag, testCase.medianDelay
