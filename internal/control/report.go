@@ -101,6 +101,8 @@ const (
 	UpdateReleased
 	// UpdateHit: the sinks in Hits relayed a marker.
 	UpdateHit
+	// UpdateLeak: the sinks in Hits relayed the canary version of another peer, whose number is Hit.Layer.
+	UpdateLeak
 	// UpdateAnswered: the peers have processed their write of the grant.
 	UpdateAnswered
 	// UpdateFailed: the peers' writes were not sent, or can no longer arrive.

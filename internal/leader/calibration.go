@@ -33,6 +33,7 @@ func (r *sweepRun) saveCalibrations() {
 func (r *sweepRun) describeProgress(now time.Time) *measurement.Progress {
 	progress := *r.view.progress
 	progress.Directory = &measurement.DirectoryStatus{DirectoryOmissions: r.directory.omissions, DialErrors: r.listDialErrors()}
+	r.describePreparation(&progress, now)
 	progress.Phase = cmp.Or(r.executor.GetWaitingPhase(now), progress.Phase)
 	return &progress
 }

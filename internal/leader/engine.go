@@ -102,6 +102,7 @@ func (r *sweepRun) saveEvent(event measurement.Event, handleSaved func(now time.
 func (r *sweepRun) advanceEngine(now time.Time) {
 	switch {
 	case r.state != sweepMeasuring || len(r.roster.Peers) == 0 || !r.engineJobs.isIdle() || !r.recordJobs.isIdle():
+	case r.superviseExclusion(now):
 	case r.view.step == sweep.StepCommitInstant:
 		instant := r.engine.ChooseInstant(r.readClusterTime(now))
 		r.saveEvent(measurement.Event{Instant: &instant}, func(time.Time) {

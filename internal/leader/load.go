@@ -94,6 +94,8 @@ func (s *savedSweep) load(ctx context.Context, store Store, engine Engine) (err 
 			countResult(&config.Sweep, event.Result)
 		case event.Calibration != nil:
 			config.Calibrations, latestTime = append(config.Calibrations, event.Calibration), clock.GetLater(latestTime, event.Calibration.At)
+		case event.Alarm != nil:
+			config.Sweep.AlarmAt, latestTime = event.Alarm.At, clock.GetLater(latestTime, event.Alarm.At)
 		case event.Instant != nil:
 			latestTime = clock.GetLater(latestTime, *event.Instant)
 		}

@@ -81,6 +81,9 @@ func (l *Leader) createSweep(request sweepRequest, refusal *measurement.RefusalE
 		if !request.isColdStart && latest.Withdrawal.Reason == "" {
 			record.WarmStart = latest.Number
 		}
+		if err := inheritAlarm(ctx, l.runtime.Store, &record); err != nil {
+			return err
+		}
 		record, err = l.runtime.Store.CreateSweep(ctx, record)
 		return err
 	}, func(now time.Time) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/timing"
@@ -49,6 +50,20 @@ func decideSchedule(history []measurement.Sweep, interval time.Duration, now tim
 	return scheduleDecision{slot: nextSlot, startAt: nextSlot}
 }
 
+// decidePreparedSchedule starts a sweep that will reuse channels early, so that they are ready at its slot.
+func decidePreparedSchedule(history []measurement.Sweep, config *Config, now time.Time) scheduleDecision {
+	var lead time.Duration
+	if settings := &config.Settings; settings.ReusedChannels ||
+		settings.ExclusiveChannels && slices.ContainsFunc(history, func(s measurement.Sweep) bool { return hasRecentAlarm(&s, settings, now) }) {
+		lead = min(channel.PreparationTime, config.SweepInterval/2)
+	}
+	decision := decideSchedule(history, config.SweepInterval, now.Add(lead))
+	if decision.startAt.Equal(decision.slot) { // otherwise it is a retry
+		decision.startAt = decision.slot.Add(-lead)
+	}
+	return decision
+}
+
 // schedule is the state of the leader's periodic work.
 type schedule struct {
 	// startAt is that of the latest decision.
@@ -90,7 +105,7 @@ func (l *Leader) stepSchedule(now time.Time) {
 
 func (l *Leader) followSchedule(history []measurement.Sweep, now time.Time) {
 	clusterTime := l.readClusterTime(now)
-	decision := decideSchedule(history, l.config.SweepInterval, clusterTime)
+	decision := decidePreparedSchedule(history, &l.config, clusterTime)
 	request := sweepRequest{
 		record:   measurement.Sweep{Settings: l.config.Settings, ScheduledFor: decision.slot},
 		deadline: now.Add(timing.StartTimeout), reply: func(measurement.Sweep, error) {},

@@ -22,7 +22,7 @@ type verifiedEngine struct {
 
 // NewSweepEngine returns a sweep.Engine behind the verifier, as a Runtime.NewEngine.
 func NewSweepEngine(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (Engine, error) {
-	engine, err := sweep.New(record, previous, seed)
+	engine, err := sweep.NewSupervisor(record, previous, seed)
 	if err != nil {
 		return nil, err
 	}

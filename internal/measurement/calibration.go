@@ -26,6 +26,17 @@ type PeerCalibration struct {
 	// IdleSince is the earliest time, from the start of the sweep, at which the peer can have
 	// stored the last message of its running expiry test. It is 0 if no such test is running.
 	IdleSince time.Duration `cbor:"4,keyasint,omitempty"`
+	// KeepsChannels is true if the peer has kept an idle channel for longer than the sweep waits.
+	// It cannot be a member of an exclusive channel, so it gets no role.
+	KeepsChannels bool `cbor:"9,keyasint,omitempty"`
+}
+
+// GetUsableBump returns 0 if the peer cannot take a role. c may be nil.
+func (c *PeerCalibration) GetUsableBump() int {
+	if c == nil || c.AliasOf != nil || c.KeepsChannels {
+		return 0
+	}
+	return c.Rules.ReplaceBumpPercent
 }
 
 // Calibration holds the test results since the previous Calibration of the sweep. A roster

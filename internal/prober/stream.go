@@ -124,6 +124,8 @@ func (s *Stream) HandleEcho(messages []gossip.Message, received Timestamp) {
 			p.anomalies.HasForeignEcho, p.anomalies.HasForeignLayers = true, p.anomalies.HasForeignLayers || message.Sequence > 0
 		} else if slices.Contains(p.scope.StagedVersions, *message) {
 			p.anomalies.StagedEchoPeer = new(s.peer.index)
+		} else {
+			s.recordLeak(message, received)
 		}
 		for _, batch := range p.batches {
 			if batch.Channel == message.Channel {

@@ -3,6 +3,7 @@ package settings
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -38,11 +39,15 @@ func (b *binder) defineAll(s *measurement.Settings, capabilities protocol.Capabi
 	defineNumber(b, f.Float64Var, &s.MaxFalseLinks, "max-false-links", 0.05, 0, math.MaxFloat64,
 		"refuse a map with a higher expected number of false links")
 	defineNumber(b, f.DurationVar, &s.MaxWindow, "max-window", 6*time.Hour, 1, math.MaxInt64, "refuse a sweep that takes longer")
+	defineNumber(b, f.DurationVar, &s.AlarmRetention, "alarm-retention", 30*24*time.Hour, 0, math.MaxInt64,
+		"how long sweeps reuse channels after one has found a peer that keeps them")
 	if f == nil {
 		return
 	}
 	f.BoolVar(&s.ExclusiveChannels, "exclusive-channels", capabilities.ExpiresChannels || !capabilities.Receipts,
 		"prove links on channels that have expired at hidden relays; false waives that defense where peers expire no channel")
+	f.BoolVar(&s.ReusedChannels, "reused-channels", false,
+		"always exclude hidden relays that keep channels, also those that no test detects; adds about 12 minutes to each sweep")
 	f.BoolVar(&s.StrictProofs, "strict-proofs", false, "accept no rechecked star as a link's second proof")
 	f.StringVar(&s.Planner, "planner", "", "planning strategy (default: adaptive)")
 	f.StringVar(&s.RelayModel, "relay-model", capabilities.RelayModel, "how peers relay, for delay estimates (default: immediately)")
@@ -69,7 +74,9 @@ func Resolve(s *measurement.Settings) error {
 	if s.RelayModel == delay.RelayPushOrAnnounce {
 		s.AbsenceHorizon = max(s.AbsenceHorizon, timing.FetchHorizon)
 	}
-	s.Calibrated = true
+	if s.Calibrated, s.Canaries = true, s.ExclusiveChannels; s.ReusedChannels && !s.ExclusiveChannels {
+		return errors.New("reused_channels is true, but exclusive_channels is false")
+	}
 	var b binder
 	if b.defineAll(s, protocol.Capabilities{}); b.err != nil {
 		return b.err

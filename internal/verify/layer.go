@@ -108,7 +108,7 @@ func (v *Verifier) readBatch(result *measurement.Result) *batch {
 	reader := layerReader{
 		Result: result, responses: mergeResponses(result, len(v.peers)), unconfirmed: pairs.NewSet(len(v.peers), record.Unconfirmed...),
 		replaceable: selectPeers(len(v.peers), func(peer peerIndex) bool {
-			return !v.settings.Calibrated || v.peers[peer].getRules().ReplaceBumpPercent > 0
+			return !v.settings.Calibrated || v.peers[peer].calibration.GetUsableBump() > 0
 		}),
 	}
 	v.recordResponses(record, reader.responses)

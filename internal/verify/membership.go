@@ -16,6 +16,8 @@ type channelTable struct {
 	// expiry is the longest measured channel expiry, or 0 while it is unknown.
 	expiry time.Duration
 	latest map[uint64]channelState
+	// hasAlarm is true after a measurement.Alarm.
+	hasAlarm bool
 }
 
 // channelState describes a channel at its latest batch.
@@ -33,7 +35,7 @@ func (v *Verifier) findMembers(record *measurement.Batch, responses []response) 
 		}
 		return selectPeers(len(v.peers), record.Members.Contains)
 	}
-	members := v.channels.deriveMembers(record, len(v.peers))
+	members := v.channels.deriveMembers(record, v.getExpiry(record), len(v.peers))
 	for peer := range peerIndex(len(v.peers)) {
 		if state := &v.peers[peer]; responses[peer].hasRelayed && state.calibration != nil && !state.isAlias() && !members.Contains(peer) {
 			return nil // the channel has outlasted the measured expiry
@@ -42,7 +44,7 @@ func (v *Verifier) findMembers(record *measurement.Batch, responses []response) 
 	return members
 }
 
-func (t *channelTable) deriveMembers(record *measurement.Batch, peerCount int) (members pairs.Set) {
+func (t *channelTable) deriveMembers(record *measurement.Batch, expiry time.Duration, peerCount int) (members pairs.Set) {
 	history := record.Channel
 	if history == nil {
 		return nil
@@ -51,10 +53,10 @@ func (t *channelTable) deriveMembers(record *measurement.Batch, peerCount int) (
 	canRelay := func(peer peerIndex) bool {
 		_, isLacking := slices.BinarySearch(history.Lacking, peer)
 		idleTime := findLongestIdleTime(peer, history.Renewals, clock.GetLater(history.RelayedUntil, previous.releasedAt), record.ReleasedAt)
-		hasExpired := t.expiry > 0 && !history.RelayedUntil.IsZero() && idleTime > t.expiry
+		hasExpired := !history.RelayedUntil.IsZero() && idleTime > expiry
 		return (previous.members == nil || previous.members.Contains(peer)) && !isLacking && !hasExpired
 	}
-	if hiddenPeer := peerIndex(peerCount); history.Slot.ReleaseSequence > 0 && !canRelay(hiddenPeer) {
+	if hiddenPeer := peerIndex(peerCount); expiry > 0 && history.Slot.ReleaseSequence > 0 && !canRelay(hiddenPeer) {
 		members = selectPeers(peerCount, canRelay)
 	}
 	if t.latest == nil {

@@ -124,6 +124,8 @@ func (v *Verifier) applyEvent(event measurement.Event) error {
 		return v.applyResult(event.Result)
 	case measurement.Event{Calibration: event.Calibration}:
 		return v.applyCalibration(event.Calibration)
+	case measurement.Event{Alarm: event.Alarm}:
+		return v.applyAlarm()
 	case measurement.Event{Instant: event.Instant}:
 		v.instant = *event.Instant
 		return nil

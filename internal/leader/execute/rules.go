@@ -46,7 +46,8 @@ func (e *Executor) ApplyCalibration(calibration *measurement.Calibration) {
 	r.expiry = channel.Expiry{Shortest: calibration.ShortestExpiry, Longest: calibration.LongestExpiry}
 	for _, tested := range calibration.Peers {
 		if tested.AliasOf == nil {
-			r.setBump(tested.Peer, tested.Rules.ReplaceBumpPercent)
+			r.setBump(tested.Peer, tested.GetUsableBump())
+			e.pool.Keepers.SetTo(uint(tested.Peer), tested.KeepsChannels)
 			continue
 		}
 		r.setBump(tested.Peer, 0)

@@ -84,8 +84,7 @@ func (p *peerState) isAlias() bool { return p.calibration != nil && p.calibratio
 
 // CanShowAbsence reports whether a marker is known to replace the decoy of peer.
 func (p *Peers) CanShowAbsence(peer measurement.PeerIndex) bool {
-	tested := p.peers[peer].calibration
-	return tested != nil && tested.AliasOf == nil && tested.Rules.ReplaceBumpPercent > 0
+	return p.peers[peer].calibration.GetUsableBump() > 0
 }
 
 // GetCondition returns the current condition of peer.

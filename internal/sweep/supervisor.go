@@ -1,0 +1,140 @@
+package sweep
+
+import (
+	"fmt"
+	"time"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/canary"
+	"gossipmap/snapshot"
+)
+
+// leakTimeout is how long a finished map waits for the probes that explain a leak.
+const leakTimeout = 45 * time.Second
+
+// Supervisor is an Engine that also watches for peers that keep channels. After a
+// measurement.Alarm it measures the network again, with a new Engine.
+type Supervisor struct {
+	*Engine
+	// previous has no links.
+	previous *snapshot.Snapshot
+	// peerEvents holds the roster changes and calibrations, until an alarm.
+	peerEvents []measurement.Event
+	// canaries is nil if the sweep has reused channels or no canaries.
+	canaries *canaryTask
+}
+
+// NewSupervisor is New for a Supervisor.
+func NewSupervisor(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (*Supervisor, error) {
+	engine, err := New(record, previous, seed)
+	if err != nil {
+		return nil, err
+	}
+	s := &Supervisor{Engine: engine}
+	if previous != nil {
+		s.previous = new(*previous)
+		s.previous.Links = nil
+	}
+	if record.Settings.Canaries && !record.Settings.ReusedChannels {
+		s.canaries = &canaryTask{}
+		s.tasks = append(s.tasks, s.canaries)
+	}
+	return s, nil
+}
+
+// Apply is Engine.Apply, and also takes an alarm.
+func (s *Supervisor) Apply(event measurement.Event) {
+	if event.Alarm == nil {
+		if s.Engine.Apply(event); s.canaries != nil && (event.Roster != nil || event.Calibration != nil) {
+			s.peerEvents = append(s.peerEvents, event)
+		}
+		return
+	}
+	record := s.record
+	record.Settings.ReusedChannels = true
+	s.Engine, _ = New(record, s.previous, s.random.Uint64()) // NewSupervisor has validated the settings
+	for _, peerEvent := range s.peerEvents {
+		s.Engine.Apply(peerEvent)
+	}
+	s.peerEvents, s.canaries = nil, nil
+}
+
+// GetAlarmReason returns the reason of the alarm that the driver must apply before any other step, or "".
+func (s *Supervisor) GetAlarmReason() string {
+	if s.canaries == nil {
+		return ""
+	}
+	peers := s.state.GetRoster().Peers
+	switch leak, err := s.canaries.review.GetConfirmedLeak(), s.state.CheckExclusion(); {
+	case leak != nil:
+		return fmt.Sprintf("a hidden peer has twice carried a canary to peer %q, which has no link with its holders", peers[leak.Sink].ID)
+	case err != nil:
+		return err.Error()
+	case s.canaries.keeper != nil:
+		return fmt.Sprintf("peer %q keeps idle channels for longer than the others, and hidden peers may do the same", peers[*s.canaries.keeper].ID)
+	case s.GetStep() == StepPublish && s.proved != nil && s.isExclusionDoubtful(s.proved):
+		return "more refuted pairs have passed again in exclusive batches than churn explains"
+	}
+	return ""
+}
+
+// ChooseCanaryRoles leaves out the peers with mostly undecided pairs, whose unknown links would leak.
+func (s *Supervisor) ChooseCanaryRoles() *measurement.CanaryRoles {
+	table, responsive := s.state.GetTable(), s.state.SelectPeers(s.canTakeRole)
+	responsiveCount := responsive.Count()
+	return canary.ChooseRoles(table, s.state.SelectPeers(func(peer measurement.PeerIndex) bool {
+		return responsive.Contains(peer) && 2*table.CountUndecidedAmong(peer, responsive) < responsiveCount
+	}), s.random)
+}
+
+// AddCanaryReport takes what the executor has seen of the canaries.
+func (s *Supervisor) AddCanaryReport(report measurement.CanaryReport) {
+	if s.canaries == nil {
+		return
+	}
+	s.canaries.review.AddReport(report)
+	if s.canaries.updateReview(s.Engine); s.work != nil {
+		s.sequencer.advancePhase()
+	}
+}
+
+// TakeCanaryVerdict returns each repetition only once.
+func (s *Supervisor) TakeCanaryVerdict() (verdict measurement.CanaryVerdict) {
+	if t := s.canaries; t != nil {
+		verdict, t.repetitions = measurement.CanaryVerdict{Repetitions: t.repetitions, HasPassed: t.review.HasPassed()}, 0
+	}
+	return verdict
+}
+
+// canaryTask holds the publication until every leak is explained. The phases plan its probes as undecided pairs.
+type canaryTask struct {
+	review      canary.Review
+	repetitions measurement.CanaryMask
+	// keeper, if set, is a reachable peer that keeps channels.
+	keeper *measurement.PeerIndex
+}
+
+func (t *canaryTask) applyEvent(e *Engine, event measurement.Event) {
+	if event.Result != nil {
+		t.updateReview(e)
+	} else if event.Calibration != nil {
+		for _, tested := range event.Calibration.Peers {
+			if tested.KeepsChannels {
+				t.keeper = &tested.Peer
+			}
+		}
+	}
+}
+
+func (t *canaryTask) updateReview(e *Engine) {
+	t.repetitions |= t.review.Update(&e.state, e.state.SelectPeers(e.state.IsMeasurable))
+}
+
+func (*canaryTask) planBatch(*Engine, batchSlot) (measurement.Plan, bool) {
+	return measurement.Plan{}, false
+}
+
+func (t *canaryTask) isFinished(e *Engine) bool {
+	t.review.DropSuspects(e.state.GetTime().Add(-leakTimeout))
+	return t.review.HasPassed()
+}

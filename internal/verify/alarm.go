@@ -1,0 +1,37 @@
+package verify
+
+import (
+	"errors"
+	"time"
+
+	"gossipmap/internal/measurement"
+)
+
+// applyAlarm discards all results, because a peer that keeps channels may have relayed in any of them.
+func (v *Verifier) applyAlarm() error {
+	if !v.settings.Canaries {
+		return errors.New("it is an alarm, but canaries is false")
+	}
+	v.batches, v.instant, v.channels.hasAlarm = nil, time.Time{}, true
+	for peer := range v.peers {
+		state := &v.peers[peer]
+		state.passes, state.missingSince, state.hasAnswered = nil, time.Time{}, state.calibration != nil
+	}
+	return nil
+}
+
+// getExpiry returns the longest channel expiry among the peers that can relay a marker of record,
+// or 0 if it is unknown. Where channels must be reused, no expiry is assumed of hidden peers. One
+// that did not accept the second seed lacks it, or holds the fill, which no marker replaces.
+func (v *Verifier) getExpiry(record *measurement.Batch) time.Duration {
+	history := record.Channel
+	switch {
+	case !v.channels.hasAlarm && !v.settings.ReusedChannels:
+		return v.channels.expiry
+	case history == nil || history.Fill == nil || int(history.Slot.ReleaseSequence)+len(record.Layers) >= int(history.Fill.SequenceCount):
+		return 0
+	case v.channels.latest[history.Slot.Channel].members != nil || v.channels.expiry == 0:
+		return v.channels.expiry
+	}
+	return max(v.channels.expiry, history.Fill.GetLongestExpiry(history.RelayedUntil))
+}
