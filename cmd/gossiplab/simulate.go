@@ -69,6 +69,8 @@ func newSimulateCommand() *cobra.Command {
 	flags.BoolVar(&f.options.ColdStart, "cold", false, "do not let a map guide the next sweep")
 	flags.DurationVar(&f.options.TimeLimit, "time-limit", 0, "stop a sweep after this simulated time and extrapolate its duration")
 	flags.DurationVar(&f.options.MaxWindow, "max-window", simulator.DefaultMaxWindow, "duration above which the mapper refuses a sweep")
+	flags.IntVar(&f.options.Machines.Count, "machines", 14, "number of machines, half of which run the peers and half the probers")
+	flags.IntVar(&f.options.Machines.PacketRate, "packet-rate", 40_000, "packets that each machine can send or receive in a second; 0 is unlimited")
 	flags.BoolVar(&f.printProgress, "progress", false, "print a line for each batch, and not only every "+progressInterval.String()+" of real time")
 	flags.BoolVar(&f.printLog, "log", false, "print the leader's log, in virtual time; implies --parallel 1")
 	addCoordinatorFlag(command, &f.options.MapperFlags)

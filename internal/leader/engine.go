@@ -150,7 +150,7 @@ func (r *sweepRun) buildSnapshot(now time.Time) {
 	var content *snapshot.Snapshot
 	var err error
 	end := r.readClusterTime(now)
-	r.startEngineJob(JobInfer, func(context.Context) error {
+	r.startEngineJob(JobBuild, func(context.Context) error {
 		content, err = r.engine.BuildSnapshot(end)
 		return nil
 	}, func(now time.Time) {

@@ -13,12 +13,13 @@ import (
 // JobKind is the resource that a job uses.
 type JobKind uint8
 
-// The kinds of job. The last three only compute, and JobUpdate briefly.
+// The kinds of job. The last four only compute, and JobUpdate briefly.
 const (
 	JobStore JobKind = iota
 	JobNetwork
 	JobPlan
 	JobInfer
+	JobBuild
 	JobUpdate
 )
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"gossipmap/gossip"
@@ -15,13 +14,6 @@ import (
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/storage/memory"
 	"gossipmap/internal/timing"
-)
-
-// The virtual durations of jobs. saveTime is an fsync on a majority of coordinators.
-const (
-	saveTime      = 5 * time.Millisecond
-	planningTime  = 300 * time.Millisecond
-	inferenceTime = 150 * time.Millisecond
 )
 
 // Cluster runs the cores of one leader and its probers on a virtual network, which
@@ -45,6 +37,8 @@ type Cluster struct {
 type leaderProcess struct {
 	process
 	core *leader.Leader
+	// progress is that after the latest event.
+	progress measurement.Progress
 }
 
 // StartCluster starts a leader with a resolved config, and a prober in each of regions.
@@ -67,7 +61,7 @@ func (c *Cluster) startLeader() {
 		Term: c.term, Store: c.Store, OpenDirectory: c.openDirectory, StartJob: l.startJob, NewEngine: leader.NewSweepEngine,
 		ListWallTimes: func(now time.Time) []time.Time { return []time.Time{now} },
 		HandleEvent: func(event measurement.Event) {
-			if c.HandleEvent != nil {
+			if l.readProgress(); c.HandleEvent != nil {
 				c.HandleEvent(event)
 			}
 		},
@@ -75,20 +69,6 @@ func (c *Cluster) startLeader() {
 	}, c.network.GetWallTime())
 	l.repeatEvent(timing.LeaderTick, func() { l.core.Step(c.network.GetWallTime()) })
 	c.leader = l
-}
-
-// startJob runs a computation in parallel with its virtual duration. It shares no mutable
-// state with the events of that time, so the result stays deterministic.
-func (l *leaderProcess) startJob(job *leader.Job) {
-	duration, getResult := saveTime, func() error { return job.Run(context.Background()) }
-	if job.Kind == leader.JobPlan || job.Kind == leader.JobInfer {
-		if duration = inferenceTime; job.Kind == leader.JobPlan {
-			duration = planningTime
-		}
-		getResult = sync.OnceValue(getResult)
-		go func() { _ = getResult() }()
-	}
-	l.scheduleEvent(duration, func() { l.core.FinishJob(job, getResult(), l.network.GetWallTime()) })
 }
 
 func (c *Cluster) openDirectory() leader.DirectoryReader {

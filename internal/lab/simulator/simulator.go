@@ -45,6 +45,8 @@ type Options struct {
 	EditDirectory func(gossip.Directory) gossip.Directory
 	// Log, if set, gets the leader's log, with virtual times.
 	Log io.Writer
+	// Machines limits the rate of packets.
+	Machines virtual.Machines
 	// MapperFlags are further flags of the coordinator.
 	MapperFlags []string
 	// HandleEvent, if set, is called after the engine has applied each event.
@@ -101,6 +103,7 @@ func Run(ctx context.Context, config *scenario.Scenario, options Options) (*Resu
 	if err != nil {
 		return nil, err
 	}
+	network.SetMachines(options.Machines)
 	s := &simulation{options: options, network: network, faults: slices.Clone(config.Faults)}
 	s.cluster = StartCluster(network, *mapperConfig, config.Network.AssignRegions(config.Mapper.Probers), rand.New(rand.NewPCG(config.Seed, 2)), s.newLogger())
 	s.cluster.EditDirectory = options.EditDirectory

@@ -39,7 +39,8 @@ type Connection struct {
 	network                      *Network
 	client                       Client
 	id                           peer.ConnectionID
-	toPeer, toProber             path
+	toPeer, toProber             packetPath
+	hostMachine, proberMachine   *machine
 	messageLimiter, queryLimiter peer.Limiter
 	// isAccepted and lastFrameAt are the state of the peer's end.
 	isAccepted  bool
@@ -65,6 +66,9 @@ func (n *Network) DialEntry(entry gossip.DirectoryEntry, client Client) *Connect
 // the connection is FIFO. It needs a timeout, because a mute entry causes no callback.
 func (n *Network) Dial(id string, client Client) *Connection {
 	c := &Connection{network: n, client: client, endpoint: n.endpoints[id]}
+	if c.proberMachine = n.findProberMachine(client.Name); c.node != nil {
+		c.hostMachine = selectMachine(n.hostMachines, uint32(c.node.index))
+	}
 	c.toPeer.delay, c.toProber.delay = network.DrawProberDelays(n.config.Delay, n.random, client.Region, c.region)
 	c.sendOn(&c.toPeer, c.acceptOrRefuse)
 	return c
@@ -118,12 +122,12 @@ func (c *Connection) Close() {
 	c.sendOn(&c.toPeer, c.detachFromPeer)
 }
 
-func (c *Connection) sendOn(direction *path, handleArrival func()) {
-	c.network.scheduleAt(c.network.drawArrival(direction), handleArrival)
+func (c *Connection) sendOn(direction *packetPath, handleArrival func()) {
+	c.network.scheduleAt(c.drawPacketArrival(direction), handleArrival)
 }
 
 func (c *Connection) sendEcho(frame []gossip.Message) {
-	c.network.queue.Push(c.network.drawArrival(&c.toProber), event{connection: c, messages: frame})
+	c.network.queue.Push(c.drawPacketArrival(&c.toProber), event{connection: c, messages: frame})
 }
 
 // deliverEcho discards a frame that was in flight when the connection closed.

@@ -24,8 +24,8 @@ type outboundLink struct {
 	isClosing bool
 }
 
-func (n *Network) drawArrival(p *path) time.Duration {
-	p.lastArrival = max(p.lastArrival, n.now+p.delay+network.DrawJitter(n.config.Delay, n.random))
+func (n *Network) drawArrival(p *path, queueTime time.Duration) time.Duration {
+	p.lastArrival = max(p.lastArrival, n.now+queueTime+p.delay+network.DrawJitter(n.config.Delay, n.random))
 	return p.lastArrival
 }
 
@@ -57,6 +57,7 @@ func (n *Network) receiveFrame(receiver *node, sender peer.ConnectionID, message
 	if len(relay.Messages) == 0 {
 		return
 	}
+	selectMachine(n.hostMachines, uint32(receiver.index)).queueFrames(n.now, len(receiver.links))
 	for index := range receiver.links {
 		n.prefetchSum += n.digests[receiver.links[index].receiverIndex].Prefetch()
 	}
@@ -76,7 +77,7 @@ func (n *Network) receiveFrame(receiver *node, sender peer.ConnectionID, message
 // sendFrame counts every frame, but schedules only those that can have an effect.
 // Most cannot, so this is the simulator's main saving.
 func (n *Network) sendFrame(link *outboundLink, frame []gossip.Message) {
-	arrival, digest := n.drawArrival(&link.path), &n.digests[link.receiverIndex]
+	arrival, digest := n.drawArrival(&link.path, 0), &n.digests[link.receiverIndex]
 	acceptedCount, mustClose := n.meter.AdmitLinkMessages(&link.limiter, int(link.floodLimit), arrival, len(frame))
 	// A disconnect can lose the frame that made another one redundant. Drops precede it.
 	usesDigest := n.meter.Counters.LinkFloodDrops == 0 && !n.deliversAllFrames

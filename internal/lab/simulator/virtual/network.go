@@ -33,8 +33,9 @@ type Network struct {
 	nodes     []*node
 	endpoints map[string]endpoint
 	// directory caches the entries of directoryTime. It is replaced on every change.
-	directory     gossip.Directory
-	directoryTime time.Duration
+	directory                    gossip.Directory
+	directoryTime                time.Duration
+	hostMachines, proberMachines []machine
 	// deliversAllFrames disables the omission of redundant frames, for tests.
 	deliversAllFrames bool
 	// prefetchSum keeps the compiler from removing prefetching reads.

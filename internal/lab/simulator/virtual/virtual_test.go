@@ -163,3 +163,18 @@ func TestOmittingRedundantFramesChangesNoEcho(t *testing.T) {
 	require.True(t, slices.EqualFunc(expectedEchoes, echoes, slices.Equal))
 	assert.Equal(t, expectedTimes, times)
 }
+
+func TestPacketsQueueAtTheirMachine(t *testing.T) {
+	n := startNetwork(t)
+	n.SetMachines(Machines{Count: 2, PacketRate: 100})
+	client := dialPeer(n, 0, "p0")
+	n.AdvanceTime(time.Second)
+	var answerTimes []time.Duration
+	for range 3 {
+		client.SendQuery(nil, func([]bool) { answerTimes = append(answerTimes, n.GetTime()) })
+		n.AdvanceTime(time.Microsecond)
+	}
+	n.AdvanceTime(5 * time.Second)
+	require.Len(t, answerTimes, 3)
+	assert.Equal(t, 20*time.Millisecond, answerTimes[2]-answerTimes[0])
+}
