@@ -33,7 +33,7 @@ func (c *Coordinator) runLeadership(ctx context.Context, term *replica.Leadershi
 	}
 	runtime := leader.Runtime{
 		Term: term.Term, RestoreCount: replica.CountRestores(term.Term),
-		Store: store{c.archive, writer, c.metrics}, OpenDirectory: c.config.OpenDirectory, NewEngine: leader.NewSweepEngine,
+		Store: NewStore(c.archive, writer, c.metrics.observations.Inc), OpenDirectory: c.config.OpenDirectory, NewEngine: leader.NewSweepEngine,
 		StartJob: func(job *leader.Job) { l.jobs.Go(func() { c.runJob(l, job) }) },
 		ListWallTimes: func(now time.Time) []time.Time {
 			return []time.Time{c.processStart.Convert(now), clock.ConvertToWall(now)}

@@ -4,16 +4,21 @@ import (
 	"context"
 	"errors"
 
+	"gossipmap/internal/leader"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/storage/archive"
 	"gossipmap/snapshot"
 )
 
-// store implements leader.Store.
 type store struct {
 	*archive.Archive
 	*archive.Writer
-	metrics *metrics
+	countObservation func()
+}
+
+// NewStore returns the store of writer's leadership. It calls countObservation for each one that it saves.
+func NewStore(reader *archive.Archive, writer *archive.Writer, countObservation func()) leader.Store {
+	return store{reader, writer, countObservation}
 }
 
 func ignoreNotFound[T any](value T, err error) (T, error) {
@@ -49,7 +54,7 @@ func (s store) SaveObservation(ctx context.Context, observation *measurement.Obs
 		id, err = s.SaveConflictingObservation(ctx, observation)
 	}
 	if err == nil {
-		s.metrics.observations.Inc()
+		s.countObservation()
 	}
 	return id, err
 }

@@ -25,20 +25,25 @@ import (
 // release names the files in testdata that the programs of a commit wrote. Never rewrite them.
 //
 // One coordinator and probers p0 to p3, of which p3 was drained, mapped 14 peers. Sweep 1
-// was published, and the coordinator was killed during sweep 2 while each prober had a
+// was published, and the coordinator was killed during sweep 2 while probers had a
 // spooled observation. The JSON files are the output of that commit's client commands.
 type release struct {
 	directory    string
 	eventCounts  map[measurement.SweepID]int
 	spooledBatch measurement.BatchID
+	// spoolCount is the number of probers, from p0 on, that have a spool file.
+	spoolCount int
+	// isResumable is false if this release refuses to continue sweep 2.
+	isResumable bool
 }
 
 // releaseDirectory is that of the first release.
 const releaseDirectory = "testdata/17c6da7"
 
 var releases = []release{
-	{releaseDirectory, map[measurement.SweepID]int{1: 13, 2: 2}, 13},
-	{"testdata/f3e1da1", map[measurement.SweepID]int{1: 31, 2: 3}, 32},
+	{releaseDirectory, map[measurement.SweepID]int{1: 13, 2: 2}, 13, 4, false},
+	{"testdata/f3e1da1", map[measurement.SweepID]int{1: 31, 2: 3}, 32, 4, false},
+	{"testdata/2190ad8", map[measurement.SweepID]int{1: 57, 2: 7}, 50, 3, true}, // snapshot 1 is withdrawn
 }
 
 func (r release) readFile(t *testing.T, name string) []byte {
@@ -141,12 +146,17 @@ func (r release) requireSweeps(t *testing.T, store *archive.Archive) {
 func (r release) requireObservations(t *testing.T, store *archive.Archive) {
 	var observations []*measurement.Observation
 	require.NoError(t, json.Unmarshal(r.readFile(t, "observations.json"), &observations))
-	for index, acknowledged := range observations {
+	type response struct {
+		ID measurement.ObservationID `json:"id"`
+		*measurement.Observation
+	}
+	var responses []response
+	for _, acknowledged := range observations {
 		stored, err := store.GetObservation(t.Context(), acknowledged.ID())
 		require.NoError(t, err)
-		observations[index] = stored
+		responses = append(responses, response{stored.ID(), stored})
 	}
-	r.requireJSONFields(t, "observations.json", observations)
+	r.requireJSONFields(t, "observations.json", responses)
 }
 
 // submitSpool starts prober name on its spool of the release, waits for the
@@ -168,7 +178,8 @@ func submitReleaseSpool(t *testing.T, c *testCoordinator, name string) []byte {
 }
 
 func (r release) requireSpoolSaved(t *testing.T, c *testCoordinator) {
-	for _, name := range []string{"p0", "p1", "p2", "p3"} {
+	for index := range r.spoolCount {
+		name := fmt.Sprint("p", index)
 		spooled := r.submitSpool(t, c, name)
 		saved, err := c.archive.GetObservation(t.Context(), measurement.ObservationID(fmt.Sprintf("2-%d-%s", r.spooledBatch, name)))
 		require.NoError(t, err)
@@ -187,10 +198,13 @@ func (r release) requireStoreOpens(t *testing.T, install func(dataDirectory stri
 
 	c := startCoordinator(t, newConfig(t), member)
 	r.requireSpoolSaved(t, c)
-	replicatest.WaitUntil(t, "sweep 2 is refused, and p3 is drained", func() bool {
+	replicatest.WaitUntil(t, "sweep 2 is resumed or ended, and p3 is drained", func() bool {
 		cluster, err := c.GetCluster(t.Context())
 		sweep, sweepErr := store.GetSweep(t.Context(), 2)
 		isHandled := sweep.Outcome == measurement.OutcomeRefused && strings.Contains(sweep.Reason, "earlier release")
+		if r.isResumable {
+			isHandled = strings.Contains(sweep.Reason, "restored from a backup") || cluster.Sweep != nil && cluster.Sweep.ID == 2 && cluster.Sweep.Progress != nil
+		}
 		isDrained := func(p status.Prober) bool { return p.Name == "p3" && p.State == status.ProberDrained }
 		return err == nil && sweepErr == nil && isHandled && slices.ContainsFunc(cluster.Probers, isDrained)
 	})

@@ -196,7 +196,11 @@ func findViolation(t *testing.T, bounds searchBounds) error {
 func TestExhaustiveSearch(t *testing.T) {
 	t.Parallel()
 	searches := map[string]searchBounds{
-		"3 members, restart and wipe": {Members: 3, Depth: 9, actionCounts: actionCounts{Restarts: 1, Wipes: 1, Elections: 1}},
+		"3 members, restart and wipe": {Members: 3, Depth: 8, actionCounts: actionCounts{Restarts: 1, Wipes: 1, Elections: 1}}, // fails in 2190ad8
+		"3 members, rollback":         {Members: 3, Depth: 9, actionCounts: actionCounts{Copies: 1, Writes: 1, Elections: 1}},
+		"3 members, delayed messages": {Members: 3, Depth: 8, actionCounts: actionCounts{Wipes: 1, Writes: 1, Elections: 1, Interruptions: 1}},
+		"5 members, wipe":             {Members: 5, Depth: 6, PausesPairs: true, actionCounts: actionCounts{Wipes: 1, Writes: 1, Elections: 1}},
+		"5 members, all faults":       {Members: 5, Depth: 3, actionCounts: actionCounts{Restarts: 1, Copies: 1, Wipes: 2, Writes: 1, Elections: 1}},
 	}
 	if *customBounds != "" {
 		var bounds searchBounds

@@ -1,0 +1,106 @@
+// Package memorytest runs one leader through many sweeps in virtual time, on the real store.
+package memorytest
+
+import (
+	"cmp"
+	"errors"
+	"flag"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spf13/pflag"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/coordinator"
+	"gossipmap/internal/lab/scenario"
+	"gossipmap/internal/lab/simulator"
+	"gossipmap/internal/lab/simulator/virtual"
+	"gossipmap/internal/leader"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/serve/status"
+	"gossipmap/internal/storage/archive"
+	"gossipmap/internal/storage/replica/replicatest"
+	"gossipmap/protocol"
+)
+
+var sweepCount = flag.Int("sweep-count", 30, "number of sweeps; a year has 1460")
+
+const (
+	sampleBytes = 16 << 10
+	// maxPebbleBytes covers the block cache, which includes the memtables, and the metadata of the tables.
+	maxPebbleBytes = 112 << 20
+	// maxGrowthBytes does not depend on sweepCount, so a longer run finds a smaller leak.
+	maxGrowthBytes = 2 << 20
+)
+
+// measureHeap estimates the live bytes that Pebble has allocated, and all others.
+func measureHeap(t *testing.T) (pebbleBytes, otherBytes float64) {
+	for range 3 { // pools and the profile both lag behind a collection
+		runtime.GC()
+	}
+	count, _ := runtime.MemProfile(nil, false)
+	records := make([]runtime.MemProfileRecord, 2*count)
+	count, isComplete := runtime.MemProfile(records, false)
+	require.True(t, isComplete)
+	for _, record := range records[:count] {
+		sampledBytes := float64(record.InUseBytes())
+		byteCount := sampledBytes / -math.Expm1(-sampledBytes/float64(record.InUseObjects())/sampleBytes)
+		if slices.ContainsFunc(record.Stack(), func(pc uintptr) bool { return strings.Contains(runtime.FuncForPC(pc).Name(), "/pebble/") }) {
+			pebbleBytes += byteCount
+		} else {
+			otherBytes += byteCount
+		}
+	}
+	return pebbleBytes, otherBytes
+}
+
+func startCluster(t *testing.T) (*virtual.Network, *simulator.Cluster) {
+	config, err := scenario.Parse([]byte("{name: memory, network: {peers: 60, links: 240}, mapper: {probers: 4}}"), "")
+	require.NoError(t, err)
+	network, err := virtual.New(config)
+	require.NoError(t, err)
+	mapper := leader.NewConfig(new(pflag.FlagSet), protocol.Capabilities{ExpiresChannels: true})
+	mapper.SweepInterval = 0
+	require.NoError(t, mapper.Resolve())
+	cluster := simulator.StartCluster(network, *mapper, config.Network.AssignRegions(config.Mapper.Probers), rand.New(rand.NewPCG(1, 2)), slog.New(slog.DiscardHandler))
+
+	member, leadership := replicatest.NewDiskCluster(t, 1).Start().AwaitLeader()
+	store := archive.New(member.GetNode())
+	cluster.Store = coordinator.NewStore(store, store.NewWriter(leadership), func() {})
+	cluster.ApplyFault(scenario.Fault{Action: scenario.ActionKill, Target: scenario.TargetLeader}) // its successor uses that store
+	return network, cluster
+}
+
+func TestLeaderMemoryIsBounded(t *testing.T) {
+	runtime.MemProfileRate = sampleBytes
+	network, cluster := startCluster(t)
+	var initialBytes float64
+	for number := 1; number <= *sweepCount; number++ {
+		network.AdvanceTime(time.Minute)
+		network.BeginSweep()
+		cluster.GetLeader().StartSweep(status.SweepRequest{ColdStart: number%2 == 0}, network.GetWallTime(), func(_ measurement.Sweep, err error) { require.NoError(t, err) })
+		var sweep measurement.Sweep
+		for int(sweep.ID) < number || sweep.EndedAt.IsZero() {
+			network.AdvanceTime(time.Second)
+			var err error
+			sweep, err = cluster.Store.GetLatestSweep(t.Context())
+			require.NoError(t, errors.Join(err, cluster.GetLeader().Err()))
+		}
+		require.Equal(t, measurement.OutcomePublished, sweep.Outcome, sweep.Reason)
+		if number%10 != 0 {
+			continue
+		}
+		pebbleBytes, otherBytes := measureHeap(t)
+		initialBytes = cmp.Or(initialBytes, otherBytes)
+		t.Logf("sweep %d: Pebble has %.1f MiB, and all other code %.2f MiB", number, pebbleBytes/(1<<20), otherBytes/(1<<20))
+		assert.Less(t, pebbleBytes, float64(maxPebbleBytes))
+		assert.Less(t, otherBytes, initialBytes+maxGrowthBytes)
+	}
+}
