@@ -24,6 +24,11 @@ groups:
         expr: gossipmap_disk_full == 1
         labels: {severity: critical}
         annotations: {summary: "A coordinator's disk is full."}
+      - alert: GossipmapStoreDiverged
+        expr: gossipmap_store_diverged == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "A coordinator's data differs from that of the others. See gossipmap member list."}
       - alert: GossipmapSweepRefused
         expr: sum(increase(gossipmap_sweeps_total{outcome="refused"}[1h])) > 0
         labels: {severity: warning}

@@ -9,6 +9,7 @@ tests:
       - {series: 'gossipmap_circuit_breaker_trips_total', values: 0+0x60 1+0x40}
       - {series: 'gossipmap_map_age_seconds', values: 22000+0x60 24000+0x40}
       - {series: 'gossipmap_disk_full', values: 0+0x60 1+0x40}
+      - {series: 'gossipmap_store_diverged', values: 0+0x60 1+0x40}
       - {series: 'gossipmap_sweeps_total{outcome="refused"}', values: 0+0x60 1+0x40}
       - {series: 'gossipmap_map_grade{grade="degraded"}', values: 0+0x60 1+0x40}
       - {series: 'gossipmap_map_withdrawn', values: 0+0x60 1+0x40}
@@ -27,6 +28,7 @@ tests:
           - {labels: '{alertname="GossipmapCircuitBreakerTripped"}', value: 1}
           - {labels: '{alertname="GossipmapMapStale"}', value: 1}
           - {labels: '{alertname="GossipmapDiskFull"}', value: 1}
+          - {labels: '{alertname="GossipmapStoreDiverged"}', value: 1}
           - {labels: '{alertname="GossipmapSweepRefused"}', value: 1}
           - {labels: '{alertname="GossipmapMapDegraded"}', value: 1}
           - {labels: '{alertname="GossipmapMapWithdrawn"}', value: 1}

@@ -81,6 +81,7 @@ func (w gaugeWriter) addMembership(node membership.Status) {
 		disconnectedCount += convertBool(!member.Connected)
 	}
 	w.addGauge("gossipmap_disconnected_coordinators", "Coordinators that this one does not reach.", nil, disconnectedCount)
+	w.addGauge("gossipmap_store_diverged", "1 if this coordinator serves nothing because its data differs from that of the others.", nil, convertBool(node.Diverged))
 	w.addGauge("gossipmap_disk_full", "1 if the disk of the store is full.", nil, convertBool(node.DiskFull))
 }
 

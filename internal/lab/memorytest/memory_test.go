@@ -30,17 +30,18 @@ import (
 	"gossipmap/protocol"
 )
 
-var sweepCount = flag.Int("sweep-count", 30, "number of sweeps; a year has 1460")
+var sweepCount = flag.Int("sweep-count", 12, "number of sweeps; a year has 1460")
 
 const (
-	sampleBytes = 16 << 10
+	sampleBytes = 8 << 10
 	// maxPebbleBytes covers the block cache, which includes the memtables, and the metadata of the tables.
 	maxPebbleBytes = 112 << 20
 	// maxGrowthBytes does not depend on sweepCount, so a longer run finds a smaller leak.
-	maxGrowthBytes = 2 << 20
+	maxGrowthBytes = 1 << 20
 )
 
-// measureHeap estimates the live bytes that Pebble has allocated, and all others.
+// measureHeap estimates the live bytes that Pebble has allocated, and all others. It
+// leaves out the buffers of zstd, which has one set for each core.
 func measureHeap(t *testing.T) (pebbleBytes, otherBytes float64) {
 	for range 3 { // pools and the profile both lag behind a collection
 		runtime.GC()
@@ -52,9 +53,12 @@ func measureHeap(t *testing.T) (pebbleBytes, otherBytes float64) {
 	for _, record := range records[:count] {
 		sampledBytes := float64(record.InUseBytes())
 		byteCount := sampledBytes / -math.Expm1(-sampledBytes/float64(record.InUseObjects())/sampleBytes)
-		if slices.ContainsFunc(record.Stack(), func(pc uintptr) bool { return strings.Contains(runtime.FuncForPC(pc).Name(), "/pebble/") }) {
+		isAllocatedBy := func(path string) bool {
+			return slices.ContainsFunc(record.Stack(), func(pc uintptr) bool { return strings.Contains(runtime.FuncForPC(pc).Name(), path) })
+		}
+		if isAllocatedBy("/pebble/") {
 			pebbleBytes += byteCount
-		} else {
+		} else if !isAllocatedBy("/zstd") {
 			otherBytes += byteCount
 		}
 	}
@@ -94,7 +98,7 @@ func TestLeaderMemoryIsBounded(t *testing.T) {
 			require.NoError(t, errors.Join(err, cluster.GetLeader().Err()))
 		}
 		require.Equal(t, measurement.OutcomePublished, sweep.Outcome, sweep.Reason)
-		if number%10 != 0 {
+		if number%4 != 0 {
 			continue
 		}
 		pebbleBytes, otherBytes := measureHeap(t)

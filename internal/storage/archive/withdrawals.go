@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -19,8 +20,9 @@ var ErrInvalidReason = errors.New("invalid reason")
 // WithdrawSnapshot marks snapshot number as withdrawn, or replaces the mark. Its document
 // and evidence stay. Only the leader accepts it; the others return replica.ErrNotLeader.
 func (a *Archive) WithdrawSnapshot(ctx context.Context, number uint64, withdrawal snapshot.Withdrawal) error {
-	if reason := withdrawal.Reason; strings.TrimSpace(reason) == "" || len(reason) > maxReasonBytes || !utf8.ValidString(reason) {
-		return fmt.Errorf("%w %.40q: expected UTF-8 text of 1 to %d bytes", ErrInvalidReason, reason, maxReasonBytes)
+	reason := withdrawal.Reason
+	if strings.TrimSpace(reason) == "" || len(reason) > maxReasonBytes || !utf8.ValidString(reason) || strings.ContainsFunc(reason, isExcludedFromXML) {
+		return fmt.Errorf("%w %.40q: expected UTF-8 text of 1 to %d bytes, without control characters", ErrInvalidReason, reason, maxReasonBytes)
 	}
 	if _, err := a.getPublishedManifest(ctx, number); err != nil {
 		return err
@@ -30,10 +32,16 @@ func (a *Archive) WithdrawSnapshot(ctx context.Context, number uint64, withdrawa
 }
 
 // confirmWithdrawals makes the local withdrawals current, and reports whether it did.
-// It does not wait for an election or a catch-up, since snapshots are served without either.
+// A member that lacks both a leader and another member does not delay its readers.
 func (a *Archive) confirmWithdrawals(ctx context.Context) bool {
 	status := a.node.GetStatus()
-	return status.Leader != "" && status.CaughtUp && a.node.AwaitReadIndex(ctx) == nil
+	hasLostMember := slices.ContainsFunc(status.Members, func(member replica.Member) bool { return !member.DisconnectedSince.IsZero() })
+	return (status.Leader != "" || !hasLostMember) && a.node.AwaitReadIndex(ctx) == nil
+}
+
+// isExcludedFromXML reports whether character would prevent an export as GraphML.
+func isExcludedFromXML(character rune) bool {
+	return character < ' ' && !strings.ContainsRune("\t\n\r", character) || character == 0xfffe || character == 0xffff
 }
 
 // addWithdrawal sets manifest.Withdrawal from the local copy.

@@ -22,7 +22,7 @@ func TestWithdrawalReachesEveryReaderAndOutlastsARestore(t *testing.T) {
 	cluster.AwaitCaughtUp()
 	require.ErrorIs(t, follower.WithdrawSnapshot(t.Context(), 2, withdrawn.Withdrawal), replica.ErrNotLeader)
 	require.ErrorIs(t, store.WithdrawSnapshot(t.Context(), 3, withdrawn.Withdrawal), ErrNotFound)
-	for _, reason := range []string{" \n", "\xff", strings.Repeat("a", maxReasonBytes+1)} {
+	for _, reason := range []string{" \n", "\xff", "escape \x1b", strings.Repeat("a", maxReasonBytes+1)} {
 		require.ErrorIs(t, store.WithdrawSnapshot(t.Context(), 1, snapshot.Withdrawal{Reason: reason}), ErrInvalidReason)
 	}
 	requireWithdrawn := func(reader *Archive) {

@@ -13,6 +13,35 @@ import (
 	"gossipmap/internal/storage/replica/replicatest"
 )
 
+func TestRestartWhileTheThirdMemberIsDeadWaitsForARemedy(t *testing.T) {
+	t.Parallel()
+	for name, applyRemedy := range map[string]func(restarted, dead *replicatest.Member){
+		"trusted disk": func(restarted, _ *replicatest.Member) {
+			restarted.Stop()
+			restarted.Config.TrustDisk = true
+			restarted.Start()
+		},
+		"empty replacement": func(_, dead *replicatest.Member) { dead.Disk = vfs.NewCrashableMem(); dead.Start() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := newCompactingCluster(t, 3).Start()
+			cluster.AwaitCaughtUp()
+			restarted, dead := cluster.Members[0], cluster.Members[2]
+			dead.Crash()
+			keys := writeKeys(t, cluster, "before", 3)
+			restarted.Stop()
+			restarted.Start()
+			err := restarted.GetNode().AwaitReadIndex(t.Context())
+			require.ErrorContains(t, err, `is waiting for members ["c2"]`)
+			require.ErrorContains(t, err, "start a coordinator with its name and an empty data directory")
+			applyRemedy(restarted, dead)
+			keys = append(keys, writeKeys(t, cluster, "after", 3)...)
+			require.Empty(t, listLostKeys(t, cluster.Start(), keys))
+		})
+	}
+}
+
 // Unlike TestRandomFaults, this leaves members down while others restart. One member's disk is unreliable.
 func TestRandomFaultsWhileMembersAreDown(t *testing.T) {
 	t.Parallel()
