@@ -1,14 +1,13 @@
 package calibrate
 
 import (
-	"math"
 	"slices"
 	"time"
 )
 
 // A round pings some peers twice each, and the differences of the round trips give one
 // estimate. The sweep's own load delays the pings of most rounds, without moving a flood
-// window on any link, so only the quietest recent round counts.
+// window on any link, so only the quietest recent rounds count.
 
 const (
 	pingedPeerCount  = 64
@@ -19,8 +18,8 @@ const (
 	// medianPerMean is the median absolute difference of two round trips, if each
 	// direction adds an exponential delay of mean 1.
 	medianPerMean = 1.146
-	// The lowest of n estimates is too low by a factor of about 1 + minimumBias x ln n.
-	minimumBias = 0.13
+	// Sampling alone keeps nearly all estimates within quietFactor times the lowest.
+	quietFactor = 2
 )
 
 type jitterTest struct {
@@ -88,7 +87,13 @@ func (j *jitterTest) updateEstimate(current time.Duration) time.Duration {
 	if !j.hasEstimate() {
 		return current
 	}
-	estimate := time.Duration(float64(slices.Min(j.estimates)) * (1 + minimumBias*math.Log(float64(len(j.estimates)))))
+	var sum, count time.Duration
+	for _, estimate := range j.estimates {
+		if estimate <= quietFactor*slices.Min(j.estimates) {
+			sum, count = sum+estimate, count+1
+		}
+	}
+	estimate := sum / count
 	if (estimate - current).Abs() <= max(current/10, time.Millisecond/10) {
 		return current
 	}
