@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"gossipmap/internal/measurement"
@@ -100,20 +101,24 @@ func (w *Writer) Prune(ctx context.Context, before time.Time) error {
 	return nil
 }
 
+// pruneSweep deletes the events before what they refer to. The Raft loop reads all that
+// a transaction deletes, so each has the observations of only one batch.
 func (w *Writer) pruneSweep(ctx context.Context, id measurement.SweepID) error {
-	var transaction replica.Transaction
-	hasData := false
-	for _, kind := range []string{prefixEvent, prefixObservation, prefixChunk, prefixPart} {
-		prefix := makeSweepPrefix(kind, id)
+	for kinds := []string{prefixEvent, prefixObservation, prefixChunk, prefixPart}; len(kinds) > 0; {
+		prefix := makeSweepPrefix(kinds[0], id)
 		key, _, err := w.archive.node.GetLast(prefix)
-		if err != nil {
+		switch {
+		case err != nil:
+			return err
+		case key == "":
+			kinds = kinds[1:]
+			continue
+		case kinds[0] == prefixObservation:
+			prefix = strings.Join(strings.SplitAfterN(key, "-", 3)[:2], "") // up to SWEEP-BATCH-
+		}
+		if err := w.commitTransaction(ctx, new(replica.Transaction).DeletePrefix(prefix)); err != nil {
 			return err
 		}
-		hasData = hasData || key != ""
-		transaction.DeletePrefix(prefix)
 	}
-	if !hasData {
-		return nil
-	}
-	return w.commitTransaction(ctx, &transaction)
+	return nil
 }
