@@ -9,6 +9,6 @@ var processStart = time.Now()
 func SleepUntilTick(interval time.Duration) (lag time.Duration) {
 	elapsed := time.Since(processStart)
 	tick := elapsed.Truncate(interval) + interval
-	time.Sleep(tick - elapsed)
+	sleepUntil(processStart.Add(tick))
 	return time.Since(processStart) - tick
 }
