@@ -95,11 +95,16 @@ func (g *Guard) CountOverlap(startAt time.Time, queued ...Load) (count int) {
 	return count
 }
 
-// predictReleases assumes that the queued batches are released as late as a burst at startAt allows.
+// predictReleases assumes that a spreading release and the queued batches end as late as a burst at startAt allows.
 func (g *Guard) predictReleases(startAt time.Time, queued []Load) []*Release {
-	releases := slices.Clone(g.Releases)
-	for index, load := range queued {
-		releases = append(releases, &Release{Load: load, LastEchoAt: startAt.Add(-time.Duration(len(queued)-index) * g.Spacing)})
+	releases, lastEchoAt := slices.Clone(g.Releases), startAt.Add(-time.Duration(1+len(queued))*g.Spacing)
+	if last := len(releases) - 1; last >= 0 && !releases[last].HasSpread {
+		releases[last] = new(*releases[last])
+		releases[last].LastEchoAt = clock.GetLater(releases[last].LastEchoAt, lastEchoAt)
+	}
+	for _, load := range queued {
+		lastEchoAt = lastEchoAt.Add(g.Spacing)
+		releases = append(releases, &Release{Load: load, LastEchoAt: lastEchoAt})
 	}
 	return releases
 }

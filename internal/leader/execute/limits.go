@@ -27,15 +27,6 @@ func (e *Executor) applyLimits(now time.Time) {
 	e.issuer.Ledger.Limit, e.pool.Expiry, e.pool.HitReserve = e.rules.budget, e.rules.expiry, reserve
 }
 
-// predictBacklog returns the backlog of a batch that follows queue at startAt.
-func (s *releaseSchedule) predictBacklog(queue []*batch, peerCount int, startAt time.Time) budget.Backlog {
-	loads := make([]budget.Load, len(queue))
-	for index, b := range queue {
-		loads[index] = b.expectedLoad
-	}
-	return s.guard.CountBacklog(peerCount, startAt, loads...)
-}
-
 // predictDemand returns what earlier batches and stalled writes leave for a batch that follows queue at startAt.
 func (s *releaseSchedule) predictDemand(queue []*batch, peerCount, capacity int, startAt time.Time) pacing.Demand {
 	loads := make([]budget.Load, len(queue))
