@@ -81,9 +81,9 @@ func (t *Tail) GetHitReserve(settings *measurement.Settings, peerCount int, now 
 func (t *Tail) GetPathReserve(settings *measurement.Settings, peerCount int, now time.Time) time.Duration {
 	isMeasured := t.AgedRoleCount >= peerCount || t.AgedBatchCount >= maxUnmeasuredBatchCount
 	switch {
-	case peerCount > sparseInverse*(t.UnreachedCount+unseenPeerCount):
+	case settings.Receipts, peerCount > sparseInverse*(t.UnreachedCount+unseenPeerCount):
 		return 0
-	case !isMeasured && t.UnreachedCount > 0 && peerCount <= sparseInverse*unseenPeerCount:
+	case !isMeasured && settings.MaxLinkDelay >= slowPathLateness && peerCount <= sparseInverse*min(1+t.UnreachedCount, unseenPeerCount):
 		return settings.AbsenceHorizon
 	case t.GetLateness(now) >= slowPathLateness:
 		return min(2*t.GetLateness(now), settings.AbsenceHorizon)

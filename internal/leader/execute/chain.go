@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"gossipmap/gossip"
+	"gossipmap/internal/leader/pacing"
 	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/timing"
 )
@@ -45,7 +47,9 @@ func (e *Executor) assignOpenSlot(b *batch, now time.Time) (isLast bool) {
 	default:
 		b.Slot = c.tails[0].Slot
 		b.Slot.ReleaseSequence += 1 + uint32(len(c.tails[0].Batch.Layers))
-		if c.tails[0], isLast = b, len(c.tails) == 2 && age+e.guard.Spacing >= interval; isLast {
+		// A joiner keeps all versions of the channel staged.
+		isFull := int(b.Slot.ReleaseSequence)+len(b.Batch.Layers)+1+pacing.MaxLayerCount >= gossip.MaxStagedPerChannel
+		if c.tails[0], isLast = b, isFull || len(c.tails) == 2 && age+e.guard.Spacing >= interval; isLast {
 			c.tails = c.tails[1:]
 		}
 	}

@@ -27,14 +27,23 @@ func (e *Executor) applyLimits(now time.Time) {
 	e.issuer.Ledger.Limit, e.pool.Expiry, e.pool.HitReserve = e.rules.budget, e.rules.expiry, reserve
 }
 
+func listExpectedLoads(queue []*batch) (loads []budget.Load) {
+	for _, b := range queue {
+		loads = append(loads, b.expectedLoad)
+	}
+	return loads
+}
+
+// predictBacklog returns the backlog of a batch that follows queue at startAt.
+func (s *releaseSchedule) predictBacklog(queue []*batch, peerCount int, startAt time.Time) budget.Backlog {
+	return s.guard.CountBacklog(peerCount, startAt, listExpectedLoads(queue)...)
+}
+
 // predictDemand returns what earlier batches and stalled writes leave for a batch that follows queue at startAt.
 func (s *releaseSchedule) predictDemand(queue []*batch, peerCount, capacity int, startAt time.Time) pacing.Demand {
-	loads := make([]budget.Load, len(queue))
-	for index, b := range queue {
-		loads[index] = b.expectedLoad
-	}
+	loads := listExpectedLoads(queue)
 	return pacing.Demand{
-		Backlog: s.guard.CountBacklog(peerCount, startAt, loads...), Overlap: s.guard.CountOverlap(startAt, loads...), CanOverlap: s.guard.PathReserve > 0,
-		MaxLayerCount: max(min(1, capacity), min(3, capacity-1), capacity-2), // a release and a renewal need credits too
+		Backlog: s.predictBacklog(queue, peerCount, startAt), Overlap: s.guard.CountOverlap(startAt, loads...), CanOverlap: s.guard.PathReserve > 0,
+		MaxLayerCount: max(min(1, capacity), min(capacity-1, max(3, s.guard.Limit-2))), // a renewal and a release need credits too
 	}
 }

@@ -141,11 +141,8 @@ func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time
 	}
 	group := r.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now)
 	group.NotBefore = r.delayRelease(b, now)
-	for _, origin := range origins {
-		// A peer with stalled credits needs its remaining ones for staging.
-		if b.peers[origin].isStaged && r.issuer.GetCapacity(origin) > len(b.Batch.Layers) {
-			r.injectRelease(b, group, origin)
-		}
+	for _, origin := range r.filterOrigins(b, origins) {
+		r.injectRelease(b, group, origin)
 	}
 	if b.SeedCount > 0 {
 		r.frame = frameSpread{region: r.frame.region}
@@ -154,6 +151,20 @@ func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time
 		r.recordRoles(b)
 	}
 	r.saveBatch(b)
+}
+
+// filterOrigins returns the staged origins that can spare a credit beside staging. It prefers
+// those that can spare one for a renewal too, unless b tests the clocks.
+func (r *releaser) filterOrigins(b *batch, origins []measurement.PeerIndex) []measurement.PeerIndex {
+	selectOrigins := func(spareCount int) []measurement.PeerIndex {
+		return slices.DeleteFunc(slices.Clone(origins), func(origin measurement.PeerIndex) bool {
+			return !b.peers[origin].isStaged || r.issuer.GetCapacity(origin) < min(len(b.Batch.Layers)+spareCount, r.guard.Limit)
+		})
+	}
+	if preferred := selectOrigins(2); 2*len(preferred) > len(origins) && b.Batch.ID != r.clockTest.batch {
+		return preferred
+	}
+	return selectOrigins(1)
 }
 
 func (r *releaser) recordRoles(b *batch) {
