@@ -16,8 +16,10 @@ const (
 	// A timing batch replaces an ordinary one if it serves minProofYield requests for each peer and
 	// layer. It takes a free slot if it has minSampleYield probes for each.
 	minProofYield, minSampleYield = 0.2, 0.1
-	// Noisy timing delays the map until these shares of the links have one and two deferred samples.
-	onceSampledShare, twiceSampledShare = 0.97, 0.8
+	// Noisy timing delays the map until its links have usualSampleCount deferred samples on average.
+	// If their delay.Result.RelativeWidth is then from minMarginalWidth to maxMarginalWidth, each gets one more.
+	usualSampleCount                   = 1.8
+	minMarginalWidth, maxMarginalWidth = 0.97, 1.3
 	// Passes of timing batches can take twice as long on each side of the instant. That multiplies
 	// the expected number of reopened links by less than maxRiskGrowth.
 	maxRiskGrowth = 6
@@ -31,9 +33,11 @@ type timingTask struct {
 	lag     deferred.LagMonitor
 	samples deferred.Tally
 	budget  int
-	// deadline is zero until the proofs are complete. isOverdue is true while the map then waits for more samples.
-	deadline  time.Time
-	isOverdue bool
+	// deadline is zero until the proofs are complete. The map then waits for requiredSampleCount samples for each link.
+	deadline            time.Time
+	requiredSampleCount float64
+	// isExhausted is true once the missing samples no longer fill a batch.
+	isExhausted bool
 }
 
 // canDeferMarkers is false for small networks, whose waves cause no load, and for protocols whose
@@ -52,6 +56,8 @@ func (t *timingTask) applyEvent(e *Engine, event measurement.Event) {
 			t.lag.Jitter = jitter
 			e.estimator.SetQuietJitter(jitter)
 		}
+	case event.Instant != nil: // a sweep can commit a second one
+		t.deadline, t.requiredSampleCount, t.isExhausted = time.Time{}, 0, false
 	case event.Result != nil:
 		if hasLagged := t.lag.AddResult(event.Result); event.Result.Batch.IsTiming() {
 			t.samples.AddResult(event.Result, hasLagged)
@@ -64,9 +70,9 @@ func (t *timingTask) planBatch(e *Engine, slot batchSlot) (measurement.Plan, boo
 	switch {
 	case !canDeferMarkers(e):
 	case slot.idleTime == unlimitedIdleTime:
-		if t.isOverdue && !t.hasEnoughSamples(e) {
+		if t.lacksSamples(e) {
 			planned, isUseful := t.planSamples(e, slot)
-			t.isOverdue = isUseful
+			t.isExhausted = !isUseful
 			return planned, isUseful
 		}
 	case !t.lag.IsWaveLagging():
@@ -113,27 +119,37 @@ func (t *timingTask) isFinished(e *Engine) bool {
 	now := e.state.GetTime()
 	if t.deadline.IsZero() {
 		t.deadline = now.Add(now.Sub(e.record.StartedAt) / 2)
-		t.isOverdue = canDeferMarkers(e) && !t.hasEnoughSamples(e) && t.isTimingNoisy(e)
+		// After a deferred pass, the remaining samples take hardly longer than an estimation would.
+		if t.lag.IsWaveLagging() && t.getMeanSampleCount(e) > usualSampleCount/3 {
+			t.requiredSampleCount = usualSampleCount
+		}
 	}
-	return now.After(t.deadline) || (!t.isOverdue || t.hasEnoughSamples(e)) && len(listTimingPlans(e.inFlight)) == 0
-}
-
-// isTimingNoisy relies on the lag if most samples exist. The rest then takes about as long as an estimation.
-func (t *timingTask) isTimingNoisy(e *Engine) bool {
-	if t.lag.IsWaveLagging() && 2*t.samples.OnceCount > e.state.GetTable().GetCandidateCount() {
+	if !canDeferMarkers(e) || now.After(t.deadline) {
 		return true
 	}
-	proved, err := e.collectProvedMap() // BuildSnapshot reports an error
-	return err == nil && proved.delays.IsNoisy
+	if t.lacksSamples(e) || len(listTimingPlans(e.inFlight)) > 0 {
+		return false
+	}
+	if proved, err := e.collectProvedMap(); err == nil && proved.delays.RelativeWidth > minMarginalWidth { // BuildSnapshot reports an error
+		t.requiredSampleCount = usualSampleCount
+		if !t.lacksSamples(e) && proved.delays.RelativeWidth < maxMarginalWidth {
+			t.requiredSampleCount++
+		}
+	}
+	return !t.lacksSamples(e)
 }
 
-// hasEnoughSamples counts the probes in flight as samples. First samples are planned before second ones.
-func (t *timingTask) hasEnoughSamples(e *Engine) bool {
-	count := t.samples.OnceCount + t.samples.TwiceCount
+func (t *timingTask) lacksSamples(e *Engine) bool {
+	return !t.isExhausted && t.getMeanSampleCount(e) < t.requiredSampleCount
+}
+
+// getMeanSampleCount returns the deferred samples for each link, with those in flight.
+func (t *timingTask) getMeanSampleCount(e *Engine) float64 {
+	count := t.samples.SampleCount
 	for _, planned := range listTimingPlans(e.inFlight) {
 		count += countTargets(&planned)
 	}
-	return float64(count) >= (onceSampledShare+twiceSampledShare)*float64(e.state.GetTable().GetCandidateCount())
+	return float64(count) / float64(e.state.GetTable().GetCandidateCount())
 }
 
 func listTimingPlans(batches []plannedBatch) (plans []measurement.Plan) {

@@ -14,15 +14,10 @@ const (
 	maxDelay = 600
 )
 
-// demand is the reason for probing a link, in rising order of priority.
+// demand is the priority of probing a link: the number of samples that it lacks, or demandProof.
 type demand uint8
 
-const (
-	demandNone demand = iota
-	demandSecondSample
-	demandFirstSample
-	demandProof
-)
+const demandProof demand = maxSampleCount + 1
 
 // arc is a candidate link as one of its ends sees it. Its demand is for a probe from that end.
 type arc struct {
@@ -95,13 +90,10 @@ func (g *graph) requestProof(source, sink peerIndex, weight float32) {
 // recordProbe lowers the demand of both directions of a link.
 func (g *graph) recordProbe(source, sink peerIndex) {
 	forward, backward := g.findArc(source, sink), g.findArc(sink, source)
-	remaining := demandNone
-	switch forward.demand {
-	case demandProof:
+	remaining := max(forward.demand, 1) - 1
+	if forward.demand == demandProof {
+		remaining = 0
 		g.servedCount++
-	case demandFirstSample:
-		remaining = demandSecondSample
-	default:
 	}
 	forward.demand, backward.demand = remaining, remaining
 }

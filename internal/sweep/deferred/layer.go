@@ -53,12 +53,12 @@ func newLayerBuilder(request *Request, roleLimits []int, window time.Duration) *
 
 func (b *layerBuilder) buildLayer() measurement.Layer {
 	b.members, b.adjacentStars = slices.Repeat([]member{{source: noSource}}, len(b.roleLimits)), slices.Repeat([]peerIndex{noSource}, len(b.roleLimits))
-	for _, minDemand := range []demand{demandProof, demandFirstSample, demandSecondSample} {
+	for minDemand := demandProof; minDemand == demandProof || minDemand > 0 && !b.isStrict; minDemand-- {
 		loads := b.graph.countLoads(minDemand)
 		order := slices.DeleteFunc(b.random.Perm(len(loads)), func(peer int) bool { return loads[peer] == 0 })
 		slices.SortFunc(order, func(x, y int) int { return cmp.Compare(loads[y], loads[x]) })
 		for _, index := range order {
-			if source := peerIndex(index); b.isFree(source) || b.members[source].source == source && !b.isStrict {
+			if source := peerIndex(index); b.isFree(source) || b.members[source].source == source {
 				b.extendStar(source, b.listCandidates(source, minDemand, loads))
 			}
 		}

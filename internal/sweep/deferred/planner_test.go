@@ -102,7 +102,7 @@ func TestStarsSampleNearlyAllLinksWithoutBeingOvertaken(t *testing.T) {
 			requireStars(t, request, result)
 			request.Samples.AddResult(result, false)
 		}
-		assert.Greater(t, request.Samples.OnceCount, testCase.linkCount*95/100, name)
+		assert.Greater(t, len(request.Samples.links), testCase.linkCount*95/100, name)
 	}
 }
 

@@ -4,7 +4,7 @@ import "gossipmap/internal/measurement"
 
 const (
 	// maxSampleCount samples of a link are enough.
-	maxSampleCount = 2
+	maxSampleCount = 3
 	// After maxFailureCount failed probes a link is left to ordinary batches, which can show it absent.
 	maxFailureCount = 2
 )
@@ -20,8 +20,8 @@ type linkTally struct{ sampleCount, failureCount uint8 }
 // Tally counts the deferred probes of each link. The zero value is empty.
 type Tally struct {
 	links map[linkKey]linkTally
-	// OnceCount links have at least one sample, and TwiceCount at least two.
-	OnceCount, TwiceCount int
+	// SampleCount is the sum over all links.
+	SampleCount int
 }
 
 // AddResult counts the targets of a valid timing batch. If it hasLagged, its hits are no samples.
@@ -49,12 +49,9 @@ func (t *Tally) addProbe(key linkKey, isHit bool) {
 	switch {
 	case !isHit:
 		link.failureCount = min(link.failureCount+1, maxFailureCount)
-	case link.sampleCount == 0:
+	case link.sampleCount < maxSampleCount:
 		link.sampleCount++
-		t.OnceCount++
-	case link.sampleCount == 1:
-		link.sampleCount++
-		t.TwiceCount++
+		t.SampleCount++
 	}
 	t.links[key] = link
 }

@@ -17,12 +17,12 @@ const (
 	minGapGroupCount, minGapChangeCount = 4, 300
 )
 
-// These are about the standard error of Calibration.Jitter, and its resolution in ms.
-const quietJitterTolerance, quietJitterResolution = 1.1, 0.1
+// quietJitterResolution, in ms, is that of Calibration.Jitter.
+const quietJitterResolution = 0.1
 
 // SetQuietJitter takes the jitter that pings showed in the quietest moments. Noise beyond it is the sweep's own lag.
 func (e *Estimator) SetQuietJitter(jitter time.Duration) {
-	e.maxJitter = max(quietJitterTolerance*toMilliseconds(jitter), quietJitterResolution)
+	e.maxJitter = max(toMilliseconds(jitter), quietJitterResolution)
 }
 
 // changeSummary describes a group of absolute differences between consecutive round trips

@@ -46,8 +46,8 @@ type Link struct {
 type Result struct {
 	// Links is parallel to the argument of EstimateLinks.
 	Links []Link
-	// IsNoisy is true if the bounds are wider than jitter explains.
-	IsNoisy bool
+	// RelativeWidth is the median half-width, divided by the most that jitter explains. It is 0 for a small map.
+	RelativeWidth float64
 	// DegradedReasons is empty unless the bounds are wide.
 	DegradedReasons []string
 }
@@ -75,7 +75,7 @@ func (e *Estimator) EstimateLinks(links [][]Transit, instant time.Time) (*Result
 	return result, nil
 }
 
-// gradeBounds sets IsNoisy and DegradedReasons.
+// gradeBounds sets RelativeWidth and DegradedReasons.
 func (r *Result) gradeBounds(jitter float64) {
 	var halfWidths, estimates []float64
 	for _, link := range selectEvenly(r.Links) {
@@ -85,8 +85,11 @@ func (r *Result) gradeBounds(jitter float64) {
 	}
 	halfWidth, estimate := computeQuantile(halfWidths, 0.5), computeQuantile(estimates, 0.5)
 	limit := maxHalfWidthPerJitter * max(minAccuracy, minTrueJitterShare*jitter)
-	switch r.IsNoisy = len(r.Links) >= MinGradedLinkCount && halfWidth > limit; {
-	case r.IsNoisy:
+	if len(r.Links) >= MinGradedLinkCount {
+		r.RelativeWidth = halfWidth / limit
+	}
+	switch {
+	case r.RelativeWidth > 1:
 		r.DegradedReasons = []string{
 			fmt.Sprintf("timing was noisy: the median half-width of the delay bounds is %.1f ms, above the limit of %.1f ms", halfWidth, limit),
 		}
