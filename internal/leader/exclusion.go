@@ -10,8 +10,12 @@ import (
 )
 
 // superviseExclusion passes the canary test between the executor and the engine, and saves an
-// alarm. The engine must be idle. It reports whether it has started a job.
+// alarm. The engine must be idle. It reports whether it has started a job or refused the sweep.
 func (r *sweepRun) superviseExclusion(now time.Time) bool {
+	if refusal := r.checkPreparationTime(now); refusal != nil {
+		r.refuseSweep(refusal, now)
+		return true
+	}
 	verified, _ := r.engine.(verifiedEngine)
 	supervisor, isSupervisor := verified.Engine.(*sweep.Supervisor)
 	test := r.executor.GetCanaryTest()
@@ -51,6 +55,16 @@ func (r *sweepRun) saveAlarm(alarm *measurement.Alarm, now time.Time) {
 	r.saveEvent(measurement.Event{Alarm: alarm}, func(time.Time) {
 		r.runtime.Logger.Warn("a peer keeps channels; measuring again on reused channels", "sweep", r.record.ID, "reason", alarm.Reason)
 	})
+}
+
+// checkPreparationTime returns a refusal if no reused channel can become exclusive within the window.
+func (r *sweepRun) checkPreparationTime(now time.Time) *measurement.RefusalError {
+	duration := r.readClusterTime(now).Sub(r.record.StartedAt) + r.executor.GetPreparationTime(now)
+	if maxWindow := r.record.Settings.MaxWindow; r.executor.IsPreparingChannels() && duration > maxWindow {
+		return measurement.NewRefusal(measurement.RefusalWindow, "the sweep would exceed max_window (%s): "+
+			"it needs reused channels against peers that keep channels, and those take until %s", maxWindow, duration.Round(time.Second))
+	}
+	return nil
 }
 
 // describePreparation adds the wait for reused channels to progress.

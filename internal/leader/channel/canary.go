@@ -16,7 +16,7 @@ import (
 
 // These are ages of the canaries, in percent of the shortest expiry.
 const (
-	// No seed adds a canary after seedingPercent. From then on the progress of the map can be projected.
+	// No seed adds a canary after seedingPercent.
 	seedingPercent = 40
 	// A renewal starts at renewalPercent. A later one would have a better map, and less time for a leader change.
 	renewalPercent = 76
@@ -27,8 +27,10 @@ const (
 const (
 	// renewalStepCount canaries are renewed in each percent of the expiry.
 	renewalStepCount = 2
-	// With more than maxUndecidedShare of the pairs undecided, unknown links would reach most sinks.
-	maxUndecidedShare = 0.1
+	// With more than maxUndecidedShare of the pairs undecided, or maxUnknownDegree undiscovered links
+	// for each peer, such links would reach nearly all sinks.
+	maxUndecidedShare = 0.3
+	maxUnknownDegree  = 5
 )
 
 // canaryRecord is the saved part of a CanaryTest, without its roles.
@@ -138,27 +140,19 @@ func (t *CanaryTest) getAgePercent(now time.Time) int {
 	return int(100 * t.Pool.Anchor.Convert(now).Sub(t.record.RefreshedAt).Abs().Seconds() / t.Pool.Expiry.Shortest.Seconds())
 }
 
-// NeedsRoles reports whether the members must be chosen now. If the map will not be complete
-// enough by then, it renews the canaries at all peers instead, as early as the map's progress allows.
+// NeedsRoles reports whether the members must be chosen now. If the map is not complete
+// enough for that, it renews the canaries at all peers instead.
 func (t *CanaryTest) NeedsRoles(progress *measurement.Progress, now time.Time) bool {
-	agePercent := t.getAgePercent(now)
-	if t.roles != nil || t.renewal != nil || len(t.record.Channels) == 0 || agePercent <= seedingPercent {
+	if t.roles != nil || t.renewal != nil || len(t.record.Channels) == 0 || t.getAgePercent(now) < renewalPercent {
 		return false
 	}
 	peerCount := float64(t.Pool.Tested.Count())
 	undecidedShare := float64(progress.UndecidedPairs) / (peerCount * peerCount / 2)
-	// Discovery slows down, so this projection errs on the side of no delay.
-	isMapReadyIn := func(percent int) bool {
-		seconds := t.Pool.Expiry.Shortest.Seconds() * float64(max(0, percent)) / 100
-		return undecidedShare-(1-undecidedShare)*seconds/max(1, progress.ProbingSeconds) <= maxUndecidedShare
-	}
-	if isMapReadyIn(renewalPercent-agePercent) || progress.ProvedTwice > 0 || t.record.RenewalCount >= maxRenewalCount/2 {
-		return agePercent >= renewalPercent
-	}
-	if agePercent >= renewalPercent || isMapReadyIn(renewalPercent) {
+	unknownDegree := 2 * float64(progress.CandidateLinks) / peerCount * undecidedShare / (1 - undecidedShare)
+	if (undecidedShare > maxUndecidedShare || unknownDegree > maxUnknownDegree) && progress.ProvedTwice == 0 && t.record.RenewalCount < maxRenewalCount/2 {
 		t.startRenewal(now)
 	}
-	return false
+	return t.renewal == nil
 }
 
 // SetRoles answers NeedsRoles.
