@@ -141,12 +141,13 @@ func (c *proofChecker) findPossibleRelay(p *probe) (peerIndex, bool) {
 	}
 	// A pair that passes after its own absence shows that a link has opened. One new link of a
 	// carrier beside the marker's holders explains that as well as a link of the pair does.
-	index := slices.IndexFunc(unvisited, func(carrier peerIndex) bool { return canReceive(carrier) || isAdjacent(carrier, p.sink) })
-	if index < 0 {
-		return 0, false
-	}
-	if c.version > firstRulesVersion && hasAbsence(c.batches[:p.number+1], p.source, p.sink) {
+	receiverIndex := slices.IndexFunc(unvisited, canReceive)
+	senderIndex := slices.IndexFunc(unvisited, func(carrier peerIndex) bool { return isAdjacent(carrier, p.sink) })
+	if index := max(receiverIndex, senderIndex); index >= 0 && c.version > firstRulesVersion && hasAbsence(c.batches[:p.number+1], p.source, p.sink) {
 		return unvisited[index], true
+	}
+	if min(receiverIndex, senderIndex) < 0 {
+		return 0, false
 	}
 	for queue := []peerIndex{p.sink}; len(queue) > 0; queue = queue[1:] {
 		if queue[0] != p.sink && canReceive(queue[0]) {

@@ -103,6 +103,7 @@ func (s *State) indexHistory(history *History, wasOpen bool) {
 	openChange, hasFailedRun := 0, len(history.failedRuns) > 0
 	if history.IsOpen() && !wasOpen {
 		openChange = 1
+		s.cancelRequest(history.A, history.B)
 		s.table.SetState(history.A, history.B, pairs.Candidate)
 	} else if wasOpen && !history.IsOpen() {
 		openChange = -1

@@ -35,16 +35,10 @@ func (s *State) CountUnconfirmedPairs() int64 {
 // UnconfirmedAmong iterates over the members of within that have neither a confirmed
 // absence nor a candidate link with peer.
 func (s *State) UnconfirmedAmong(peer measurement.PeerIndex, within pairs.Set) iter.Seq[measurement.PeerIndex] {
-	undecided := s.table.UndecidedAmong(peer, within)
-	if !s.unconfirmedPeers.Contains(peer) && !s.peers[peer].hasRecheckRequest {
-		return undecided
+	if !s.unconfirmedPeers.Contains(peer) && len(s.peers[peer].requested) == 0 {
+		return s.table.UndecidedAmong(peer, within)
 	}
-	partners := pairs.NewSet(len(s.peers), slices.Collect(undecided)...)
-	for index := range min(len(within), len(s.unconfirmedPeers)) {
-		partners[index] |= within[index] & s.unconfirmedPeers[index]
-	}
-	s.subtractConfirmed(peer, partners)
-	return partners.All()
+	return s.selectUndecided(peer, absenceRule{confirmedOnly: true}).Common(within)
 }
 
 // subtractConfirmed removes from others peer, its candidate links and its confirmed absences.
@@ -138,7 +132,8 @@ func (b *batch) retractSinks(held []measurement.LayerMask) (sinks []measurement.
 // restoreUndecidedPairs makes each pair of sinks and partners undecided that has no verdict
 // left. A pair with only pending verdicts now counts as decided by the first of them.
 func (s *State) restoreUndecidedPairs(sinks, partners pairs.Set) {
-	var pendingMutex sync.Mutex
+	var mutex sync.Mutex
+	var lostRequests []measurement.Probe
 	s.table.MarkUndecided(sinks, func(sink measurement.PeerIndex, undecided pairs.Set) {
 		copy(undecided, partners)
 		s.subtractConfirmed(sink, undecided)
@@ -149,12 +144,20 @@ func (s *State) restoreUndecidedPairs(sinks, partners pairs.Set) {
 			decided.Subtract(undecided)
 			if count := decided.Count(); count > 0 {
 				decided.Add(sink)
-				pendingMutex.Lock()
+				mutex.Lock()
 				pending.decidedPeers = append(pending.decidedPeers, make(pairs.Set, len(decided)-len(pending.decidedPeers))...)
 				pending.decidedPeers.AddAll(decided)
 				pending.decidedPairCount += int64(count)
-				pendingMutex.Unlock()
+				mutex.Unlock()
 			}
 		}
+		for partner := range s.peers[sink].requested.expand(len(s.peers)).Common(undecided) {
+			mutex.Lock()
+			lostRequests = append(lostRequests, measurement.Probe{Source: partner, Sink: sink})
+			mutex.Unlock()
+		}
 	})
+	for _, pair := range lostRequests {
+		s.cancelRequest(pair.Source, pair.Sink)
+	}
 }

@@ -65,9 +65,16 @@ func (s *State) RequestRechecks(link *History, usable pairs.Set) bool {
 func (s *State) requestAbsence(a, b measurement.PeerIndex) {
 	if s.table.GetState(a, b) == pairs.Absent {
 		s.table.SetState(a, b, pairs.Undecided)
-		s.peers[a].hasRecheckRequest, s.peers[b].hasRecheckRequest = true, true
-		s.peers[a].requestedWords.Set(uint(b >> 6))
-		s.peers[b].requestedWords.Set(uint(a >> 6))
+		s.peers[a].requested.add(b)
+		s.peers[b].requested.add(a)
+	}
+}
+
+// cancelRequest forgets a request for a pair that is no longer absent.
+func (s *State) cancelRequest(a, b measurement.PeerIndex) {
+	if s.peers[a].requested.contains(b) {
+		s.peers[a].requested.remove(b)
+		s.peers[b].requested.remove(a)
 	}
 }
 
@@ -95,18 +102,8 @@ func (s *State) findRecheckableStar(link *History, usable pairs.Set) (best *tria
 // getState returns the state of the pair a-b without the effect of requestAbsence.
 func (s *State) getState(a, b measurement.PeerIndex) pairs.State {
 	state := s.table.GetState(a, b)
-	if state == pairs.Undecided && s.peers[a].requestedWords.Test(uint(b>>6)) && s.peers[b].requestedWords.Test(uint(a>>6)) && areAllAbsent(s.layers, a, b) {
+	if state == pairs.Undecided && s.peers[a].requested.contains(b) {
 		return pairs.Absent
 	}
 	return state
-}
-
-// subtractRequested removes from undecided the partners of peer that only requestAbsence has made so.
-func (s *State) subtractRequested(peer measurement.PeerIndex, undecided pairs.Set) {
-	doubtful := pairs.NewSet(len(s.peers))
-	for index := range s.peers[peer].requestedWords.EachSet() {
-		doubtful[index], undecided[index] = undecided[index], 0
-	}
-	subtractAbsent(s.layers, peer, doubtful)
-	undecided.AddAll(doubtful)
 }

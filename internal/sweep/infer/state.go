@@ -11,8 +11,6 @@ import (
 	"iter"
 	"time"
 
-	"github.com/bits-and-blooms/bitset"
-
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/carrier"
 	"gossipmap/internal/sweep/pairs"
@@ -48,8 +46,8 @@ type State struct {
 	jitter                            time.Duration
 	instant, now                      time.Time
 	// generation counts the events that can change the status of every pair.
-	generation int32
-	eventCount int
+	generation   int32
+	cacheVersion int
 }
 
 // peerPairs indexes the pairs of one peer.
@@ -61,10 +59,10 @@ type peerPairs struct {
 	starSources []measurement.PeerIndex
 	// undecided caches selectUndecided.
 	undecided *ruleCache[pairs.Set]
-	// requestedWords holds the index, in a pairs.Set, of the word of each partner that requestAbsence has had.
-	requestedWords bitset.BitSet
-	// hasFailedRun and hasRecheckRequest are true if a pair of the peer has ever had one.
-	hasFailedRun, hasRecheckRequest bool
+	// requested holds the absent partners that requestAbsence has had.
+	requested sparseSet
+	// hasFailedRun is true if a pair of the peer has ever had one.
+	hasFailedRun bool
 }
 
 // NewState returns the state of a sweep before its first event.
@@ -76,7 +74,6 @@ func NewState(settings measurement.Settings) *State {
 // Apply adds the next event. It rejects a malformed event and then changes nothing. A
 // result that reveals a hidden relay withdraws the instant.
 func (s *State) Apply(event measurement.Event) error {
-	defer s.discardCaches()
 	switch {
 	case event.Roster != nil:
 		return s.applyRosterChange(event.Roster)
@@ -93,13 +90,14 @@ func (s *State) Apply(event measurement.Event) error {
 	return nil
 }
 
-func (s *State) discardCaches() { s.eventCount++ }
+func (s *State) discardCaches() { s.cacheVersion++ }
 
 func (s *State) applyRosterChange(change *measurement.RosterChange) error {
 	if err := checkPeerIndexes(len(s.peers), change.Left, change.Returned); err != nil {
 		return fmt.Errorf("roster change at %s: %w", change.At.UTC(), err)
 	}
 	s.tracker.ApplyRosterChange(change)
+	s.discardCaches()
 	s.table.Grow(s.GetPeerCount())
 	for range change.Joined {
 		s.peers = append(s.peers, peerPairs{undecided: &ruleCache[pairs.Set]{}})

@@ -37,6 +37,17 @@ func newVerdicts(sinks, sources pairs.Set, levels []uint8) verdicts {
 	return v
 }
 
+func (v verdicts) hasRole(peer measurement.PeerIndex, isSink bool) bool {
+	if int(peer>>6) >= len(v) {
+		return false
+	}
+	word := v[peer>>6].sources
+	if isSink {
+		word = v[peer>>6].sinks
+	}
+	return word>>(peer&63)&1 != 0
+}
+
 // findRole reports false if peer is an end of no verdict.
 func (v verdicts) findRole(peer measurement.PeerIndex) (found role, exists bool) {
 	index, offset := int(peer>>6), peer&63
@@ -82,14 +93,18 @@ func (v verdicts) deletePartners(peer measurement.PeerIndex, others []measuremen
 		return others
 	}
 	return slices.DeleteFunc(others, func(other measurement.PeerIndex) bool {
-		return v.selectPartners(own, int(other>>6))>>(other&63)&1 != 0
+		return v.hasRole(other, !own.isSink) && v.selectPartners(own, int(other>>6))>>(other&63)&1 != 0
 	})
 }
 
 // areAllAbsent reports whether layers show peer absent with each of others, which it overwrites.
 func areAllAbsent(layers []*layer, peer measurement.PeerIndex, others ...measurement.PeerIndex) bool {
-	for index := 0; index < len(layers) && len(others) > 0; index++ {
-		others = layers[index].verdicts.deletePartners(peer, others)
+	for _, isSink := range [2]bool{true, false} { // a sink has many more partners than a source
+		for index := 0; index < len(layers) && len(others) > 0; index++ {
+			if shown := layers[index].verdicts; shown.hasRole(peer, isSink) {
+				others = shown.deletePartners(peer, others)
+			}
+		}
 	}
 	return len(others) == 0
 }
@@ -107,7 +122,8 @@ func subtractAbsent(layers []*layer, peer measurement.PeerIndex, others pairs.Se
 			if len(nonzeroIndexes) == 0 {
 				return
 			}
-			if own, exists := applied.verdicts.findRole(peer); exists && own.isSink == isSink {
+			if applied.verdicts.hasRole(peer, isSink) {
+				own, _ := applied.verdicts.findRole(peer)
 				nonzeroIndexes = slices.DeleteFunc(nonzeroIndexes, func(index int32) bool {
 					others[index] &^= applied.verdicts.selectPartners(own, int(index))
 					return others[index] == 0
