@@ -41,6 +41,8 @@ func (*discoveryPhase) chooseNext(s *sequencer) phase {
 
 func (*discoveryPhase) listDemand(s *sequencer) demand {
 	needed := demand{requests: s.work.requests, isPerturbed: s.stall.needsPerturbation()}
+	// Varied origins reveal relays, which matters at once only if no channel will exclude them.
+	needed.hasFixedOrigins = s.record.Settings.ExclusiveChannels
 	if s.work.undecidedPairCount <= tailPairRatio*int64(s.work.linkCount) {
 		needed.optional = s.forecast.listRefreshes(s, false)
 	} else { // the next peer to vanish with many undecided pairs would void them again

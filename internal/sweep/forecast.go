@@ -13,12 +13,12 @@ const (
 	// forecastLifetime is the probing time after which the churn is measured again.
 	forecastLifetime = 10 * time.Second
 	// highRisk is the expected number of reopened links above which the instant waits for a refresh.
-	highRisk = 0.025
+	highRisk = 0.03
 	// churnSampleCount is the number of links that a batch may probe again whatever the risk. A
 	// sweep sees links close in no other way before the instant.
 	churnSampleCount = 400
 	// passDelayShare is the mean time from the instant to a risky link's second proof, as a share of the pass.
-	passDelayShare = 0.5
+	passDelayShare = 0.4
 )
 
 // riskForecast predicts the reopened links of a map whose instant is now, and orders the proofs
@@ -81,7 +81,7 @@ func (f *riskForecast) estimateRefreshedRisk(s *sequencer) float64 {
 }
 
 func (f *riskForecast) isRiskHigh(s *sequencer) bool {
-	return f.estimateRisk(s) > min(highRisk, s.record.Settings.MaxFalseLinks/2)
+	return f.estimateRisk(s) > min(highRisk, s.record.Settings.MaxFalseLinks*2/3)
 }
 
 func (f *riskForecast) isRiskNegligible(s *sequencer) bool {

@@ -12,8 +12,8 @@ const (
 	// oddsSampleCount is the number of peers whose pairs a histogram samples, besides the hubs.
 	oddsSampleCount = 2000
 	// Degrees and counts of common neighbors are grouped in logarithmic buckets.
-	bucketsPerDoubling = 2
-	bucketCount        = 48
+	bucketsPerDoubling = 5
+	bucketCount        = 80
 )
 
 func selectBucket(count int) int {
@@ -78,7 +78,22 @@ func (h *pairHistogram) listOdds(links []*infer.History) []float64 {
 			odds[index] = h.getClass(a, b, commonCount).getOdds()
 		}
 	})
+	raiseToPeerMeans(links, odds, len(h.neighbors))
 	return odds
+}
+
+// raiseToPeerMeans gives each link at least the lower of the mean odds at its two ends. A link at the
+// edge of a cluster resembles the many unlinked pairs just outside it, but returns as its neighbors do.
+func raiseToPeerMeans(links []*infer.History, odds []float64, peerCount int) {
+	sums, counts := make([]float64, peerCount), make([]float64, peerCount)
+	for index, link := range links {
+		for _, peer := range [...]measurement.PeerIndex{link.A, link.B} {
+			sums[peer], counts[peer] = sums[peer]+odds[index], counts[peer]+1
+		}
+	}
+	for index, link := range links {
+		odds[index] = max(odds[index], min(sums[link.A]/counts[link.A], sums[link.B]/counts[link.B]))
+	}
 }
 
 func (h *pairHistogram) getClass(a, b measurement.PeerIndex, commonCount int) *pairClass {

@@ -13,9 +13,6 @@ const (
 	// minClosureRate is the share of the links that is assumed to close each second, 5% an
 	// hour, if a sweep sees fewer close. A small sweep often sees none.
 	minClosureRate = 0.05 / 3600
-	// oddsMargin allows for differences among the pairs of a class: those that link most often
-	// also return most often. journal/reopened-links.md has the measurements.
-	oddsMargin = 2.0
 	// negligibleRisk is the expected number of reopened links up to which the risk does not
 	// affect the order of the proofs, and a small change of a delay counts as jitter.
 	negligibleRisk = 0.002
@@ -32,8 +29,9 @@ type churnRates struct {
 
 func estimateChurnRates(state *infer.State, exclusiveOnly bool) churnRates {
 	churn := state.MeasureChurn(exclusiveOnly)
+	// The risk grows with the square of the rate, whose unbiased estimate from n closures has n(n-1).
 	rates := churnRates{
-		closureRate: max(minClosureRate, float64(churn.ClosureCount)/max(churn.LinkSeconds, 1)),
+		closureRate: max(minClosureRate, math.Sqrt(float64(churn.ClosureCount*(churn.ClosureCount-1)))/max(churn.LinkSeconds, 1)),
 		odds:        newPairHistogram(churn.Links, state.GetPeerCount()),
 	}
 	// The returns themselves are too few for a rate, unless peers redial their neighbors.
@@ -46,7 +44,7 @@ func estimateChurnRates(state *infer.State, exclusiveOnly bool) churnRates {
 
 // convertOdds returns the return rate. In a steady state, each kind of pair gains as many links as it loses.
 func (r churnRates) convertOdds(odds float64) float64 {
-	return r.closureRate*oddsMargin*odds + r.redialRate
+	return r.closureRate*odds + r.redialRate
 }
 
 func (r churnRates) listReturnRates(links []*infer.History) []float64 {

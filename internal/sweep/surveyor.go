@@ -131,7 +131,7 @@ func (v *surveyor) surveyWork(s *sequencer, isNewObjective bool) *work {
 	return &work{
 		linkWork:             survey.linkWork,
 		awaited:              survey.awaited,
-		undecidedPairCount:   table.CountUndecidedPairs(survey.awaited.GetComplement(state.GetPeerCount())),
+		undecidedPairCount:   table.CountUndecidedWithin(survey.awaited),
 		unconfirmedPairCount: state.CountUnconfirmedPairs(),
 		missingEndCount:      missingEndCount,
 		isSmallNetwork:       state.IsChurnRare(),
