@@ -148,3 +148,21 @@ func TestReserveFollowsTheMeasuredTail(t *testing.T) {
 	tail.RecordHit(2, 2*time.Second, getTime(100))
 	require.Equal(t, 3*time.Second, getReserve(1000))
 }
+
+func TestPathReserveNeedsASparseNetworkWithSlowLinks(t *testing.T) {
+	settings := &measurement.Settings{AbsenceHorizon: 10 * time.Second, MaxLinkDelay: 3 * time.Second}
+	for name, test := range map[string]struct {
+		peerCount int
+		tail      Tail
+		expected  time.Duration
+	}{
+		"dense and slow":       {2400, Tail{Outlier: 4 * time.Second}, 0},
+		"sparse and slow":      {2400, Tail{Outlier: 4 * time.Second, UnreachedCount: 20}, 8 * time.Second},
+		"sparse and fast":      {2400, Tail{Outlier: time.Second, UnreachedCount: 20}, 0},
+		"small and unmeasured": {100, Tail{}, 10 * time.Second},
+		"small and fast":       {100, Tail{Outlier: time.Second / 2, AgedRoleCount: 100}, 0},
+		"small and slow":       {100, Tail{Outlier: time.Second, AgedRoleCount: 100}, 2 * time.Second},
+	} {
+		require.Equal(t, test.expected, test.tail.GetPathReserve(settings, test.peerCount, getTime(0)), name)
+	}
+}

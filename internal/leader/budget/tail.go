@@ -19,7 +19,9 @@ const (
 	// leaves unseenPeerCount such peers plausible.
 	sparseInverse   = 150
 	unseenPeerCount = 3
-	// slowPathLateness is the tail from which two paths to a peer can differ by several bursts.
+	// From a tail of overlapLateness, two paths to a peer can differ enough for one overlap of bursts,
+	// and from slowPathLateness for the several that close a link.
+	overlapLateness  = 700 * time.Millisecond
 	slowPathLateness = 2 * time.Second
 	// After maxUnmeasuredBatchCount aged batches the tail counts as measured, however few roles they had.
 	maxUnmeasuredBatchCount = 8
@@ -76,17 +78,18 @@ func (t *Tail) GetHitReserve(settings *measurement.Settings, peerCount int, now 
 	return max(reserve, measured)
 }
 
-// GetPathReserve returns Guard.PathReserve. It is 0 unless the network is sparse and has slow links. A
-// small network is assumed to have them until the tail is measured, because its first minute has idle time.
+// GetPathReserve returns Guard.PathReserve. It is 0 unless the network is sparse and has slow links. On a
+// small network, whose first minute has idle time, shorter delays count too, and so does an unmeasured tail.
 func (t *Tail) GetPathReserve(settings *measurement.Settings, peerCount int, now time.Time) time.Duration {
 	isMeasured := t.AgedRoleCount >= peerCount || t.AgedBatchCount >= maxUnmeasuredBatchCount
+	isSmall, lateness := peerCount <= sparseInverse*unseenPeerCount, t.GetLateness(now)
 	switch {
 	case settings.Receipts, peerCount > sparseInverse*(t.UnreachedCount+unseenPeerCount):
 		return 0
-	case !isMeasured && settings.MaxLinkDelay >= slowPathLateness && peerCount <= sparseInverse*min(1+t.UnreachedCount, unseenPeerCount):
+	case isSmall && !isMeasured && settings.MaxLinkDelay >= slowPathLateness && peerCount <= sparseInverse*(1+t.UnreachedCount):
 		return settings.AbsenceHorizon
-	case t.GetLateness(now) >= slowPathLateness:
-		return min(2*t.GetLateness(now), settings.AbsenceHorizon)
+	case lateness >= slowPathLateness, isSmall && lateness >= overlapLateness:
+		return min(2*lateness, settings.AbsenceHorizon)
 	}
 	return 0
 }
