@@ -97,14 +97,13 @@ func (s stager) stagePeer(b *batch, group, farGroup *grant.Group, peer measureme
 		b.grantWrite(group, senders, control.Write{Peer: peer})
 		return
 	}
-	// The witness needs a credit for the release, if the peer can spare one.
 	missing, capacity := b.getAllLayers()&^progress.delivered, s.issuer.GetCapacity(peer)
 	count := min(missing.Count(), capacity)
 	if progress.openWriteCount > 0 && len(senders) > 0 { // the stalled write keeps more credits until its lease ends
 		count = min(count, s.issuer.Ledger.GetAllowance(peer, senders[0].Incarnation, now))
 	}
 	if count > 0 {
-		write := control.Write{Peer: peer, Layers: b.selectLayers(peer, missing, count), Allowance: max(count, capacity-s.placement.CountWitnessCredits(peer))}
+		write := control.Write{Peer: peer, Layers: b.selectLayers(peer, missing, count), Allowance: max(count, s.issuer.GetOwnerAllowance(peer, s.placement))}
 		if isFar && capacity < s.guard.Limit { // two round trips and a wait for credits can outlast the lease
 			write.FrameSize = count
 		}

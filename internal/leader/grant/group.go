@@ -12,6 +12,9 @@ import (
 // maxPayloadCount keeps a grant within the size limit of a control message.
 const maxPayloadCount = 512
 
+// From singleFrameRoundTrip on, in units of control.RoundTripUnit, a second frame would delay every release.
+const singleFrameRoundTrip = 3
+
 // Group collects related writes of one step into grants. It takes one write for each peer.
 type Group struct {
 	// SendWindow must end within the lease.
@@ -49,7 +52,7 @@ func (g *Group) add(sender *fleet.Prober, write control.Write, messageCount int,
 	i := g.issuer
 	if write.FrameSize == 0 {
 		// The credits of one frame stay reserved if the prober fails, so it has at most half of them.
-		if write.FrameSize = messageCount; 2*messageCount > i.GetCapacity(write.Peer) {
+		if write.FrameSize = messageCount; 2*messageCount > i.GetCapacity(write.Peer) && sender.SlowPeers[write.Peer] < singleFrameRoundTrip {
 			write.FrameSize = (messageCount + 1) / 2
 		}
 	}
