@@ -1,10 +1,16 @@
 package budget
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // maxExcessProbability bounds the chance that a peer relays hits of more batches in one flood
 // window than its backlog counts.
 const maxExcessProbability = 1e-9
+
+// At most one vanished peer in relayingInverse is assumed to go on relaying.
+const relayingInverse = 10
 
 // Backlog holds the replacements of earlier batches that each peer can relay in one flood window.
 // Its last element stands for the peers outside the roster.
@@ -28,6 +34,23 @@ func (b Backlog) AddLoad(load *Load) {
 // whose delays are independent. For each age, the measured rates therefore bound how many of the
 // batches from that age on hit one peer together. A peer counts its fullest batches within those bounds.
 func (g *Guard) CountBacklog(peerCount int, startAt time.Time, queued ...Load) Backlog {
+	return g.countBacklog(peerCount, maxExcessProbability, startAt, queued)
+}
+
+// RecountCopiers lowers the backlog of copiers if they are few, and all in the roster. Together they then
+// carry the risk that all other peers do. Each is a member that has vanished, and few of those still relay.
+func (g *Guard) RecountCopiers(backlog Backlog, copiers []int, startAt time.Time, queued ...Load) {
+	peerCount := len(backlog) - 1
+	if len(copiers) == 0 || len(copiers)*relayingInverse > peerCount || slices.Contains(copiers, peerCount) {
+		return
+	}
+	lowered := g.countBacklog(peerCount, maxExcessProbability*float64(relayingInverse*peerCount/len(copiers)), startAt, queued)
+	for _, peer := range copiers {
+		backlog[peer] = lowered[peer]
+	}
+}
+
+func (g *Guard) countBacklog(peerCount int, excessProbability float64, startAt time.Time, queued []Load) Backlog {
 	windowStart := startAt.Add(-g.Spacing)
 	// excessProbabilities[n] is the chance that more than n of the batches so far hit a peer.
 	// fullest[n] holds, for each peer, the replacements of its counted batch of rank n.
@@ -39,7 +62,7 @@ func (g *Guard) CountBacklog(peerCount int, startAt time.Time, queued ...Load) B
 			continue
 		}
 		excessProbabilities = addEvent(excessProbabilities, g.Rates.estimateProbability(windowStart.Sub(release.GetReserveStart())))
-		if excessProbabilities[len(fullest)] > maxExcessProbability {
+		if excessProbabilities[len(fullest)] > excessProbability {
 			fullest = append(fullest, make(Backlog, len(open)))
 		}
 		open.setOpenRoles(release, windowStart)

@@ -110,6 +110,16 @@ func TestGuardCountsMoreOldBatchesAsLateHitsBecomeCommon(t *testing.T) {
 	require.Equal(t, Backlog{1 + 3 + 2 + 1}, guard.CountBacklog(0, getTime(9)))
 }
 
+func TestFewCopiersNeedNoReserveForUnseenSlowLinks(t *testing.T) {
+	const peerCount = 5000
+	guard := newGuard(&Release{Load: Load{LayerCount: 1, UnlistedReplacements: 1}, LastEchoAt: getTime(0), HasSpread: true})
+	for copier, expected := range map[int]bool{7: true, peerCount: false} {
+		load := Load{LayerCount: 6, Replacements: make([]uint8, peerCount), Copiers: []int{7, copier}}
+		load.Replacements[7] = 3
+		require.Equal(t, expected, guard.CanRelease(&load, getTime(3)))
+	}
+}
+
 func TestGuardWaitsForMarkerThatASinkRelays(t *testing.T) {
 	release := &Release{Load: Load{LayerCount: 1, Replacements: []uint8{1, 1}}, LastEchoAt: getTime(0), HasSpread: true}
 	guard := newGuard(release)

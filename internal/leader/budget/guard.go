@@ -19,6 +19,8 @@ type Load struct {
 	ExtraReleaseCount int
 	// CopiedCount bounds the messages that a peer relays without being staged. It is 0 if no peer can.
 	CopiedCount int
+	// Copiers holds the indexes of those peers in a Backlog.
+	Copiers []int
 }
 
 // Release is the guard's record of a released batch. Its owner keeps it current.
@@ -118,6 +120,7 @@ func (g *Guard) CanRelease(load *Load, startAt time.Time) bool {
 		return false
 	}
 	backlog := g.CountBacklog(len(load.Replacements), startAt)
+	g.RecountCopiers(backlog, load.Copiers, startAt)
 	backlog.AddLoad(load)
 	return 1+load.ExtraReleaseCount+load.LayerCount+slices.Max(backlog) <= g.Limit
 }

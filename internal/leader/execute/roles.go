@@ -63,7 +63,7 @@ func (t *roleTable) buildLoad(peerCount int, copiers []int) budget.Load {
 	}
 	load := budget.Load{LayerCount: t.layerCount, Replacements: counts[:peerCount], UnlistedReplacements: int(counts[peerCount])}
 	if len(copiers) > 0 {
-		load.CopiedCount = 1 + t.layerCount + t.copiedCount
+		load.CopiedCount, load.Copiers = 1+t.layerCount+t.copiedCount, copiers
 	}
 	return load
 }
