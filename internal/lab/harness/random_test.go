@@ -35,6 +35,14 @@ func TestGeneratedScenariosAreValidRepeatableAndVaried(t *testing.T) {
 	require.Contains(t, floodLimits, budget.MinLimit)
 }
 
+func TestEveryGeneratorGivesValidScenarios(t *testing.T) {
+	for name, generateScenario := range Generators {
+		for seed := range uint64(300) {
+			require.NoError(t, generateScenario(seed).Validate(), "%s, seed %d", name, seed)
+		}
+	}
+}
+
 func TestIrregularScenariosAreValidRepeatableAndVaried(t *testing.T) {
 	var documents []byte
 	for seed := range uint64(200) {
