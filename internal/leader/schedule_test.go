@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/measurement"
 )
 
@@ -39,4 +40,17 @@ func TestCheckWindow(t *testing.T) {
 	require.Nil(t, checkWindow(time.Hour, 0.2, 6*time.Hour))
 	require.ErrorContains(t, checkWindow(20*time.Minute, 0.001, 6*time.Hour), "would exceed max_window (6h0m0s)")
 	require.ErrorContains(t, checkWindow(11*time.Second, 0.9, 10*time.Second), "exceeded max_window (10s)")
+}
+
+func TestSweepOnReusedChannelsStartsBeforeItsSlot(t *testing.T) {
+	slot := time.Date(2027, 1, 1, 6, 0, 0, 0, time.UTC)
+	config := &Config{SweepInterval: 6 * time.Hour, Settings: measurement.Settings{ExclusiveChannels: true, AlarmRetention: 8 * time.Hour}}
+	history := []measurement.Sweep{{ID: 1, ScheduledFor: slot.Add(-6 * time.Hour), AlarmAt: slot.Add(-6 * time.Hour), Outcome: measurement.OutcomePublished}}
+	expected := scheduleDecision{slot: slot, startAt: slot.Add(-channel.PreparationTime)}
+	require.Equal(t, expected, decidePreparedSchedule(history, config, slot.Add(-time.Hour)))
+	require.Equal(t, expected, decidePreparedSchedule(history, config, slot.Add(-time.Minute)))
+
+	history = append(history, measurement.Sweep{ID: 2, ScheduledFor: slot, AlarmAt: history[0].AlarmAt, Outcome: measurement.OutcomeCancelled})
+	require.Equal(t, slot.Add(6*time.Hour), decidePreparedSchedule(history, config, slot.Add(-time.Minute)).slot)
+	require.Equal(t, slot.Add(6*time.Hour), decidePreparedSchedule(history, config, slot.Add(3*time.Hour)).startAt, "the alarm has expired")
 }

@@ -84,7 +84,7 @@ func (s *Supervisor) ChooseCanaryRoles() *measurement.CanaryRoles {
 	responsiveCount := responsive.Count()
 	return canary.ChooseRoles(table, s.state.SelectPeers(func(peer measurement.PeerIndex) bool {
 		return responsive.Contains(peer) && 2*table.CountUndecidedAmong(peer, responsive) < responsiveCount
-	}), s.random)
+	}), s.state.ListRefutedPairs(), s.random)
 }
 
 // AddCanaryReport takes what the executor has seen of the canaries.

@@ -27,6 +27,8 @@ type version struct {
 type suspect struct {
 	measurement.Leak
 	reportedAt time.Time
+	// isRetested is true once the sink was absent with all holders.
+	isRetested bool
 }
 
 // Review follows the leaks of one test.
@@ -37,7 +39,10 @@ type suspect struct {
 type Review struct {
 	// holders lists the source and the relays of each version of the round that has spread.
 	holders  map[version][]measurement.PeerIndex
-	suspects []suspect
+	suspects []*suspect
+	// reopened holds the former suspects whose pair has passed its retest. A relay that copies the
+	// source does that too, so they are suspects again if the pair then fails.
+	reopened []*suspect
 	// repeated holds the unexplained leaks of the earlier rounds.
 	repeated        []measurement.Leak
 	isRoundComplete bool
@@ -59,7 +64,7 @@ func (r *Review) AddReport(report measurement.CanaryReport) {
 	}
 	for _, leak := range report.Leaks {
 		if r.addHolder(leak) {
-			r.suspects = append(r.suspects, suspect{leak, report.At})
+			r.suspects = append(r.suspects, &suspect{Leak: leak, reportedAt: report.At})
 		}
 	}
 	if report.IsRoundComplete {
@@ -85,10 +90,16 @@ func (r *Review) addHolder(leak measurement.Leak) bool {
 func (r *Review) Update(evidence Evidence, usable pairs.Set) (repetitions measurement.CanaryMask) {
 	var unexplained []measurement.Leak
 	isUnusable := func(peer measurement.PeerIndex) bool { return !usable.Contains(peer) }
-	r.suspects = slices.DeleteFunc(r.suspects, func(s suspect) bool {
+	r.suspects, r.reopened = append(r.suspects, r.reopened...), nil
+	r.suspects = slices.DeleteFunc(r.suspects, func(s *suspect) bool {
 		holders := r.holders[version{s.Source, s.Canary}]
 		switch {
-		case slices.ContainsFunc(holders, isUnusable), hasPair(evidence, s.Sink, holders, pairs.Candidate):
+		case slices.ContainsFunc(holders, isUnusable):
+			return true
+		case hasPair(evidence, s.Sink, holders, pairs.Candidate):
+			if s.isRetested {
+				r.reopened = append(r.reopened, s)
+			}
 			return true
 		case hasPair(evidence, s.Sink, holders, pairs.Undecided), !s.retestHolders(evidence, holders), !r.isRoundComplete:
 		case r.hasUnobservedCarrier(evidence, s.Sink, holders):
@@ -101,7 +112,7 @@ func (r *Review) Update(evidence Evidence, usable pairs.Set) (repetitions measur
 	if index := slices.IndexFunc(unexplained, r.isRepeated); index >= 0 {
 		r.confirmed = &unexplained[index]
 	}
-	if len(unexplained) == 0 || r.confirmed != nil || slices.ContainsFunc(r.suspects, func(s suspect) bool { return r.isRepeated(s.Leak) }) {
+	if len(unexplained) == 0 || r.confirmed != nil || slices.ContainsFunc(r.suspects, func(s *suspect) bool { return r.isRepeated(s.Leak) }) {
 		return 0
 	}
 	for _, s := range r.suspects {
@@ -120,7 +131,7 @@ func hasPair(evidence Evidence, peer measurement.PeerIndex, others []measurement
 }
 
 func (s *suspect) retestHolders(evidence Evidence, holders []measurement.PeerIndex) (areAbsent bool) {
-	areAbsent = true
+	areAbsent, s.isRetested = true, true
 	for _, holder := range holders {
 		areAbsent = (holder == s.Sink || evidence.RetestAbsence(holder, s.Sink, s.reportedAt)) && areAbsent
 	}
@@ -136,7 +147,7 @@ func (r *Review) hasUnobservedCarrier(evidence Evidence, sink measurement.PeerIn
 
 // DropSuspects gives up the leaks whose pairs the sweep cannot decide.
 func (r *Review) DropSuspects(reportedBefore time.Time) {
-	r.suspects = slices.DeleteFunc(r.suspects, func(s suspect) bool { return s.reportedAt.Before(reportedBefore) })
+	r.suspects = slices.DeleteFunc(r.suspects, func(s *suspect) bool { return s.reportedAt.Before(reportedBefore) })
 }
 
 // HasPassed reports whether all canaries were injected and every leak is explained.

@@ -12,15 +12,19 @@ import (
 	"gossipmap/internal/sweep/pairs"
 )
 
+// Beyond one for each canary, a group covers one refuted pair for every refutedPairInverse peers.
+const refutedPairInverse = 50
+
 // ChooseRoles gives the peers in usable their roles, so that no sink has a candidate link with
 // another member. A hidden relay leaks if it is adjacent to a source and a sink, so each canary
-// has as large a product of the two counts as a greedy choice finds.
-func ChooseRoles(table *pairs.Table, usable pairs.Set, random *rand.Rand) *measurement.CanaryRoles {
+// has as large a product of the two counts as a greedy choice finds. The pairs in refuted, which
+// it reorders, have passed a probe and failed a later one. They point at relays, and get their roles first.
+func ChooseRoles(table *pairs.Table, usable pairs.Set, refuted []measurement.Probe, random *rand.Rand) *measurement.CanaryRoles {
 	peerCount := table.GetPeerCount()
 	roles := &measurement.CanaryRoles{Sources: make([]measurement.CanaryMask, peerCount), Sinks: make([]measurement.CanaryMask, peerCount)}
 	order, keys := slices.Collect(usable.All()), make([]float64, peerCount)
 	for first := 0; first < measurement.CanaryCount; first += measurement.MaxCanaryBurst {
-		g := group{table: table, roles: roles, canaries: (1<<measurement.MaxCanaryBurst - 1) << first}
+		g := group{table: table, roles: roles, canaries: (1<<measurement.MaxCanaryBurst - 1) << first, barred: make([]measurement.CanaryMask, peerCount)}
 		for index := range g.sourceCounts {
 			g.sourceCounts[index] = len(order)
 		}
@@ -29,8 +33,12 @@ func ChooseRoles(table *pairs.Table, usable pairs.Set, random *rand.Rand) *measu
 			keys[peer] = random.ExpFloat64() / float64(1+len(table.GetNeighbors(peer))) // a hub can be a sink only among the first
 		}
 		slices.SortFunc(order, func(a, b measurement.PeerIndex) int { return cmp.Compare(keys[a], keys[b]) })
+		random.Shuffle(len(refuted), func(i, j int) { refuted[i], refuted[j] = refuted[j], refuted[i] })
+		for _, pair := range refuted[:min(len(refuted), measurement.MaxCanaryBurst+len(order)/refutedPairInverse)] {
+			g.addPair(pair)
+		}
 		for _, peer := range order {
-			g.addSink(peer)
+			g.addSink(peer, g.canaries)
 		}
 	}
 	return roles
@@ -38,14 +46,28 @@ func ChooseRoles(table *pairs.Table, usable pairs.Set, random *rand.Rand) *measu
 
 // group holds canaries that can share a burst. Each peer starts as a source in all of them.
 type group struct {
-	table                    *pairs.Table
-	roles                    *measurement.CanaryRoles
-	canaries                 measurement.CanaryMask
+	table    *pairs.Table
+	roles    *measurement.CanaryRoles
+	canaries measurement.CanaryMask
+	// barred holds, by peer, the canaries in which a neighbor must stay a source.
+	barred                   []measurement.CanaryMask
 	sourceCounts, sinkCounts [measurement.CanaryCount]int
 }
 
-// addSink makes peer a sink in the canary that gains most pairs by it, if any gains.
-func (g *group) addSink(peer measurement.PeerIndex) {
+func (g *group) addPair(pair measurement.Probe) {
+	chosen := g.addSink(pair.Sink, g.canaries&g.roles.Sources[pair.Source])
+	g.barred[pair.Source] |= chosen
+	for _, neighbor := range g.table.GetNeighbors(pair.Source) {
+		g.barred[neighbor] |= chosen
+	}
+}
+
+// addSink makes peer a sink in the one of canaries that gains most pairs by it, if any gains.
+// It returns the canary of the group in which peer is a sink.
+func (g *group) addSink(peer measurement.PeerIndex, canaries measurement.CanaryMask) measurement.CanaryMask {
+	if chosen := g.roles.Sinks[peer] & g.canaries; chosen != 0 {
+		return chosen
+	}
 	var lostCounts [measurement.CanaryCount]int
 	for _, neighbor := range g.table.GetNeighbors(peer) {
 		for mask := g.roles.Sources[neighbor] & g.canaries; mask != 0; mask &= mask - 1 {
@@ -55,12 +77,12 @@ func (g *group) addSink(peer measurement.PeerIndex) {
 	best, bestGain := 0, 0
 	for index := range measurement.CanaryCount {
 		gain := g.sourceCounts[index] - (1+lostCounts[index])*(g.sinkCounts[index]+1)
-		if (g.canaries&g.roles.Sources[peer])>>index&1 != 0 && gain > bestGain {
+		if (canaries&g.roles.Sources[peer]&^g.barred[peer])>>index&1 != 0 && gain > bestGain {
 			best, bestGain = index, gain
 		}
 	}
 	if bestGain == 0 {
-		return
+		return 0
 	}
 	g.roles.Sinks[peer] |= 1 << best
 	g.roles.Sources[peer] &^= 1 << best
@@ -69,4 +91,5 @@ func (g *group) addSink(peer measurement.PeerIndex) {
 	for _, neighbor := range g.table.GetNeighbors(peer) {
 		g.roles.Sources[neighbor] &^= 1 << best
 	}
+	return 1 << best
 }

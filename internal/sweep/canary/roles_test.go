@@ -23,7 +23,7 @@ func TestSinksHaveNoLinkWithAMember(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	table, usable := newRandomGraph(300, 1200, random)
 	usable.Remove(7)
-	roles := ChooseRoles(table, usable, random)
+	roles := ChooseRoles(table, usable, nil, random)
 	require.Zero(t, roles.Sources[7]|roles.Sinks[7])
 	for peer, sinks := range roles.Sinks {
 		require.Zero(t, sinks&roles.Sources[peer])
@@ -31,6 +31,20 @@ func TestSinksHaveNoLinkWithAMember(t *testing.T) {
 		for _, neighbor := range table.GetNeighbors(measurement.PeerIndex(peer)) {
 			require.Zero(t, sinks&(roles.Sources[neighbor]|roles.Sinks[neighbor]))
 		}
+	}
+}
+
+func TestRefutedPairsAreSourceAndSink(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	table, usable := newRandomGraph(300, 6000, random)
+	var refuted []measurement.Probe
+	for peer := range measurement.PeerIndex(8) {
+		table.SetState(peer, 100+peer, pairs.Absent)
+		refuted = append(refuted, measurement.Probe{Source: peer, Sink: 100 + peer})
+	}
+	roles := ChooseRoles(table, usable, refuted, random)
+	for _, pair := range refuted {
+		assert.NotZero(t, roles.Sources[pair.Source]&roles.Sinks[pair.Sink])
 	}
 }
 
@@ -43,7 +57,7 @@ func measureDetectionShare(relayDegree measurement.PeerIndex) (share float64) {
 		for other := range relayDegree {
 			table.SetState(0, other, pairs.Candidate)
 		}
-		roles := ChooseRoles(table, usable, random)
+		roles := ChooseRoles(table, usable, nil, random)
 		var sources, sinks measurement.CanaryMask
 		for other := range relayDegree {
 			sources, sinks = sources|roles.Sources[other], sinks|roles.Sinks[other]
@@ -64,6 +78,6 @@ func BenchmarkChooseRoles(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 1))
 	table, usable := newRandomGraph(15000, 130000, random)
 	for b.Loop() {
-		ChooseRoles(table, usable, random)
+		ChooseRoles(table, usable, nil, random)
 	}
 }

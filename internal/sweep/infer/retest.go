@@ -1,6 +1,8 @@
 package infer
 
 import (
+	"cmp"
+	"slices"
 	"sort"
 	"time"
 
@@ -20,4 +22,17 @@ func (s *State) RetestAbsence(a, b measurement.PeerIndex, since time.Time) bool 
 	}
 	confirmed := s.getConfirmedLayers()
 	return areAllAbsent(confirmed[min(first, len(confirmed)):], a, b)
+}
+
+// ListRefutedPairs returns, in ascending order, the absent pairs that have once passed a probe.
+func (s *State) ListRefutedPairs() (refuted []measurement.Probe) {
+	for history := range s.failedPairs {
+		if !history.IsOpen() {
+			refuted = append(refuted, measurement.Probe{Source: history.A, Sink: history.B})
+		}
+	}
+	slices.SortFunc(refuted, func(a, b measurement.Probe) int {
+		return cmp.Or(cmp.Compare(a.Source, b.Source), cmp.Compare(a.Sink, b.Sink))
+	})
+	return refuted
 }

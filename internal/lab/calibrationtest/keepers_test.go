@@ -1,0 +1,68 @@
+package calibrationtest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/lab/simulator"
+	"gossipmap/internal/measurement"
+)
+
+const hiddenKeepers = "network.peer_classes=[{share: 1, unreachable_only: true, channel_expiry: 0s}]"
+
+func runSmallNetwork(t *testing.T, options simulator.Options, overrides ...string) *simulator.Result {
+	t.Helper()
+	t.Parallel()
+	return runSweeps(t, parseScenario(t, append([]string{"network.peers=40", "network.links=140", "network.unreachable_fraction=0.1"}, overrides...)...), options)
+}
+
+func hasAlarm(sweep *simulator.Sweep) bool {
+	return slices.ContainsFunc(sweep.Events, func(event measurement.Event) bool { return event.Alarm != nil })
+}
+
+// The leader changes during the renewal and the injection of the canaries, the fill, the wait and the second seeds.
+func TestAlarmLeadsToReusedChannelsAcrossLeadersAndSweeps(t *testing.T) {
+	const kill = ", action: kill, target: leader, duration: 3s}"
+	faults := "faults=[{at: 51s" + kill + ", {at: 73s" + kill + ", {at: 300s" + kill + ", {at: 700s" + kill + ", {at: 830s" + kill + "]"
+	sweeps := runSmallNetwork(t, simulator.Options{}, hiddenKeepers, faults, "mapper.sweeps=2").Sweeps
+	requireMapConditions(t, sweeps[0])
+	require.True(t, hasAlarm(sweeps[0]))
+	requireMapConditions(t, sweeps[1])
+	require.True(t, sweeps[1].Snapshot.Settings.ReusedChannels)
+	require.False(t, hasAlarm(sweeps[1]))
+}
+
+// With a mean degree of 3, some relays have two links, and no canary detects those.
+func TestRequiredReusedChannelsExcludeRelaysOfAnyExpiry(t *testing.T) {
+	for _, expiry := range []string{"68s", "90s", "0s"} {
+		t.Run(expiry, func(t *testing.T) {
+			result := runSmallNetwork(t, simulator.Options{MapperFlags: []string{"--reused-channels"}}, "network.links=60", "network.unreachable_fraction=0.2",
+				"network.peer_classes=[{share: 1, unreachable_only: true, channel_expiry: "+expiry+"}]")
+			require.Equal(t, measurement.OutcomePublished, result.Sweeps[0].Outcome)
+			require.NotEmpty(t, result.Sweeps[0].Snapshot.Links)
+			require.Zero(t, result.Sweeps[0].Score.FalseLinks.Count)
+		})
+	}
+}
+
+func TestReachablePeersThatKeepChannelsAreUndecided(t *testing.T) {
+	result := runSmallNetwork(t, simulator.Options{}, "network.peer_classes=[{share: 0.15, channel_expiry: 0s}]")
+	sweep, keeperCount := result.Sweeps[0], 0
+	require.Equal(t, measurement.OutcomePublished, sweep.Outcome, sweep.Reason)
+	require.Zero(t, sweep.Score.FalseLinks.Count+sweep.Score.FalseAbsences.Count)
+	for _, peer := range sweep.Snapshot.Peers {
+		if require.Equal(t, peer.Rules.ChannelExpiry == 0, peer.UndecidedByDefault); peer.UndecidedByDefault {
+			keeperCount++
+		}
+	}
+	require.InDelta(t, 6, keeperCount, 5)
+}
+
+func TestWindowThatCannotHoldReusedChannelsIsRefusedAtOnce(t *testing.T) {
+	sweep := runSmallNetwork(t, simulator.Options{MapperFlags: []string{"--reused-channels"}, MaxWindow: 5 * time.Minute}).Sweeps[0]
+	require.Equal(t, measurement.RefusalWindow, sweep.ReasonCode)
+	require.Less(t, sweep.DurationSeconds, 10.0)
+}

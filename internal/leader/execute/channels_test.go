@@ -1,0 +1,110 @@
+package execute
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/gossip"
+	"gossipmap/internal/leader/channel"
+	"gossipmap/internal/leader/state"
+	"gossipmap/internal/measurement"
+)
+
+// runBatches returns the batches that it has planned during duration. Each ends after its release.
+func (s *script) runBatches(duration time.Duration) (batches []*batch) {
+	for end := s.now.Add(duration); s.now.Before(end); {
+		batches = append(batches, s.addBatch(4))
+		for _, b := range s.batches {
+			if b.state == batchChecking {
+				b.enterState(batchFinished, s.now)
+			}
+		}
+	}
+	return batches
+}
+
+func TestVanishedPeerStaysAMemberUntilTheChannelHasExpiredThere(t *testing.T) {
+	s := newScript(t)
+	s.awaitExclusiveChannels()
+	used := s.runBatch()
+	s.disconnected.Set(3)
+	for id := used.Slot.Channel &^ (1<<32 - 1); id <= used.Slot.Channel+uint64(s.counters.LastChannel); id++ {
+		if id != used.Slot.Channel {
+			s.pool.RemoveChannel(id, s.now)
+		}
+	}
+	for s.now.Sub(used.release.LastEchoAt) < time.Minute+s.pool.HitReserve {
+		chosen, _ := s.pool.ChooseChannel(0, s.now)
+		require.True(t, chosen.Members.Test(3))
+		s.advanceTime(time.Second)
+	}
+	s.advanceTime(time.Second)
+	chosen, _ := s.pool.ChooseChannel(0, s.now)
+	require.False(t, chosen.Members.Test(3))
+	require.EqualValues(t, peerCount-1, chosen.Members.Count())
+}
+
+func TestRotationExcludesEachVanishedPeerWithinSeconds(t *testing.T) {
+	s := newScript(t)
+	s.disconnected.Set(11)
+	s.runBatches(80 * time.Second)
+	for peer := uint(3); peer < 6; peer++ {
+		s.disconnected.Set(peer)
+		s.runBatches(s.pool.HitReserve + 15*time.Second)
+		exclusiveCount := 0
+		for _, b := range s.runBatches(20 * time.Second) {
+			if b.channel != nil {
+				require.False(t, b.Batch.Members.Contains(measurement.PeerIndex(peer)))
+				exclusiveCount++
+			}
+		}
+		require.Greater(t, exclusiveCount, 5)
+	}
+}
+
+func TestOutageLeavesAnExclusiveChannel(t *testing.T) {
+	const outage = 38 * time.Second
+	for start := 70 * time.Second; start < 140*time.Second; start += 11 * time.Second {
+		s := newScript(t)
+		s.runBatches(start)
+		s.now = s.now.Add(outage)
+		s.changeLeader()
+		survivorCount := 0
+		for s.placement.Update(s.now); !s.pool.IsEmpty(); {
+			chosen, _ := s.pool.ChooseChannel(outage, s.now)
+			if chosen == nil {
+				break
+			}
+			if s.anchor.Convert(s.now).Sub(chosen.Channel.RefreshedAt) < time.Minute {
+				survivorCount++
+			}
+			s.pool.RemoveChannel(chosen.Channel.NextSlot.Channel, s.now)
+		}
+		require.Positive(t, survivorCount, "outage from %s", start)
+	}
+}
+
+func TestLongSweepKeepsExclusiveChannelsWithinThePoolOfAPeer(t *testing.T) {
+	s := newScript(t)
+	s.disconnected.Set(11)
+	s.runBatches(80 * time.Second)
+	batches, exclusiveCount := s.runBatches(30*time.Minute), 0
+	for _, b := range batches {
+		if b.channel != nil {
+			exclusiveCount++
+		}
+	}
+	require.Greater(t, exclusiveCount, len(batches)*3/4)
+	var heldCount uint32
+	for key := range s.config.State {
+		var record channel.Record
+		if strings.HasPrefix(key, state.ChannelPrefix) {
+			require.NoError(t, state.DecodeValue(s.config.State, key, &record))
+			heldCount += record.NextSlot.ReleaseSequence + record.RenewalCount
+		}
+	}
+	require.Less(t, int(heldCount), gossip.MaxHeldMessages*3/4)
+}

@@ -1,0 +1,84 @@
+package canary
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/pairs"
+)
+
+// fixedEvidence has a confirmed absence of every pair that it does not list.
+type fixedEvidence map[[2]measurement.PeerIndex]pairs.State
+
+func (e fixedEvidence) GetPairState(a, b measurement.PeerIndex) pairs.State {
+	if state, isListed := e[[2]measurement.PeerIndex{min(a, b), max(a, b)}]; isListed {
+		return state
+	}
+	return pairs.Absent
+}
+
+func (fixedEvidence) RetestAbsence(_, _ measurement.PeerIndex, _ time.Time) bool { return true }
+
+var allPeers = pairs.NewSet(4, 0, 1, 2, 3)
+
+// newRound has a version that went from source 0 to source 1 and sink 2.
+func newRound(unobserved ...measurement.PeerIndex) measurement.CanaryReport {
+	return measurement.CanaryReport{
+		Relays: []measurement.Leak{{Sink: 1, Canary: 3}}, Leaks: []measurement.Leak{{Sink: 2, Canary: 3}}, IsRoundComplete: true, Unobserved: unobserved,
+	}
+}
+
+func TestLeakIsConfirmedOnlyIfItRecurs(t *testing.T) {
+	for _, recurs := range []bool{false, true} {
+		var review Review
+		require.False(t, review.HasPassed())
+		review.AddReport(newRound())
+		require.EqualValues(t, 1<<3, review.Update(fixedEvidence{}, allPeers))
+		require.False(t, review.HasPassed())
+		require.Nil(t, review.GetConfirmedLeak())
+		second := newRound()
+		if !recurs {
+			second.Leaks = nil
+		}
+		review.AddReport(second)
+		require.Zero(t, review.Update(fixedEvidence{}, allPeers))
+		require.Equal(t, recurs, review.GetConfirmedLeak() != nil)
+		require.Equal(t, !recurs, review.HasPassed())
+	}
+}
+
+func TestLinkOrVanishedMemberExplainsALeak(t *testing.T) {
+	for name, evidence := range map[string]fixedEvidence{
+		"link with the source":        {{0, 2}: pairs.Candidate},
+		"link with another holder":    {{1, 2}: pairs.Candidate},
+		"vanished member at a holder": {{1, 3}: pairs.Candidate},
+		"vanished member at the sink": {{2, 3}: pairs.Undecided},
+	} {
+		var review Review
+		review.AddReport(newRound(3))
+		require.Zero(t, review.Update(evidence, allPeers), name)
+		require.True(t, review.HasPassed(), name)
+	}
+}
+
+func TestUndecidedPairDelaysTheVerdict(t *testing.T) {
+	var review Review
+	review.AddReport(newRound())
+	require.Zero(t, review.Update(fixedEvidence{{1, 2}: pairs.Undecided}, allPeers))
+	require.False(t, review.HasPassed())
+}
+
+func TestPairThatPassesItsRetestAndThenFailsIsSuspectAgain(t *testing.T) {
+	var review Review
+	report := newRound()
+	report.IsRoundComplete = false
+	review.AddReport(report)
+	review.Update(fixedEvidence{}, allPeers)
+	review.AddReport(measurement.CanaryReport{IsRoundComplete: true})
+	review.Update(fixedEvidence{{0, 2}: pairs.Candidate}, allPeers)
+	require.True(t, review.HasPassed())
+	require.NotZero(t, review.Update(fixedEvidence{}, allPeers))
+}
