@@ -119,6 +119,7 @@ func TestTablesStateBoundsAndWeaknesses(t *testing.T) {
 	requireOutput(t, "what-if --peer b", `disconnected peers +at most 1 \(undecided pairs may connect 1\)`)
 	requireOutput(t, "rank", `\nasia +1 +at most 1 \(undecided pairs may connect 1\) +at least 2 `)
 	requireOutput(t, "cut --from-peer a --to-peer c", `link cut among measured peers +at least 1`)
+	requireOutput(t, "diff 1 1", `weakened results +peer counts, comparisons`)
 	requireOutput(t, "undecided", `uncertain link +a +c`)
 	requireOutput(t, "pair c a", `(?s)undecided.*uncertain link.*strict`)
 }

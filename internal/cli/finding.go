@@ -78,10 +78,7 @@ func formatBasis(t *table, b finding.Basis) {
 	t.addRow("instant", formatTime(b.Instant.Time()))
 	t.addRow("network", describeNetwork(b.Provenance))
 	t.addRow("software", cmp.Or(b.Provenance.SoftwareVersion, notRecorded))
-	t.addRow("grade", strings.Join(append([]string{formatGrade(b.Quality)}, b.Quality.Reasons...), "; "))
-	if b.Quality.Grade == snapshot.GradeDegraded {
-		t.addRow("weakened results", describeWeakenedResults(b.Quality.Weakens))
-	}
+	formatQuality(t, b.Quality)
 	t.addRow("peers", fmt.Sprintf("%d mapped, %d analyzed (%d partial; excluded: %d unmeasured entries, %d aliases)",
 		b.MappedPeerCount, b.PeerCount, b.PartialPeerCount, b.ExcludedPeerCount, b.AliasCount))
 	if b.SkippedEntryCount+b.OptOutCount > 0 {
@@ -91,6 +88,13 @@ func formatBasis(t *table, b finding.Basis) {
 	t.addRow("links", fmt.Sprintf("%d (%d pairs undecided, %d of them uncertain links)", b.LinkCount, b.UndecidedPairCount, b.UncertainLinkCount))
 	if len(b.Bounds) > 0 {
 		t.addRow("scope", "findings are about the mapped peers and links; the network can have more of both")
+	}
+}
+
+func formatQuality(t *table, quality snapshot.Quality) {
+	t.addRow("grade", strings.Join(append([]string{formatGrade(quality)}, quality.Reasons...), "; "))
+	if quality.Grade == snapshot.GradeDegraded {
+		t.addRow("weakened results", describeWeakenedResults(quality.Weakens))
 	}
 }
 

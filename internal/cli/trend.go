@@ -106,6 +106,7 @@ func formatTrend(t *table, trend *finding.Trend) {
 		formatOptional("%.2f%%", trend.ClosurePerHour, 100)+" without the links of departed peers")
 	t.addRow("mean link lifetime", formatOptional("%.2f hours", trend.MeanLifetimeHours, 1),
 		formatOptional("%.2f hours", trend.MaxMeanLifetimeHours, 1)+" if those peers only became hidden")
+	t.addRow("", "", formatOptional("%.2f hours", trend.MinMeanLifetimeHours, 1)+" if all unmeasured links ended")
 	t.addRow()
 	t.addRow("SNAPSHOT", "INSTANT", "GRADE", "HIDDEN", "PEERS", "LINKS", "COMPONENTS", "BRIDGES AMONG MEASURED", headlineColumn, "NETWORK")
 	for _, p := range trend.Points {

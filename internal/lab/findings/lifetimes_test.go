@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/lab/simulator"
+	"gossipmap/internal/lab/truth"
 	"gossipmap/internal/serve/analysis"
 	"gossipmap/internal/serve/finding"
 	"gossipmap/internal/serve/query"
@@ -36,7 +37,14 @@ func TestLifetimesEqualTruth(t *testing.T) {
 
 	start, end := snapshots[0].Window.Instant, snapshots[len(snapshots)-1].Window.Instant
 	var exposureHours, endCount float64
+	isHidden := map[string]bool{}
+	for _, peer := range history.Peers {
+		isHidden[peer.ID] = peer.Kind != truth.KindNormal
+	}
 	for _, link := range history.Links {
+		if isHidden[link.A] || isHidden[link.B] {
+			continue
+		}
 		down := end
 		if !link.Down.IsZero() {
 			down = min(end, snapshot.NewTime(link.Down))
@@ -47,8 +55,9 @@ func TestLifetimesEqualTruth(t *testing.T) {
 		}
 	}
 	expectedHours := exposureHours / endCount
-	t.Logf("mean lifetime: truth %.3f h, trend %.3f h, without departures %.3f h", expectedHours, *trend.MeanLifetimeHours, *trend.MaxMeanLifetimeHours)
-	assert.InEpsilon(t, expectedHours, *trend.MeanLifetimeHours, 0.1)
+	t.Logf("mean lifetime: truth %.3f h, trend %.3f h (%.3f to %.3f)", expectedHours, *trend.MeanLifetimeHours, *trend.MinMeanLifetimeHours, *trend.MaxMeanLifetimeHours)
+	assert.InEpsilon(t, expectedHours, *trend.MinMeanLifetimeHours, 0.07)
+	assert.InEpsilon(t, expectedHours, *trend.MeanLifetimeHours, 0.15, "sweeps take 8% of the time, and a link that ends during one can be undecided")
 	assert.Greater(t, *trend.MaxMeanLifetimeHours, 1.4*expectedHours)
 	require.Len(t, trend.Lifetimes, 3)
 	for _, row := range trend.Lifetimes {

@@ -146,6 +146,12 @@ func (c *churnTracker) fillTrend(trend *finding.Trend) {
 	trend.Steps, trend.Lifetimes = c.steps, c.lifetimes
 	trend.ChurnPerHour, trend.MeanLifetimeHours = averageRates(c.steps, func(step finding.TrendStep) *float64 { return step.ChurnPerHour })
 	trend.ClosurePerHour, trend.MaxMeanLifetimeHours = averageRates(c.steps, func(step finding.TrendStep) *float64 { return step.ClosurePerHour })
+	_, trend.MinMeanLifetimeHours = averageRates(c.steps, func(step finding.TrendStep) *float64 {
+		if step.ChurnPerHour == nil {
+			return nil
+		}
+		return computeRate(computeRatio(step.Common, countLinks(step.Common, step.LinkLosses)), step.Hours)
+	})
 	survival, ageHours := 1.0, 0.0
 	for index := range c.lifetimes {
 		row := &c.lifetimes[index]

@@ -141,12 +141,18 @@ func (g *graph) getDegree(peer int32) int { return int(g.offsets[peer+1] - g.off
 // shufflePeers returns the peers in the order of the SHA-256 of "SEED:TRIAL:ID".
 // Adding or removing a peer does not change the relative order of the others.
 func (g *graph) shufflePeers(seed uint64, trial int) []int32 {
+	const indexMask = 1<<24 - 1 // Each key ends with its peer's index, so that sorting compares only integers.
 	order, keys := make([]int32, len(g.peers)), make([]uint64, len(g.peers))
-	prefix := fmt.Sprintf("%d:%d:", seed, trial)
-	for index, peer := range g.peers {
-		digest := sha256.Sum256([]byte(prefix + peer.ID))
-		order[index], keys[index] = int32(index), binary.BigEndian.Uint64(digest[:])
+	text := fmt.Appendf(nil, "%d:%d:", seed, trial)
+	prefixLength := len(text)
+	for index := range g.peers {
+		text = append(text[:prefixLength], g.peers[index].ID...)
+		digest := sha256.Sum256(text)
+		keys[index] = binary.BigEndian.Uint64(digest[:])&^indexMask | uint64(index)
 	}
-	slices.SortFunc(order, func(a, b int32) int { return cmp.Compare(keys[a], keys[b]) })
+	slices.Sort(keys)
+	for rank, key := range keys {
+		order[rank] = int32(key & indexMask)
+	}
 	return order
 }

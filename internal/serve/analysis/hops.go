@@ -6,6 +6,9 @@ import (
 	"slices"
 )
 
+// hopSourceCount bounds the sources of the mean betweenness in a trend. All peers of a full-size map take 15% of its time.
+const hopSourceCount = 2048
+
 // sourceSet has one bit for each of the sources that one breadth-first search follows.
 type sourceSet [4]uint64
 

@@ -63,6 +63,7 @@ func computeTrendPoint(ctx context.Context, index *query.Index, options finding.
 		return finding.TrendPoint{}, err
 	}
 	metrics, err := computeMetrics(ctx, g, options)
-	metrics.Betweenness.Mean = computeMeanBetweenness(g, selectBetweennessSources(g, options))
+	sources := selectBetweennessSources(g, options)
+	metrics.Betweenness.Mean = computeMeanBetweenness(g, sources[:min(len(sources), max(hopSourceCount, options.SourceCount))])
 	return finding.TrendPoint{Basis: newBasis(index, g), Metrics: metrics.ListScalars(), Broadcast: metrics.Broadcast}, err
 }

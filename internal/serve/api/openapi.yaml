@@ -505,6 +505,9 @@ components:
         exclusive_channels: {type: boolean, description: Each second proof is from a batch that no hidden relay could relay.}
         absence_horizon_ns: {type: integer, format: int64}
         calibrated: {type: boolean, description: The sweep relies only on rules that it has measured.}
+        canaries: {type: boolean}
+        reused_channels: {type: boolean}
+        alarm_retention_ns: {type: integer, format: int64}
         strict_proofs: {type: boolean}
         receipts: {type: boolean, description: Each link has passed the peer protocol's receipt test.}
     Provenance:
@@ -528,6 +531,7 @@ components:
         scheduled_for: {$ref: "#/components/schemas/Time"}
         started_at: {$ref: "#/components/schemas/Time"}
         ended_at: {$ref: "#/components/schemas/Time"}
+        alarm_at: {$ref: "#/components/schemas/Time"}
         outcome: {type: string, enum: [running, published, refused, cancelled]}
         reason: {type: string}
         reason_code: {type: string, description: Classifies the reason of a refusal.}
@@ -577,6 +581,8 @@ components:
         inexact_echoes: {type: array, items: {type: integer}, description: Indexes of peers whose echo time is an upper bound.}
         inexact_round_trips: {type: array, items: {type: integer}}
         inexact_hits: {type: array, items: {type: integer}}
+        release_lag_us: {type: integer, description: The upper quartile of the excess round trip of injected releases.}
+        marker_lag_us: {type: integer, description: The same for deferred markers.}
     PeerRecord:
       type: object
       properties:
@@ -749,6 +755,8 @@ components:
         not_measured_peers: {$ref: "#/components/schemas/Strings"}
         joined_peers: {$ref: "#/components/schemas/Strings"}
         newly_measured_peers: {$ref: "#/components/schemas/Strings"}
+        from_quality: {$ref: "#/components/schemas/Quality"}
+        to_quality: {$ref: "#/components/schemas/Quality"}
         from_withdrawal: {$ref: "#/components/schemas/Withdrawal"}
         to_withdrawal: {$ref: "#/components/schemas/Withdrawal"}
     Verification:
@@ -879,6 +887,7 @@ components:
         steps: {type: array, items: {$ref: "#/components/schemas/TrendStep"}}
         churn_per_hour: {type: number, nullable: true}
         closure_per_hour: {type: number, nullable: true}
+        min_mean_lifetime_hours: {type: number, nullable: true}
         max_mean_lifetime_hours: {type: number, nullable: true}
         mean_lifetime_hours: {type: number, nullable: true}
         lifetimes: {type: array, items: {$ref: "#/components/schemas/LifetimeRow"}}

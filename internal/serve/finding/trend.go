@@ -11,6 +11,8 @@ type Trend struct {
 	// ChurnRates are the means of the steps' rates, weighted by duration.
 	ChurnRates
 	// MeanLifetimeHours is the inverse of ChurnPerHour, and MaxMeanLifetimeHours that of ClosurePerHour.
+	// MinMeanLifetimeHours holds if all links that were not measured have ended, as those do that close during a sweep.
+	MinMeanLifetimeHours *float64      `json:"min_mean_lifetime_hours"`
 	MeanLifetimeHours    *float64      `json:"mean_lifetime_hours"`
 	MaxMeanLifetimeHours *float64      `json:"max_mean_lifetime_hours"`
 	Lifetimes            []LifetimeRow `json:"lifetimes"`

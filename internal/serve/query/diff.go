@@ -43,6 +43,8 @@ type Diff struct {
 	JoinedPeers        []string `json:"joined_peers"`
 	NewlyMeasuredPeers []string `json:"newly_measured_peers"`
 
+	FromQuality    snapshot.Quality    `json:"from_quality,omitzero"`
+	ToQuality      snapshot.Quality    `json:"to_quality,omitzero"`
 	FromWithdrawal snapshot.Withdrawal `json:"from_withdrawal,omitzero"`
 	ToWithdrawal   snapshot.Withdrawal `json:"to_withdrawal,omitzero"`
 }
@@ -66,6 +68,7 @@ func Compare(from, to *Index) (Diff, error) {
 		return Diff{}, err
 	}
 	diff := Diff{From: from.Snapshot.Number, To: to.Snapshot.Number, FromWithdrawal: from.Withdrawal, ToWithdrawal: to.Withdrawal}
+	diff.FromQuality, diff.ToQuality = from.Snapshot.Quality, to.Snapshot.Quality
 	diff.Gone, diff.NotMeasured, diff.PeerLeft = subtractLinks(from, to)
 	diff.New, diff.NewlyMeasured, diff.PeerJoined = subtractLinks(to, from)
 	diff.CommonLinkCount = len(from.Snapshot.Links) - len(diff.Gone) - len(diff.NotMeasured) - len(diff.PeerLeft)

@@ -82,7 +82,7 @@ func TestGraphControls(t *testing.T) {
 	p.runActions(chromedp.KeyEvent(kb.ArrowLeft))
 	corner := evaluateScript[struct{ X, Y float64 }](p, `document.getElementById("graph").getBoundingClientRect().toJSON()`)
 	p.runActions(chromedp.MouseClickXY(corner.X+5, corner.Y+5))
-	p.waitForText("inspector", "Peer Region Degree")
+	p.waitForText("inspector", "Peer Region Proved links")
 	p.runActions(chromedp.Click(chromedp.CSS("#graph"))) // a click does not move the graph
 	p.waitForText("inspector", "second measured")
 

@@ -20,6 +20,7 @@ func TestNoViewIsClipped(t *testing.T) {
 	longID := strings.Repeat("0123456789abcdef", 4)
 	last := newSnapshot(5, "hub left right "+longID, "hub-left right-"+longID+" hub-"+longID)
 	last.Quality, last.Provenance = newAnnotatedSnapshot().Quality, newAnnotatedSnapshot().Provenance
+	last.Coverage = newAnnotatedSnapshot().Coverage
 	c := startCoordinator(t, append(newSeries(), last)...)
 	c.cluster.Withdraw(2, "the directory listed the peers of another network, "+longID)
 	cluster := newHealthyCluster()

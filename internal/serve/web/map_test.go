@@ -43,8 +43,8 @@ func TestInspectorDescribesPeersAndPairs(t *testing.T) {
 	}
 
 	p.clickControl("map-summary", "1")
-	p.waitForText("inspector", "Peer Region Degree")
-	assert.Equal(t, "Peer Region Degree leaf europe ≥ 1", p.getText("inspector"))
+	p.waitForText("inspector", "Peer Region Proved links")
+	assert.Equal(t, "Peer Region Proved links leaf europe ≥ 1", p.getText("inspector"))
 	p.clickControl("inspector", "leaf")
 	p.waitForText("inspector", "can have more links than are shown", "Undecided pairs Peer left")
 }
@@ -122,7 +122,7 @@ func TestRunningCluster(t *testing.T) {
 		t.Skip("-coordinator-url is not set")
 	}
 	p := openPage(t, strings.TrimSuffix(*coordinatorURL, "/"))
-	p.waitForText("inspector", "Degree")
+	p.waitForText("inspector", "Proved links")
 	p.typeText("search", "\r")
 	p.waitForText("inspector", "Neighbor")
 	p.runActions(chromedp.Click(chromedp.CSS("#inspector tr:last-child td:last-child a")))

@@ -114,10 +114,12 @@ export function createTimeSeries(labels, points) {
   const scaleY = scaleLinear().domain(extent(points.flatMap(({ estimate, lower, upper }) => [0, estimate, lower, upper]))).nice(tickCount);
   const chart = new Chart(labels, scaleX, scaleY);
   chart.addCurve(points.map(({ time, estimate }) => [scaleX(time), scaleY(estimate)]), { stroke: markColor });
-  for (const { time, estimate, lower = estimate, upper = estimate, isHollow, tooltip } of points) {
+  for (const { time, estimate, lower = estimate, upper = estimate } of points) {
     const x = scaleX(time);
     chart.addShape("line", { x1: x, x2: x, y1: scaleY(lower), y2: scaleY(upper), ...curveStyles[0] });
-    chart.addShape("circle", { cx: x, cy: scaleY(estimate), r: 3, stroke: markColor, fill: isHollow ? "white" : markColor }, tooltip);
+  }
+  for (const { time, estimate, isHollow, tooltip } of points) {
+    chart.addShape("circle", { cx: scaleX(time), cy: scaleY(estimate), r: 3, stroke: markColor, fill: isHollow ? "white" : markColor }, tooltip);
   }
   return chart.card;
 }

@@ -28,7 +28,7 @@ export function formatBounds(delay) {
 export function formatInterval(interval, bound) {
   if (!interval) return "–";
   return applyBound(bound, bound === "at_most"
-    ? `${formatMilliseconds(interval.upper)} (${formatNumber(interval.estimate, 1)} over mapped links)`
+    ? `${formatMilliseconds(interval.upper)} (${formatNumber(interval.estimate, 1)}\u00a0over mapped links)`
     : `${formatMilliseconds(interval.estimate)} (${formatBounds(interval)})`);
 }
 

@@ -61,7 +61,7 @@ function createSearchResults(context, matches) {
   return createTable(matches, [
     createTextColumn("Peer", (peer) => createPeerLabel(context, topology.peers[peer].id)),
     createTextColumn("Region", (peer) => topology.peers[peer].region),
-    createNumberColumn("Degree", (peer) => formatDegree(topology.peers[peer].status, topology.getDegree(peer))),
+    createNumberColumn("Proved links", (peer) => formatDegree(topology.peers[peer].status, topology.getDegree(peer))),
   ], { emptyText: "No peer matches." });
 }
 
@@ -73,7 +73,7 @@ function createPeerDetails(context, { snapshot, peer: { id, region, status, alia
     createNote(getDefinition(status)),
     createFields([
       ["Region", region],
-      ["Degree", formatDegree(status, neighbors.length)],
+      ["Proved links", formatDegree(status, neighbors.length)],
       ["Aliases", aliases?.join(", ")],
       ["Flood limit", rules.flood_limit && `at least ${rules.flood_limit} messages`],
       ["Replaces at", rules.replace_bump_percent && `a rank ${rules.replace_bump_percent}% higher`],

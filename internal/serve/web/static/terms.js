@@ -30,6 +30,7 @@ const terms = new Map([
   ["broadcast", "", "The mean time for a flood to reach a share of the largest component. Its interval puts every link at its lower, or upper, delay bound."],
   ["churn", "", "The rate at which links end: they close, or a peer leaves the directory or stops answering. Other links that were not measured count neither way."],
   ["calibrate", "", "The sweep tests each peer's flood limit and replacement rule before it relies on them."],
+  ["prepare-channels", "", "The sweep waits about 11 minutes for channels that a hidden peer with a long expiry cannot relay."],
   ["back-off", "", "The sweep has stopped sending, because another mapper is probing the network."],
   ["running", "info", "The sweep has not ended."],
   ["published", "good", "The sweep ended with a snapshot."],

@@ -69,7 +69,7 @@ function createSeriesChart({ points }, { name, label, unit, readTrendPoint, form
   })).filter(({ estimate }) => estimate !== undefined));
 }
 
-function createLifetimeCard({ points, churn_per_hour, closure_per_hour, mean_lifetime_hours, max_mean_lifetime_hours, lifetimes }) {
+function createLifetimeCard({ points, churn_per_hour, closure_per_hour, mean_lifetime_hours, min_mean_lifetime_hours, max_mean_lifetime_hours, lifetimes }) {
   return createCard("Churn and link lifetimes",
     createNote(getDefinition("churn")),
     createElement("dl.figures", ...createFigures([
@@ -77,7 +77,8 @@ function createLifetimeCard({ points, churn_per_hour, closure_per_hour, mean_lif
       ["Mean lifetime (hours)", formatNumber(mean_lifetime_hours, 1)],
     ])),
     createNote(`If the departed peers only became hidden and kept their links: ${formatPercent(closure_per_hour, 2)} per hour, `
-      + `and a mean lifetime of ${formatNumber(max_mean_lifetime_hours, 1)} hours.`),
+      + `and a mean lifetime of ${formatNumber(max_mean_lifetime_hours, 1)} hours. `
+      + `If all unmeasured links ended: ${formatNumber(min_mean_lifetime_hours, 1)} hours.`),
     createTable(lifetimes, [
       createTextColumn("Age of a new link", ({ age_hours }) => `${formatNumber(age_hours, 1)} h`),
       createCountColumn("Linked", "linked"),
