@@ -12,7 +12,7 @@ const (
 	// CanaryCount is the number of canaries: channels that are renewed only at sources and at sinks without
 	// a known link to them, so that only a hidden peer that keeps channels can carry a message to a sink.
 	CanaryCount = 16
-	// The canaries form groups of MaxCanaryBurst, which can share a flood window. A peer is a sink at most once in each.
+	// MaxCanaryBurst is the size of the groups of canaries that can share a flood window. A peer is a sink at most once in each.
 	MaxCanaryBurst = 8
 	// canaryTagLength holds the source and a number. It differs from tagLength.
 	canaryTagLength = 4 + 1

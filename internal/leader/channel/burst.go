@@ -17,6 +17,8 @@ const (
 	allCanaries measurement.CanaryMask = 1<<measurement.CanaryCount - 1
 	// The versions of each round replace those of the one before at any bump, until the ranks run out.
 	maxRoundCount = 32 / renewalRankShift
+	// maxBurstDelay is how long a round waits for room for full bursts.
+	maxBurstDelay = 6 * time.Second
 )
 
 // canaryRound gives each source of its canaries one version.
@@ -27,6 +29,7 @@ type canaryRound struct {
 	isRepetition bool
 	// firstBatch is the first whose plan has left room for the round's late leaks, or 0.
 	firstBatch measurement.BatchID
+	dueAt      time.Time
 }
 
 // canaryBurst takes the turn of a release. A hidden peer that keeps channels relays one message for each of its canaries.
@@ -48,7 +51,7 @@ func (t *CanaryTest) ReserveLoad(backlog budget.Backlog, batch measurement.Batch
 	if t.isRoundDue(releaseAt) {
 		backlog.AddLoad(t.buildLoad(t.round.remaining))
 		if t.round.firstBatch == 0 {
-			t.round.firstBatch = batch
+			t.round.firstBatch, t.round.dueAt = batch, releaseAt
 		}
 	}
 }
@@ -71,7 +74,9 @@ func (t *CanaryTest) StartBurst(nextBatch measurement.BatchID, startAt time.Time
 		return
 	}
 	canaries := t.selectCanaries(startAt)
-	if canaries == 0 {
+	// A small burst costs as much time as a full one, so it first waits for stalled credits and late hits to end.
+	isSmall := 2*canaries.Count() <= min(t.round.remaining.Count(), measurement.MaxCanaryBurst, t.Guard.Limit-1)
+	if canaries == 0 || isSmall && now.Sub(t.round.dueAt) < maxBurstDelay {
 		return
 	}
 	if t.round.remaining &^= canaries; t.round.rank == 0 {

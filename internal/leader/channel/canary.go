@@ -240,7 +240,7 @@ func (t *CanaryTest) buildPayload(canaries measurement.CanaryMask, newMessage fu
 
 // limitCanaries returns the first count of canaries.
 func limitCanaries(canaries measurement.CanaryMask, count int) measurement.CanaryMask {
-	for canaries.Count() > count {
+	for canaries.Count() > max(0, count) {
 		canaries &^= 1 << (bits.Len16(uint16(canaries)) - 1)
 	}
 	return canaries
