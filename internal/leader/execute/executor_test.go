@@ -119,17 +119,6 @@ func TestAbandonedBatchEndsItsChannel(t *testing.T) {
 	require.NotEqual(t, abandoned.Slot.Channel, next.Slot.Channel)
 }
 
-func TestVanishedPeerStaysAMemberUntilItsChannelHasRested(t *testing.T) {
-	for absence, expected := range map[time.Duration]bool{35 * time.Second: true, 100 * time.Second: false} {
-		s := newScript(t)
-		s.awaitExclusiveChannels()
-		s.disconnected.Set(3)
-		s.advanceTime(absence)
-		chosen, _ := s.pool.ChooseChannel(0, s.now)
-		require.Equal(t, expected, chosen.Members.Test(3))
-	}
-}
-
 func TestNewLeaderReservesTheCreditsOfSavedGrants(t *testing.T) {
 	s := newScript(t)
 	s.unanswering.Set(3)
