@@ -120,11 +120,12 @@ func (s *Stream) HandleEcho(messages []gossip.Message, received Timestamp) {
 	p := s.peer.prober
 	for index := range messages {
 		message := &messages[index]
-		if uint32(message.Channel>>32) != p.scope.ClusterID {
+		switch {
+		case uint32(message.Channel>>32) != p.scope.ClusterID:
 			p.anomalies.HasForeignEcho, p.anomalies.HasForeignLayers = true, p.anomalies.HasForeignLayers || message.Sequence > 0
-		} else if slices.Contains(p.scope.StagedVersions, *message) {
+		case slices.Contains(p.scope.StagedVersions, *message):
 			p.anomalies.StagedEchoPeer = new(s.peer.index)
-		} else {
+		default:
 			s.recordLeak(message, received)
 		}
 		for _, batch := range p.batches {
