@@ -5,12 +5,15 @@ import (
 	"time"
 )
 
-// maxExcessProbability bounds the chance that a peer relays hits of more batches in one flood
-// window than its backlog counts.
-const maxExcessProbability = 1e-9
-
-// At most one vanished peer in relayingInverse is assumed to go on relaying.
-const relayingInverse = 10
+const (
+	// maxExcessProbability bounds the chance that a peer relays hits of more batches in one flood
+	// window than its backlog counts.
+	maxExcessProbability = 1e-9
+	// minHitProbability applies at every age within the reserve, for slow links that have not shown yet.
+	minHitProbability = 1e-6
+	// One vanished peer in relayingInverse is assumed to go on relaying.
+	relayingInverse = 10
+)
 
 // Backlog holds the replacements of earlier batches that each peer can relay in one flood window.
 // Its last element stands for the peers outside the roster.
@@ -58,10 +61,14 @@ func (g *Guard) countBacklog(peerCount int, excessProbability float64, startAt t
 	var fullest []Backlog
 	open := make(Backlog, peerCount+1)
 	for _, release := range g.predictReleases(startAt, queued) {
-		if g.IsSettled(release, startAt) || release.LayerCount == 0 {
+		probability := g.Rates.estimateProbability(windowStart.Sub(release.GetReserveStart()))
+		if release.LastMarkerAt.IsZero() { // in a timing batch, a known link delivers a marker to every sink
+			probability = max(probability, minHitProbability)
+		}
+		if probability == 0 || release.LayerCount == 0 || g.IsSettled(release, startAt) {
 			continue
 		}
-		excessProbabilities = addEvent(excessProbabilities, g.Rates.estimateProbability(windowStart.Sub(release.GetReserveStart())))
+		excessProbabilities = addEvent(excessProbabilities, probability)
 		if excessProbabilities[len(fullest)] > excessProbability {
 			fullest = append(fullest, make(Backlog, len(open)))
 		}

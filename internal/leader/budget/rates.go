@@ -12,8 +12,6 @@ const (
 	// rateDecay is the weight that each batch leaves to the earlier ones. Slow links show late in a
 	// sweep, when faster markers no longer hit their sinks first.
 	rateDecay = 0.95
-	// minHitProbability applies at every age within the reserve, for links that have not shown yet.
-	minHitProbability = 1e-6
 )
 
 // HitRates is the recent distribution of the time from the last echo of a release to a hit.
@@ -47,7 +45,7 @@ func getLatenessBin(lateness time.Duration) int {
 
 // estimateProbability returns the probability that a sink has a hit with at least the given lateness.
 func (r *HitRates) estimateProbability(lateness time.Duration) float64 {
-	if lateness < 0 || r == nil {
+	if lateness < 0 {
 		return 1
 	}
 	var hitCount float32
@@ -57,5 +55,5 @@ func (r *HitRates) estimateProbability(lateness time.Duration) float64 {
 	for _, count := range r.HitCounts[min(getLatenessBin(lateness), len(r.HitCounts)):] {
 		hitCount += count
 	}
-	return min(1, max(minHitProbability, float64(hitCount/max(1, r.SinkCount))))
+	return min(1, float64(hitCount/max(1, r.SinkCount)))
 }
