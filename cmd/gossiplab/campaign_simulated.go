@@ -15,6 +15,7 @@ import (
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/lab/truth"
+	"gossipmap/internal/measurement"
 )
 
 // campaignTimeLimit is the virtual time at which a generated sweep counts as stalled.
@@ -73,7 +74,7 @@ func simulateGenerated(ctx context.Context, generated *scenario.Scenario, mapper
 		}
 	}()
 	simulation := simulateFlags{options: simulator.Options{TimeLimit: campaignTimeLimit, MapperFlags: mapperFlags}}
-	result, broken, err := simulation.runSeed(ctx, generated, nil)
+	result, broken, err := simulation.runSeed(ctx, generated, func(*measurement.Result, *simulator.Sweep) {})
 	if len(broken) > 0 {
 		err = errors.New(strings.Join(broken, "; "))
 	}
