@@ -11,6 +11,7 @@ import (
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/fleet"
 	"gossipmap/internal/leader/grant"
+	"gossipmap/internal/leader/pacing"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/timing"
 )
@@ -42,14 +43,18 @@ func (e *Executor) needsTruncationTest() bool {
 func (e *Executor) queueTruncationTest(now time.Time) {
 	if e.calibrator.CanReleaseFrame() && !e.needsSeed() && e.needsTruncationTest() && len(e.listUnreleased()) == 0 {
 		startAt := e.predictRelease(now)
-		b := e.queueSeed(e.rules.budget, now)
+		b := e.queueFrame(e.rules.budget, now)
 		b.IsTruncationTest = true
 		e.chains.startChain(b, startAt)
 	}
 }
 
-// queueSeed queues a batch without layers that releases seedCount new channels in one frame.
-func (e *Executor) queueSeed(seedCount int, now time.Time) *batch {
+// queueSeed queues a batch without layers that releases up to seedCount new channels in one frame.
+func (e *Executor) queueSeed(seedCount int, now time.Time) {
+	e.queueFrame(min(seedCount, pacing.GetCopiedLimit(e.rules.budget, e.guard.PathReserve > 0)), now)
+}
+
+func (e *Executor) queueFrame(seedCount int, now time.Time) *batch {
 	e.counters.LastBatch++
 	b := &batch{enteredAt: now}
 	b.Batch, b.Slot.Channel, b.SeedCount = measurement.Batch{ID: e.counters.LastBatch, Sweep: e.sweep.ID}, e.allocateChannel(), seedCount

@@ -47,6 +47,15 @@ type Demand struct {
 	MaxLayerCount int
 }
 
+// GetCopiedLimit returns the messages that one batch should cause at a copier. If the limit is too
+// low for two batches, each takes all of it and waits for the one before.
+func GetCopiedLimit(limit int, canOverlap bool) int {
+	if canOverlap && limit >= 2*budget.MinLimit {
+		return limit / 2
+	}
+	return limit
+}
+
 // ChooseShape sets the largest shape that fits limit, and the sink roles of each peer in it.
 // It returns false if waiting for the backlog to settle gives more layers a second.
 func ChooseShape(limit int, demand Demand, constraints *measurement.Constraints) bool {
@@ -54,14 +63,10 @@ func ChooseShape(limit int, demand Demand, constraints *measurement.Constraints)
 	for _, index := range demand.Copiers {
 		copierBacklog = max(copierBacklog, demand.Backlog[index])
 	}
-	copiedLimit := limit // bounds the burst and the replacements of a copier
-	if len(demand.Copiers) > 0 && demand.CanOverlap {
-		if limit >= 2*budget.MinLimit {
-			copiedLimit = limit / 2
-		}
-		if copiedLimit+demand.Overlap > limit {
-			return false
-		}
+	canOverlap := len(demand.Copiers) > 0 && demand.CanOverlap
+	copiedLimit := GetCopiedLimit(limit, canOverlap)
+	if canOverlap && copiedLimit+demand.Overlap > limit {
+		return false
 	}
 	largestCount := min(copiedLimit-1-demand.ChainLength, MaxLayerCount, demand.MaxLayerCount)
 	layerCount := min(largestCount, limit-1-slices.Max(demand.Backlog), limit-2-copierBacklog)
