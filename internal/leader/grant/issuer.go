@@ -187,7 +187,7 @@ func (g *Grant) hasMessages() bool { return slices.Max(g.MessageCounts) > 0 }
 
 // GetCapacity returns the credits of peer that stalled writes do not keep.
 func (i *Issuer) GetCapacity(peer measurement.PeerIndex) int {
-	return i.Ledger.Limit - i.stalledCredits[peer]
+	return max(0, i.Ledger.Limit-i.stalledCredits[peer])
 }
 
 // GetCommonCapacity returns the least capacity of the available peers. It leaves out a tolerated
