@@ -33,11 +33,13 @@ type timingTask struct {
 	lag     deferred.LagMonitor
 	samples deferred.Tally
 	budget  int
+	// lastDepartureAt is when the directory last dropped a peer, which may still relay.
+	lastDepartureAt time.Time
 	// deadline is zero until the proofs are complete. The map then waits for requiredSampleCount samples for each link.
 	deadline            time.Time
 	requiredSampleCount float64
-	// isExhausted is true once the missing samples no longer fill a batch.
-	isExhausted bool
+	// isDone is true once the missing samples no longer fill a batch, or an estimation has found none missing.
+	isDone bool
 }
 
 // canDeferMarkers is false for small networks, whose waves cause no load, and for protocols whose
@@ -54,10 +56,12 @@ func (t *timingTask) applyEvent(e *Engine, event measurement.Event) {
 		t.budget = cmp.Or(event.Calibration.Budget, t.budget)
 		if jitter := event.Calibration.Jitter; event.Calibration.Ready {
 			t.lag.Jitter = jitter
-			e.estimator.SetQuietJitter(jitter)
+			e.estimator.AddQuietJitter(jitter)
 		}
+	case event.Roster != nil && len(event.Roster.Left) > 0:
+		t.lastDepartureAt = e.state.GetTime()
 	case event.Instant != nil: // a sweep can commit a second one
-		t.deadline, t.requiredSampleCount, t.isExhausted = time.Time{}, 0, false
+		t.deadline, t.requiredSampleCount, t.isDone = time.Time{}, 0, false
 	case event.Result != nil:
 		if hasLagged := t.lag.AddResult(event.Result); event.Result.Batch.IsTiming() {
 			t.samples.AddResult(event.Result, hasLagged)
@@ -67,12 +71,15 @@ func (t *timingTask) applyEvent(e *Engine, event measurement.Event) {
 
 func (t *timingTask) planBatch(e *Engine, slot batchSlot) (measurement.Plan, bool) {
 	isFree := slot.idleTime > deferred.MinWindow && len(slot.proofs) < slot.usable.Count()/10
+	if e.hasInstant() { // the phase may only be waiting for results and horizons
+		isFree = len(slot.proofs) == 0 && e.work.undecidedPairCount == 0 && t.getMeanSampleCount(e) < usualSampleCount
+	}
 	switch {
 	case !canDeferMarkers(e):
 	case slot.idleTime == unlimitedIdleTime:
 		if t.lacksSamples(e) {
 			planned, isUseful := t.planSamples(e, slot)
-			t.isExhausted = !isUseful
+			t.isDone = !isUseful
 			return planned, isUseful
 		}
 	case !t.lag.IsWaveLagging():
@@ -104,8 +111,9 @@ func (t *timingTask) planProofs(e *Engine, slot batchSlot) (measurement.Plan, bo
 }
 
 func (t *timingTask) buildRequest(e *Engine, slot batchSlot) *deferred.Request {
+	// The guard sees no hit at a peer that relays without being staged, and counts its roles for longer.
 	messageCount := messagesPerDeferredLayer
-	if !slot.IsExclusive { // the guard sees no hit at hidden peers, and counts their roles in one more burst
+	if !slot.IsExclusive || e.state.GetTime().Sub(t.lastDepartureAt) < e.record.Settings.AbsenceHorizon {
 		messageCount++
 	}
 	return &deferred.Request{
@@ -127,20 +135,26 @@ func (t *timingTask) isFinished(e *Engine) bool {
 	if !canDeferMarkers(e) || now.After(t.deadline) {
 		return true
 	}
-	if t.lacksSamples(e) || len(listTimingPlans(e.inFlight)) > 0 {
-		return false
+	isIdle := len(listTimingPlans(e.inFlight)) == 0
+	if isIdle && !t.isDone && !t.lacksSamples(e) {
+		t.reviewBounds(e)
 	}
+	return isIdle && t.isDone
+}
+
+// reviewBounds estimates the delays, and either requires more samples or sets isDone.
+func (t *timingTask) reviewBounds(e *Engine) {
 	if proved, err := e.collectProvedMap(); err == nil && proved.delays.RelativeWidth > minMarginalWidth { // BuildSnapshot reports an error
 		t.requiredSampleCount = usualSampleCount
 		if !t.lacksSamples(e) && proved.delays.RelativeWidth < maxMarginalWidth {
 			t.requiredSampleCount++
 		}
 	}
-	return !t.lacksSamples(e)
+	t.isDone = !t.lacksSamples(e)
 }
 
 func (t *timingTask) lacksSamples(e *Engine) bool {
-	return !t.isExhausted && t.getMeanSampleCount(e) < t.requiredSampleCount
+	return !t.isDone && t.getMeanSampleCount(e) < t.requiredSampleCount
 }
 
 // getMeanSampleCount returns the deferred samples for each link, with those in flight.

@@ -24,7 +24,8 @@ type arc struct {
 	neighbor      peerIndex
 	delay, weight float32
 	demand        demand
-	isExcluded    bool
+	// canProve is false once an ordinary batch, which can show the link absent, is the better probe.
+	canProve bool
 }
 
 // graph holds the candidate links, and what the batch still has to do for each.
@@ -64,8 +65,8 @@ func listArcs(request *Request, peer peerIndex) []arc {
 	arcs := make([]arc, len(neighbors))
 	for index, neighbor := range neighbors {
 		tally, delay := request.Samples.links[newLinkKey(peer, neighbor)], request.EstimateDelay(measurement.Probe{Source: neighbor, Sink: peer})
-		arcs[index] = arc{neighbor: neighbor, delay: delay, weight: 1, isExcluded: tally.failureCount == maxFailureCount || delay > maxDelay}
-		if !arcs[index].isExcluded && !request.IsStrict {
+		arcs[index] = arc{neighbor: neighbor, delay: delay, weight: 1, canProve: tally.failureCount == 0 && delay <= maxDelay}
+		if tally.failureCount < maxFailureCount && delay <= maxDelay && !request.IsStrict {
 			arcs[index].demand = demand(maxSampleCount - tally.sampleCount)
 		}
 	}
@@ -82,7 +83,7 @@ func (g *graph) findArc(peer, neighbor peerIndex) *arc {
 }
 
 func (g *graph) requestProof(source, sink peerIndex, weight float32) {
-	if found := g.findArc(source, sink); !found.isExcluded {
+	if found := g.findArc(source, sink); found.canProve {
 		found.demand, found.weight = demandProof, cmp.Or(weight, 1)
 	}
 }

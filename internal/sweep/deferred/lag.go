@@ -1,6 +1,7 @@
 package deferred
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -14,10 +15,10 @@ const (
 	// if that is more. Deferring markers costs little, and a longer window delays the map.
 	waveTolerance, windowTolerance = 2, 3
 	minAccuracy                    = 2 * time.Millisecond
-	// A layer causes about as many frames as a wave, so the lag of waves predicts the time that it
-	// needs. That time grows by slowdownFactor after a timing batch that lagged.
-	minLayerTime, maxLayerTime          = 250 * time.Millisecond, 1200 * time.Millisecond
-	layerTimePerWaveLag, slowdownFactor = 3, 1.3
+	// A layer causes about as many frames as a wave. It gets minLayerTime, plus the geometric mean of
+	// layerTimeScale and the lag of waves. That time grows by slowdownFactor after a timing batch that lagged.
+	minLayerTime, maxLayerTime     = 200 * time.Millisecond, 1200 * time.Millisecond
+	layerTimeScale, slowdownFactor = 1200 * time.Millisecond, 1.3
 )
 
 // LagMonitor tells from the round trips of injections whether the sweep's own load delays echoes.
@@ -49,7 +50,8 @@ func (m *LagMonitor) IsWaveLagging() bool {
 
 // GetLayerTime returns Request.LayerTime.
 func (m *LagMonitor) GetLayerTime() time.Duration {
-	return min(max(m.layerTime, minLayerTime+layerTimePerWaveLag*m.getWaveLag()), maxLayerTime)
+	predicted := minLayerTime + time.Duration(math.Sqrt(float64(layerTimeScale)*float64(m.getWaveLag())))
+	return min(max(m.layerTime, predicted), maxLayerTime)
 }
 
 func (m *LagMonitor) getWaveLag() time.Duration { return computeMedian(slices.Clone(m.releaseLags)) }

@@ -142,12 +142,13 @@ func TestSourcesAndSinksKeepTheLimitsOfSinkRoles(t *testing.T) {
 	assert.Zero(t, roleCounts[3]+roleCounts[7])
 }
 
-func TestLinksThatFailTwiceAreLeftToOrdinaryBatches(t *testing.T) {
+func TestFailedProbeIsRepeatedOnceAndOnlyForASample(t *testing.T) {
 	request, links := newRequest(100, 5, 1)
-	request.Proofs, request.IsStrict = links, true
-	for _, expectedCount := range []int{5, 5, 0} {
+	request.Proofs, request.MaxLayerCount = links, 1
+	for _, expected := range []struct{ servedCount, layerCount int }{{5, 1}, {0, 1}, {0, 0}} {
 		planned, servedCount := PlanBatch(request)
-		require.Equal(t, expectedCount, servedCount)
+		require.Equal(t, expected.servedCount, servedCount)
+		require.Len(t, planned.Layers, expected.layerCount)
 		request.Samples.AddResult(&measurement.Result{Batch: &measurement.Batch{Plan: planned}}, false)
 	}
 }

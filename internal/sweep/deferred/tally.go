@@ -5,7 +5,7 @@ import "gossipmap/internal/measurement"
 const (
 	// maxSampleCount samples of a link are enough.
 	maxSampleCount = 3
-	// After maxFailureCount failed probes a link is left to ordinary batches, which can show it absent.
+	// After maxFailureCount failed probes a link gets no further one.
 	maxFailureCount = 2
 )
 

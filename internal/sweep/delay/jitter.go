@@ -20,9 +20,9 @@ const (
 // quietJitterResolution, in ms, is that of Calibration.Jitter.
 const quietJitterResolution = 0.1
 
-// SetQuietJitter takes the jitter that pings showed in the quietest moments. Noise beyond it is the sweep's own lag.
-func (e *Estimator) SetQuietJitter(jitter time.Duration) {
-	e.maxJitter = max(toMilliseconds(jitter), quietJitterResolution)
+// AddQuietJitter takes a Calibration.Jitter. Noise beyond the lowest is the sweep's own lag.
+func (e *Estimator) AddQuietJitter(jitter time.Duration) {
+	e.maxJitter = min(e.maxJitter, max(toMilliseconds(jitter), quietJitterResolution))
 }
 
 // changeSummary describes a group of absolute differences between consecutive round trips
