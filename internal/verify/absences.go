@@ -81,7 +81,7 @@ func hasAbsence(batches []*batch, a, b peerIndex) bool {
 	return len(deleteAbsent(batches, a, []peerIndex{b})) == 0
 }
 
-// blockLength is the number of partners that listUnshownPairs tests at once.
+// blockLength is the number of peers whose pairs findUnshownAbsence tests at once.
 const blockLength = 512
 
 // block is a set of positions in a list of at most blockLength peers.
@@ -92,37 +92,61 @@ func (b *block) addAll(other *block) {
 	b[4], b[5], b[6], b[7] = b[4]|other[4], b[5]|other[5], b[6]|other[6], b[7]|other[7]
 }
 
-// listUnshownPairs iterates over the pairs of peers and partners that no layer shows absent. It
-// is hasAbsence for many pairs, and requires at most blockLength partners.
-func (v *Verifier) listUnshownPairs(peers, partners []peerIndex) iter.Seq2[peerIndex, peerIndex] {
-	const noRole = math.MaxUint8 + 1
-	absent := make([]block, len(peers))
-	for l := range listConfirmedLayers(v.batches) {
-		// Both arrays are indexed by noRole plus a role.
-		var withRole, absentWith [2*noRole + 2]block
-		for position, partner := range partners {
-			pairs.Set(withRole[noRole+l.getRole(partner)][:]).Add(peerIndex(position))
-		}
-		var sinks, sources block
-		for low, high := 1, noRole; high > 0; low, high = low+1, high-1 {
-			sinks.addAll(&withRole[noRole-low])
-			sources.addAll(&withRole[noRole+high])
-			absentWith[noRole+low], absentWith[noRole-high] = sinks, sources
-		}
-		for position, peer := range peers {
-			absent[position].addAll(&absentWith[noRole+l.getRole(peer)])
-		}
+// row holds the positions of the block's peers whose pair with peer needs no further absence.
+type row struct {
+	peer    peerIndex
+	settled block
+}
+
+func (r *row) isComplete() bool {
+	b := &r.settled
+	return b[0]&b[1]&b[2]&b[3]&b[4]&b[5]&b[6]&b[7] == math.MaxUint64
+}
+
+// findUnshownAbsence returns a pair that c calls absent and no layer does. It tests the pairs of
+// the ascending peers that have an end among the first blockLength.
+func (v *Verifier) findUnshownAbsence(c *claims, peers []peerIndex) (a, b peerIndex, found bool) {
+	columns, rows := peers[:min(len(peers), blockLength)], make([]row, len(peers))
+	unused := block(pairs.NewFullSet(len(columns)).GetComplement(blockLength))
+	for index, peer := range peers {
+		rows[index] = row{peer, unused}
 	}
-	return func(yield func(peerIndex, peerIndex) bool) {
-		all, unshown := pairs.NewFullSet(len(partners)), pairs.NewSet(len(partners))
-		for index, peer := range peers {
-			copy(unshown, all)
-			unshown.Subtract(absent[index][:])
-			for position := range unshown.All() {
-				if peer != partners[position] && !yield(peer, partners[position]) {
-					return
-				}
+	for position, column := range columns {
+		for _, partner := range slices.Concat(c.linked[column], c.undecided[column], []peerIndex{column}) {
+			if index, isRow := slices.BinarySearch(peers, partner); isRow {
+				pairs.Set(rows[index].settled[:]).Add(peerIndex(position))
 			}
 		}
 	}
+	for l := range listConfirmedLayers(v.batches) {
+		rows = l.settleRows(rows, columns)
+	}
+	for _, open := range rows {
+		for position := range pairs.Set(open.settled[:]).GetComplement(blockLength).All() {
+			return open.peer, columns[position], true
+		}
+	}
+	return 0, 0, false
+}
+
+// settleRows adds the layer's absences to rows, and deletes the complete ones in place.
+func (l *layer) settleRows(rows []row, columns []peerIndex) []row {
+	const noRole = math.MaxUint8 + 1
+	// Both arrays are indexed by noRole plus a role.
+	var withRole, absentWith [2*noRole + 1]block
+	for position, column := range columns {
+		pairs.Set(withRole[noRole+l.getRole(column)][:]).Add(peerIndex(position))
+	}
+	var sinks, sources block
+	for low, high := 1, noRole; high > 0; low, high = low+1, high-1 {
+		sinks.addAll(&withRole[noRole-low])
+		sources.addAll(&withRole[noRole+high])
+		absentWith[noRole+low], absentWith[noRole-high] = sinks, sources
+	}
+	for index := len(rows) - 1; index >= 0; index-- {
+		if rows[index].settled.addAll(&absentWith[noRole+l.getRole(rows[index].peer)]); rows[index].isComplete() {
+			rows[index], rows = rows[len(rows)-1], rows[:len(rows)-1]
+		}
+	}
+	return rows
 }

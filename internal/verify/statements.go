@@ -128,12 +128,9 @@ func (v *Verifier) checkPeers(stated []snapshot.Peer) error {
 func (v *Verifier) checkAbsences(c *claims) error {
 	decided := slices.Collect(selectPeers(len(c.Peers), func(peer peerIndex) bool { return !c.Peers[peer].UndecidedByDefault }).All())
 	failures := make([]error, len(decided)/blockLength+1)
-	parallel.ProcessRanges(len(decided), blockLength, func(start, end int) {
-		for a, b := range v.listUnshownPairs(decided[start:], decided[start:end]) {
-			if !containsPeer(c.linked[a], b) && !containsPeer(c.undecided[a], b) {
-				failures[start/blockLength] = fmt.Errorf("the snapshot calls pair %q-%q absent, but no observation shows that", c.Peers[a].ID, c.Peers[b].ID)
-				return
-			}
+	parallel.ProcessRanges(len(decided), blockLength, func(start, _ int) {
+		if a, b, found := v.findUnshownAbsence(c, decided[start:]); found {
+			failures[start/blockLength] = fmt.Errorf("the snapshot calls pair %q-%q absent, but no observation shows that", c.Peers[a].ID, c.Peers[b].ID)
 		}
 	})
 	return cmp.Or(failures...)
