@@ -24,42 +24,40 @@ type overflowDetector struct {
 	sentinels []common.Hash
 	// hasOverflowed has a key for each channel whose release was in a query.
 	hasOverflowed map[uint64]bool
+	wasSent       map[gossip.Message]bool
 }
 
 // pendingQuery is an unanswered protocol.Request.
 type pendingQuery struct {
 	versions []gossip.Message
 	// hashes holds those of versions, and then the sentinels.
-	hashes []common.Hash
-	// sentReleases are the releases among the request's messages.
-	sentReleases []gossip.Message
+	hashes  []common.Hash
+	isWrite bool
 }
 
 func isRelease(message gossip.Message) bool { return message.Sequence == 0 }
 
 func (d *overflowDetector) newQuery(request protocol.Request, hashes []common.Hash) *pendingQuery {
-	query := &pendingQuery{versions: slices.Clone(request.Query), hashes: hashes}
-	for _, message := range request.Messages {
-		if isRelease(message) {
-			query.sentReleases = append(query.sentReleases, message)
-		}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.hasOverflowed == nil {
+		d.hasOverflowed, d.wasSent = map[uint64]bool{}, map[gossip.Message]bool{}
 	}
+	for _, message := range request.Messages {
+		d.wasSent[message] = true
+	}
+	query := &pendingQuery{versions: slices.Clone(request.Query), hashes: hashes, isWrite: len(request.Messages) > 0}
 	if slices.ContainsFunc(request.Query, isRelease) {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
 		query.hashes = append(query.hashes, slices.DeleteFunc(slices.Clone(d.sentinels), func(hash common.Hash) bool { return slices.Contains(hashes, hash) })...)
 	}
 	return query
 }
 
 // listHeld returns whether the node holds each version of query. It denies every version of a
-// batch that had begun before an eviction, or whose release the node refused.
+// batch that had begun before an eviction, or of which the node refused a message.
 func (d *overflowDetector) listHeld(query *pendingQuery, returned []common.Hash) []bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.hasOverflowed == nil {
-		d.hasOverflowed = map[uint64]bool{}
-	}
 	sentinelCount := len(d.sentinels)
 	d.sentinels = slices.DeleteFunc(d.sentinels, func(hash common.Hash) bool {
 		return slices.Contains(query.hashes, hash) && !slices.Contains(returned, hash)
@@ -69,20 +67,27 @@ func (d *overflowDetector) listHeld(query *pendingQuery, returned []common.Hash)
 			d.hasOverflowed[channel] = true
 		}
 	}
-	var held []bool
+	held := make([]bool, len(query.versions))
+	for index := range held {
+		held[index] = slices.Contains(returned, query.hashes[index])
+	}
+	if releaseIndex := slices.IndexFunc(query.versions, isRelease); releaseIndex >= 0 {
+		d.recordBatch(query, held, releaseIndex)
+	}
 	for index, version := range query.versions {
-		isReturned := slices.Contains(returned, query.hashes[index])
-		if isRelease(version) {
-			d.recordRelease(version, query.hashes[index], isReturned, slices.Contains(query.sentReleases, version))
-		}
-		held = append(held, isReturned && (isRelease(version) || !d.hasOverflowed[version.Channel]))
+		held[index] = held[index] && (isRelease(version) || !d.hasOverflowed[version.Channel])
 	}
 	return held
 }
 
-func (d *overflowDetector) recordRelease(release gossip.Message, hash common.Hash, isReturned, wasSent bool) {
-	d.hasOverflowed[release.Channel] = d.hasOverflowed[release.Channel] || wasSent && !isReturned
-	if isReturned && release.Rank != protocol.DelayableRank && !slices.Contains(d.sentinels, hash) { // a delayable one is too large
+// recordBatch looks for a refused message only before the release, after which markers replace versions.
+func (d *overflowDetector) recordBatch(query *pendingQuery, held []bool, releaseIndex int) {
+	release, hash := query.versions[releaseIndex], query.hashes[releaseIndex]
+	for index, version := range query.versions {
+		isRefused := query.isWrite && !held[releaseIndex] && !held[index] && d.wasSent[version]
+		d.hasOverflowed[release.Channel] = d.hasOverflowed[release.Channel] || isRefused
+	}
+	if held[releaseIndex] && release.Rank != protocol.DelayableRank && !slices.Contains(d.sentinels, hash) { // a delayable one is too large
 		d.sentinels = append(d.sentinels[max(0, len(d.sentinels)+1-maxSentinelCount):], hash)
 	}
 }

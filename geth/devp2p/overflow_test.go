@@ -39,3 +39,15 @@ func TestSinkThatRefusedMarkerInFullPoolDoesNotShowDecoy(t *testing.T) {
 	require.Equal(t, []bool{true, false}, prober.sendRequest(t, nil, batch...))
 	require.Equal(t, []bool{true, true, false}, prober.sendRequest(t, later, later[0], later[1], batch[1]), "a later check with a horizon")
 }
+
+// A partly stored write would look like an exceeded flood limit, which ends the sweep.
+func TestPartlyRefusedWriteShowsNoVersion(t *testing.T) {
+	node := startNode(t, func(_ *p2p.Config, config *ethconfig.Config) {
+		config.TxPool.GlobalSlots, config.TxPool.GlobalQueue = 1, 1
+	})
+	require.NoError(t, node.Transfer(generateChain(t, "a").Keyring.GetKey(10), common.Address{}, 1))
+	slot := measurement.Slot{Channel: 1}
+	batch := []gossip.Message{slot.NewRelease(), slot.NewRankedVersion(0, 0, measurement.BlockerRank), slot.NewRankedVersion(1, 0, measurement.BlockerRank)}
+	require.Equal(t, []bool{false, false, false}, connectClient(t, node, newDialer(t, "a")).sendRequest(t, batch[1:], batch...))
+	require.Equal(t, []bool{false, true, false}, connectClient(t, node, newDialer(t, "a")).sendRequest(t, nil, batch...), "the pool's content")
+}

@@ -47,6 +47,7 @@ type Network struct {
 
 // Start returns the scenario's nodes and relayGroups, without links. The scenario must have no
 // churn and no silent peers. Its unreachable peers are not listed, and its jitter is not applied.
+// Each of options applies to the node with its index.
 func Start(config *scenario.Scenario, genesis *core.Genesis, relayGroups [][]Relay, options ...Option) (*Network, error) {
 	if c := config.Network; c.Churn != (scenario.Churn{}) || c.SilentFraction != 0 {
 		return nil, fmt.Errorf("churn is %+v and silent_fraction %g, expected 0 for go-ethereum nodes",
@@ -76,7 +77,7 @@ func (n *Network) startNodes(genesis *core.Genesis, options []Option) error {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index := range n.nodes {
 		group.Go(func() (err error) {
-			n.nodes[index], err = StartNode(genesis, options...)
+			n.nodes[index], err = StartNode(genesis, options[min(index, len(options)):min(index+1, len(options))]...)
 			return err
 		})
 	}

@@ -111,11 +111,11 @@ func newDeployment(t *testing.T, config *scenario.Scenario, genesisPath string, 
 // fund, and gives them different nonces. It returns the flags with which a coordinator uses them.
 func (d *deployment) fundAccounts(t *testing.T, accountCount int) []string {
 	t.Helper()
-	users, mapper, node := newKeyring(t, userSecret), newKeyring(t, testSecret), d.network.ListNodes()[0]
+	users, mapper, node := newKeyring(t, userSecret), newKeyring(t, testSecret), d.network.ListNodes()[*smallPoolCount]
 	for index := range uint32(accountCount) {
 		require.NoError(t, node.Transfer(users.GetKey(1+index%userCount), mapper.GetAddress(1+index), params.Ether/20))
 	}
-	require.NoError(t, d.network.ProduceBlock(t.Context(), 0))
+	require.NoError(t, d.network.ProduceBlock(t.Context(), *smallPoolCount))
 	for index := range uint32(accountCount) {
 		for range index % 3 {
 			require.NoError(t, node.Transfer(mapper.GetKey(1+index), users.GetAddress(1), 1))
@@ -123,7 +123,7 @@ func (d *deployment) fundAccounts(t *testing.T, accountCount int) []string {
 		}
 	}
 	for range 1 + *emptyBlockCount {
-		require.NoError(t, d.network.ProduceBlock(t.Context(), 0))
+		require.NoError(t, d.network.ProduceBlock(t.Context(), *smallPoolCount))
 	}
 	endpoint := httptest.NewServer(node)
 	t.Cleanup(endpoint.Close)

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,7 +40,7 @@ var (
 	relayCount      = flag.Int("relays", 1, "hidden nodes with two links, each between two nodes without a link")
 	relayPairCount  = flag.Int("relay-pairs", 2, "pairs of such nodes in parallel, each of which is close to a different end")
 	relayDelay      = flag.Duration("relay-delay", 700*time.Millisecond, "delay of the slow links of all such pairs but the first")
-	smallPoolCount  = flag.Int64("small-pools", 0, "nodes whose pools hold 200 transactions, and so overflow during the sweep")
+	smallPoolCount  = flag.Int("small-pools", 0, "nodes whose pools hold 200 transactions, and so overflow during the sweep")
 	emptyBlockCount = flag.Int("empty-blocks", 60, "blocks before the sweep, each of which lowers the base fee by 12.5%")
 )
 
@@ -71,12 +70,11 @@ func listRelayGroups() [][]testnet.Relay {
 }
 
 func TestSweepMapsNetwork(t *testing.T) {
-	var nodeCount atomic.Int64
-	d := newDeployment(t, loadScenario(t), writeGenesis(t, userSecret, userCount), listRelayGroups(), func(_ *p2p.Config, config *ethconfig.Config) {
-		if nodeCount.Add(1) <= *smallPoolCount {
-			config.TxPool.GlobalSlots, config.TxPool.GlobalQueue = 100, 100
-		}
-	})
+	shrinkPool := func(_ *p2p.Config, config *ethconfig.Config) {
+		config.TxPool.GlobalSlots, config.TxPool.GlobalQueue = 100, 100
+	}
+	options := slices.Repeat([]testnet.Option{shrinkPool}, *smallPoolCount)
+	d := newDeployment(t, loadScenario(t), writeGenesis(t, userSecret, userCount), listRelayGroups(), options...)
 	d.startMapper(t, d.fundAccounts(t, fundedAccountCount)...)
 	d.startTraffic(t)
 

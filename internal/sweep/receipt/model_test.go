@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"cmp"
 	"flag"
 	"math"
 	"math/rand/v2"
@@ -83,11 +84,8 @@ func (m *model) listCandidates() (candidates []Pair) {
 // spreadRelease returns the owner of each node's version, and the time in milliseconds at which
 // the node relayed it. A hidden node keeps the first version, and relays it once it has fetched the release.
 func (m *model) spreadRelease(origins []measurement.PeerIndex) (owners []int, relayTimes []float64) {
-	const (
-		requestWaitMs = 500
-		// delayFailureChance is the chance that a node fetches a delayed release from a neighbor.
-		delayFailureChance = 0.05
-	)
+	// delayFailureChance is the chance that a node fetches a delayed release from a neighbor.
+	const delayFailureChance = 0.05
 	nodeCount, never := len(m.links), math.Inf(1)
 	owners, relayTimes = make([]int, nodeCount), slices.Repeat([]float64{never}, nodeCount)
 	versionTimes, releaseTimes, isDelayed := slices.Clone(relayTimes), slices.Clone(relayTimes), make([]bool, nodeCount)
@@ -113,23 +111,56 @@ func (m *model) spreadRelease(origins []measurement.PeerIndex) (owners []int, re
 		}
 		relayTimes[node] = now
 		for _, link := range m.links[node] {
-			arrival := now + 3*link.delayMs + requestWaitMs
 			if !isDelayed[link.neighbor] {
-				releaseTimes[link.neighbor] = min(releaseTimes[link.neighbor], arrival)
+				releaseTimes[link.neighbor] = min(releaseTimes[link.neighbor], now+link.getFetchTime())
 			}
-			if m.random.Float64() < 1/math.Sqrt(float64(len(m.links[node])+2)) {
-				arrival = now + link.delayMs
-			}
-			if arrival < versionTimes[link.neighbor] {
+			if arrival := now + m.drawTransit(node, link); arrival < versionTimes[link.neighbor] {
 				versionTimes[link.neighbor], owners[link.neighbor] = arrival, owners[node]
 			}
 		}
 	}
 }
 
+// drawTransit returns the time in milliseconds that a small message takes from node over link.
+func (m *model) drawTransit(node int, link modelLink) float64 {
+	if m.random.Float64() < 1/math.Sqrt(float64(len(m.links[node])+2)) {
+		return link.delayMs
+	}
+	return link.getFetchTime()
+}
+
+func (l modelLink) getFetchTime() float64 { return 3*l.delayMs + 500 }
+
+// probePair returns a batch whose marker takes the fastest path with at most one hidden node.
+func (m *model) probePair(source, sink measurement.PeerIndex) *measurement.Result {
+	const checkTimeMs = 5000
+	transit := math.Inf(1)
+	for _, first := range m.links[source] {
+		if first.neighbor == int(sink) {
+			transit = min(transit, m.drawTransit(int(source), first))
+		}
+		for _, second := range m.links[first.neighbor] {
+			if first.neighbor >= listedCount && second.neighbor == int(sink) {
+				transit = min(transit, m.drawTransit(int(source), first)+m.drawTransit(first.neighbor, second))
+			}
+		}
+	}
+	observation := &measurement.Observation{Peers: []measurement.PeerRecord{{Peer: source, EchoAt: 1}, {Peer: sink, EchoAt: 1}}}
+	if transit < checkTimeMs {
+		observation.Hits = []measurement.Hit{{Source: source, Peer: sink, At: measurement.Microseconds(1000 * transit)}}
+	}
+	plan := measurement.Plan{Layers: []measurement.Layer{{Targets: []measurement.Probe{{Source: source, Sink: sink}}}}}
+	return &measurement.Result{Batch: &measurement.Batch{Plan: plan}, Observations: []*measurement.Observation{observation}}
+}
+
 // runLayers returns the tracker once no candidate is pending, and the number of layers.
 func (m *model) runLayers(candidates []Pair) (tracker *Tracker, layerCount int) {
 	tracker = newTestTracker()
+	for _, pair := range candidates { // its discovery and two proofs
+		for index := range 3 {
+			tracker.AddResult(m.probePair(pair[index%2], pair[1-index%2]))
+		}
+	}
 	usable := make([]measurement.PeerIndex, listedCount)
 	for index := range usable {
 		usable[index] = measurement.PeerIndex(index)
@@ -157,7 +188,9 @@ func TestHiddenPathsAreNotConfirmed(t *testing.T) {
 		name        string
 		hiddenCount int
 		relays      [][2]float64
-		// exceedsLead is true if an announced version needs longer than the lead to reach a relay.
+		// pairCount is the number of pairs with such relays, or 0 for three.
+		pairCount int
+		// exceedsLead is true if no announced version reaches a relay in time, so that only the estimate holds.
 		exceedsLead bool
 	}{
 		{name: "no hidden node"},
@@ -168,15 +201,16 @@ func TestHiddenPathsAreNotConfirmed(t *testing.T) {
 		{name: "parallel relays at 300 ms", relays: [][2]float64{{5, 300}, {300, 5}}},
 		{name: "parallel relays at 700 ms", relays: [][2]float64{{5, 700}, {700, 5}}},
 		{name: "parallel relays at 1000 ms", relays: [][2]float64{{5, 1000}, {1000, 5}}},
-		{name: "parallel relays at 1300 ms", relays: [][2]float64{{5, 1300}, {1300, 5}}, exceedsLead: true},
+		{name: "parallel relays at 1300 ms", relays: [][2]float64{{5, 1300}, {1300, 5}}},
 		{name: "parallel relays at 2500 ms", relays: [][2]float64{{5, 2500}, {2500, 5}}, exceedsLead: true},
+		{name: "one such pair", relays: [][2]float64{{5, 2500}, {2500, 5}}, pairCount: 1, exceedsLead: true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			var layerSum, falseCount, refusalCount int
 			var estimateSum float64
 			for seed := range uint64(*seedCount) {
 				m := newModel(seed, test.hiddenCount)
-				for range 3 {
+				for range cmp.Or(test.pairCount, 3) {
 					m.addRelays(test.relays...)
 				}
 				candidates := m.listCandidates()

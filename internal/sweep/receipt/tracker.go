@@ -65,6 +65,7 @@ type Tracker struct {
 	maxFalseLinks      float64
 	histories          map[Pair]history
 	peers              map[measurement.PeerIndex]peerState
+	transits           transitTable
 	requiredLayerCount int
 	progress           int
 }
@@ -76,17 +77,19 @@ func NewTracker(settings measurement.Settings) *Tracker {
 	}
 	return &Tracker{
 		maxFalseLinks: settings.MaxFalseLinks, requiredLayerCount: minLayerCount,
-		histories: map[Pair]history{}, peers: map[measurement.PeerIndex]peerState{},
+		histories: map[Pair]history{}, peers: map[measurement.PeerIndex]peerState{}, transits: transitTable{},
 	}
 }
 
 // AddResult applies the receipt layer of result, if it has one.
 func (t *Tracker) AddResult(result *measurement.Result) {
-	plan := result.Batch.Receipts
-	if t == nil || plan == nil {
+	if t == nil {
 		return
 	}
-	answers, echoTimes := collectAnswers(result), result.CollectEchoTimes()
+	plan, answers, echoTimes := result.Batch.Receipts, collectAnswers(result), result.CollectEchoTimes()
+	if t.transits.addResult(result, echoTimes); plan == nil {
+		return
+	}
 	for peer := range plan.GroupPartners() {
 		if _, isUnconfirmed := slices.BinarySearch(result.Batch.Unconfirmed, peer); !isUnconfirmed {
 			t.addAnswer(peer, answers)
@@ -176,8 +179,11 @@ func (t *Tracker) CountMissingLayers(a, b measurement.PeerIndex) int {
 	if t == nil {
 		return 0
 	}
-	h := t.histories[newPair(a, b)]
-	return max(t.requiredLayerCount-h.runLength, h.countMissingLeads())
+	h, layerCount := t.histories[newPair(a, b)], t.requiredLayerCount
+	if t.transits[newPair(a, b)].isSlow() {
+		layerCount = max(layerCount, slowLayerCount)
+	}
+	return max(layerCount-h.runLength, h.countMissingLeads())
 }
 
 // IsConfirmed reports whether the pair may be published as a link.
