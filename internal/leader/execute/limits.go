@@ -41,9 +41,13 @@ func (s *releaseSchedule) predictBacklog(queue []*batch, peerCount int, startAt 
 
 // predictDemand returns what earlier batches and stalled writes leave for a batch that follows queue at startAt.
 func (s *releaseSchedule) predictDemand(queue []*batch, peerCount, capacity int, startAt time.Time) pacing.Demand {
-	loads := listExpectedLoads(queue)
+	loads, followsTimingBatch := listExpectedLoads(queue), len(queue) > 0 && queue[len(queue)-1].Batch.IsTiming()
+	if count := len(s.guard.Releases); len(queue) == 0 && count > 0 {
+		followsTimingBatch = !s.guard.Releases[count-1].LastMarkerAt.IsZero()
+	}
 	return pacing.Demand{
-		Backlog: s.predictBacklog(queue, peerCount, startAt), Overlap: s.guard.CountOverlap(startAt, loads...), CanOverlap: s.guard.PathReserve > 0,
+		FollowsTimingBatch: followsTimingBatch,
+		Backlog:            s.predictBacklog(queue, peerCount, startAt), Overlap: s.guard.CountOverlap(startAt, loads...), CanOverlap: s.guard.PathReserve > 0,
 		MaxLayerCount: max(min(1, capacity), min(capacity-1, max(3, s.guard.Limit-2))), // a renewal and a release need credits too
 	}
 }

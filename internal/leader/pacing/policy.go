@@ -45,6 +45,8 @@ type Demand struct {
 	Overlap    int
 	// MaxLayerCount is the number of versions that the probers can stage in a window.
 	MaxLayerCount int
+	// FollowsTimingBatch predicts another timing batch, which has few layers in any case.
+	FollowsTimingBatch bool
 }
 
 // GetCopiedLimit returns the messages that one batch should cause at a copier. If the limit is too
@@ -70,7 +72,11 @@ func ChooseShape(limit int, demand Demand, constraints *measurement.Constraints)
 	}
 	largestCount := min(copiedLimit-1-demand.ChainLength, MaxLayerCount, demand.MaxLayerCount)
 	layerCount := min(largestCount, limit-1-slices.Max(demand.Backlog), limit-2-copierBacklog)
-	if layerCount < max(1, largestCount/2) {
+	minCount := max(1, largestCount/2)
+	if demand.FollowsTimingBatch && copierBacklog == slices.Max(demand.Backlog) { // no hit will lower that
+		minCount = 1
+	}
+	if layerCount < minCount {
 		return false
 	}
 	constraints.Shape, constraints.SinkRoleLimits = measurement.Shape{LayerCount: layerCount}, make([]uint8, len(demand.Backlog)-1)
