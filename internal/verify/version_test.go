@@ -120,7 +120,9 @@ func TestOpenBatchAccountsForUnlistedPeers(t *testing.T) {
 }
 
 func TestMembershipIsDerivedFromTheChannel(t *testing.T) {
-	getTime := func(f *linkFixture, age time.Duration) time.Time { return f.last.Batch.ReleasedAt.Add(-age * time.Second) }
+	getTime := func(f *linkFixture, age int) time.Time {
+		return f.last.Batch.ReleasedAt.Add(-time.Duration(age) * time.Second)
+	}
 	// The channel was relayed 70 s before the second proof, and renewed at all peers but x.
 	makeExclusive := func(f *linkFixture) {
 		members := measurement.Membership{PeerCount: fixturePeerCount, Excluded: []measurement.PeerIndex{peerX}}
@@ -131,7 +133,7 @@ func TestMembershipIsDerivedFromTheChannel(t *testing.T) {
 			Renewals: []measurement.Renewal{{StartedAt: getTime(f, 30), EndedAt: getTime(f, 29), Peers: members}},
 		}
 	}
-	renewAtX := func(age time.Duration) modification {
+	renewAtX := func(age int) modification {
 		return func(f *linkFixture) {
 			renewal := measurement.Renewal{StartedAt: getTime(f, age), EndedAt: getTime(f, age), Peers: measurement.Membership{PeerCount: fixturePeerCount}}
 			f.last.Batch.Channel.Renewals = append(f.last.Batch.Channel.Renewals, renewal)
