@@ -1,5 +1,7 @@
 # Restarting one of three members while another is dead
 
+Fences lost acknowledged writes, and were [removed](exhaustive-restart-search.md).
+
 ## Problem
 The [restart rule](restart-rule.md) needed both other members' reports. One dead coordinator and one clean restart halted
 the cluster, including `backup` and `member replace`.

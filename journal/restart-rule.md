@@ -40,7 +40,7 @@ What each part gains alone, found by removing it:
 ## The cost in availability
 With three members, one down and another restarted, the cluster waits. This is the example above as A sees it, so it
 cannot proceed safely, not even if C claims to lead: A and B may have elected B since. [Fences](fences.md) later removed
-most of this cost. An empty replacement for the
+most of this cost, but [proved unsafe](exhaustive-restart-search.md). An empty replacement for the
 missing member ends the wait. `TrustDisk` is for an operator who knows more than A does. Five members tolerate the case.
 
 The target may be an uncommitted entry whose only holder is then wiped. Members therefore keep polling until they reach
