@@ -138,14 +138,17 @@ func (l *Leader) stepExecutor(now time.Time) {
 			l.run.enterState(sweepOver, now)
 		}
 	}
-	var deliveries []func()
+	var deliveries []func(sentAt time.Time)
 	for name, command := range l.fleet.TakeCommands(now) {
 		session := l.sessions[name]
-		deliveries = append(deliveries, func() { session.Send(command) })
+		deliveries = append(deliveries, func(sentAt time.Time) {
+			l.fleet.SetSendTime(command, sentAt)
+			session.Send(command)
+		})
 	}
-	sendCommands := func(time.Time) {
+	sendCommands := func(sentAt time.Time) {
 		for _, deliver := range deliveries {
-			deliver()
+			deliver(sentAt)
 		}
 	}
 	if len(changes) == 0 {

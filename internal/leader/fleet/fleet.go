@@ -126,7 +126,8 @@ func (f *Fleet) TakeCommands(now time.Time) iter.Seq2[string, *control.Command] 
 		for _, p := range f.Probers {
 			if p.state != sessionClosed && (p.command != nil || now.Sub(p.commandSentAt) > timing.CommandInterval) {
 				command := p.GetCommand()
-				command.Term, command.SentAt = f.term, now.Sub(f.startedAt)
+				command.Term = f.term
+				f.SetSendTime(command, now)
 				if p.commandSentAt = now; !yield(p.Name, command) {
 					return
 				}
@@ -134,6 +135,12 @@ func (f *Fleet) TakeCommands(now time.Time) iter.Seq2[string, *control.Command] 
 			p.command = nil
 		}
 	}
+}
+
+// SetSendTime corrects the SentAt of a command that has waited for a save, so that the wait
+// does not count as a delay of the path to its prober.
+func (f *Fleet) SetSendTime(command *control.Command, now time.Time) {
+	command.SentAt = now.Sub(f.startedAt)
 }
 
 // CountWorking returns the number of probers that can take peers.
