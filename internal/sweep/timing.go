@@ -16,9 +16,13 @@ const (
 	// A timing batch replaces an ordinary one if it serves minProofYield requests for each peer and
 	// layer. It takes a free slot if it has minSampleYield probes for each.
 	minProofYield, minSampleYield = 0.2, 0.1
+	// A phase with fewer than maxIdleProofShare requests for each peer hardly uses a slot.
+	maxIdleProofShare = 0.04
+	// minStrictRate is in proofs for each peer and second of the marker window.
+	minStrictRate = 0.8
 	// Noisy timing delays the map until its links have usualSampleCount deferred samples on average.
-	// If their delay.Result.RelativeWidth is then from minMarginalWidth to maxMarginalWidth, each gets one more.
-	usualSampleCount                   = 1.8
+	// If their delay.Result.RelativeWidth is then from minMarginalWidth to maxMarginalWidth, each gets extraSampleCount more.
+	usualSampleCount, extraSampleCount = 1.8, 1.0
 	minMarginalWidth, maxMarginalWidth = 0.97, 1.3
 	// Passes of timing batches can take twice as long on each side of the instant. That multiplies
 	// the expected number of reopened links by less than maxRiskGrowth.
@@ -70,10 +74,6 @@ func (t *timingTask) applyEvent(e *Engine, event measurement.Event) {
 }
 
 func (t *timingTask) planBatch(e *Engine, slot batchSlot) (measurement.Plan, bool) {
-	isFree := slot.idleTime > deferred.MinWindow && len(slot.proofs) < slot.usable.Count()/10
-	if e.hasInstant() { // the phase may only be waiting for results and horizons
-		isFree = len(slot.proofs) == 0 && e.work.undecidedPairCount == 0 && t.getMeanSampleCount(e) < usualSampleCount
-	}
 	switch {
 	case !canDeferMarkers(e):
 	case slot.idleTime == unlimitedIdleTime:
@@ -83,12 +83,34 @@ func (t *timingTask) planBatch(e *Engine, slot batchSlot) (measurement.Plan, boo
 			return planned, isUseful
 		}
 	case !t.lag.IsWaveLagging():
-	case isFree:
+	case hasManyUndecidedPairs(e) && len(listTimingPlans(e.inFlight)) == len(e.inFlight): // only ordinary batches decide them
+	case t.isSlotFree(e, slot):
 		return t.planSamples(e, slot)
-	case maxRiskGrowth*e.sequencer.forecast.estimateRefreshedRisk(e.sequencer) < e.record.Settings.MaxFalseLinks:
+	default:
 		return t.planProofs(e, slot)
 	}
 	return measurement.Plan{}, false
+}
+
+func hasManyUndecidedPairs(e *Engine) bool {
+	return 2*absenceWeight*float64(e.work.undecidedPairCount) > leftoverShare*float64(e.work.linkCount)
+}
+
+// canSlowProofs takes time for every link.
+func canSlowProofs(e *Engine) bool {
+	return maxRiskGrowth*e.sequencer.forecast.estimateRefreshedRisk(e.sequencer) < e.record.Settings.MaxFalseLinks
+}
+
+// isSlotFree reports whether samples cost less now than later. The last second proofs mostly wait
+// for results, so the samples that the map will need go between them.
+func (t *timingTask) isSlotFree(e *Engine, slot batchSlot) bool {
+	if float64(len(slot.proofs)) > maxIdleProofShare*float64(slot.usable.Count()) {
+		return false
+	}
+	if !e.hasInstant() {
+		return slot.idleTime > deferred.MinWindow
+	}
+	return !hasManyUndecidedPairs(e) && t.getMeanSampleCount(e) < usualSampleCount && (len(slot.proofs) == 0 || canSlowProofs(e))
 }
 
 // planSamples plans stars for the links that lack samples.
@@ -97,17 +119,20 @@ func (t *timingTask) planSamples(e *Engine, slot batchSlot) (measurement.Plan, b
 	return planned, hasYield(&planned, countTargets(&planned), slot, minSampleYield)
 }
 
-// planProofs serves requests with stars before the instant. After it a star would need rechecks, so it serves only strict ones.
+// planProofs serves requests with stars before the instant. After it a star would need rechecks, so it
+// serves only strict requests, and only while that is faster than an ordinary pass followed by stars.
 func (t *timingTask) planProofs(e *Engine, slot batchSlot) (measurement.Plan, bool) {
-	request := t.buildRequest(e, slot)
+	request, peerCount := t.buildRequest(e, slot), float64(slot.usable.Count())
 	if request.Proofs, request.IsStrict = slot.proofs, e.hasInstant(); request.IsStrict {
 		request.Proofs = slices.DeleteFunc(slices.Clone(slot.proofs), func(proof plan.Proof) bool { return !proof.Strict })
 	}
-	if count := len(request.Proofs); 2*count < len(slot.proofs) || float64(count) < minProofYield*float64(slot.usable.Count()) {
+	hasEnoughSamples := t.getMeanSampleCount(e) > usualSampleCount+extraSampleCount/2
+	if count := len(request.Proofs); hasEnoughSamples || 2*count < len(slot.proofs) || float64(count) < minProofYield*peerCount || !canSlowProofs(e) {
 		return measurement.Plan{}, false
 	}
 	planned, servedCount := deferred.PlanBatch(request)
-	return planned, hasYield(&planned, servedCount, slot, minProofYield)
+	isSlow := request.IsStrict && float64(servedCount) < minStrictRate*peerCount*planned.MarkerWindow.Seconds()
+	return planned, !isSlow && hasYield(&planned, servedCount, slot, minProofYield)
 }
 
 func (t *timingTask) buildRequest(e *Engine, slot batchSlot) *deferred.Request {
@@ -127,8 +152,7 @@ func (t *timingTask) isFinished(e *Engine) bool {
 	now := e.state.GetTime()
 	if t.deadline.IsZero() {
 		t.deadline = now.Add(now.Sub(e.record.StartedAt) / 2)
-		// After a deferred pass, the remaining samples take hardly longer than an estimation would.
-		if t.lag.IsWaveLagging() && t.getMeanSampleCount(e) > usualSampleCount/3 {
+		if t.lag.IsWaveLagging() { // an estimation would take seconds to confirm it
 			t.requiredSampleCount = usualSampleCount
 		}
 	}
@@ -147,7 +171,7 @@ func (t *timingTask) reviewBounds(e *Engine) {
 	if proved, err := e.collectProvedMap(); err == nil && proved.delays.RelativeWidth > minMarginalWidth { // BuildSnapshot reports an error
 		t.requiredSampleCount = usualSampleCount
 		if !t.lacksSamples(e) && proved.delays.RelativeWidth < maxMarginalWidth {
-			t.requiredSampleCount++
+			t.requiredSampleCount += extraSampleCount
 		}
 	}
 	t.isDone = !t.lacksSamples(e)
