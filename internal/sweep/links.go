@@ -79,7 +79,8 @@ func (e *Engine) collectProvedMap() (*provedMap, error) {
 }
 
 // collectProvedLinks returns the proved links in the order of State.Histories, and the number
-// of candidate links between listed peers that were never shown absent.
+// of candidate links between listed peers that were never shown absent. Those of late joiners,
+// which the sweep does not try to finish, count only if they are proved.
 func (e *Engine) collectProvedLinks() ([]provedLink, int) {
 	links := make([]provedLink, 0, e.state.GetTable().GetCandidateCount())
 	for history := range e.state.Histories() {
@@ -94,12 +95,13 @@ func (e *Engine) collectProvedLinks() ([]provedLink, int) {
 		var count int64
 		for index := start; index < end; index++ {
 			link := &links[index]
-			if !link.IsReopened() && listed.Contains(link.A) && listed.Contains(link.B) && !e.receipts.IsRejected(link.A, link.B) {
-				count++
-			}
 			if peers.Contains(link.A) && peers.Contains(link.B) && e.receipts.IsConfirmed(link.A, link.B) {
 				proofs = e.state.AppendConfirmedProofs(proofs[:0], link.History)
 				e.citeProofs(link, proofs)
+			}
+			isAttempted := int(link.B) < e.sequencer.surveyor.corePeerCount || link.evidence != nil
+			if isAttempted && !link.IsReopened() && listed.Contains(link.A) && listed.Contains(link.B) && !e.receipts.IsRejected(link.A, link.B) {
+				count++
 			}
 		}
 		candidateCount.Add(count)

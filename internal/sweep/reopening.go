@@ -13,6 +13,9 @@ const (
 	// minClosureRate is the share of the links that is assumed to close each second, 5% an
 	// hour, if a sweep sees fewer close. A small sweep often sees none.
 	minClosureRate = 0.05 / 3600
+	// retryDelay extends the time in which a closed link can return: its first probe after the instant
+	// often shows no absence, because another marker hits the sink, and is repeated.
+	retryDelay = 4 * time.Second
 	// negligibleRisk is the expected number of reopened links up to which the risk does not
 	// affect the order of the proofs, and a small change of a delay counts as jitter.
 	negligibleRisk = 0.002
@@ -66,7 +69,7 @@ func (r churnRates) assignRisks(links []provedLink, instant time.Time) {
 	for index, returnRate := range r.listReturnRates(histories) {
 		link := &links[index]
 		before, after := instant.Sub(link.evidence[0].ObservedAt.Time()), link.evidence[1].ObservedAt.Time().Sub(instant)
-		link.risk = reopenedCountMargin * r.closureRate * before.Seconds() * min(1, returnRate*after.Seconds())
+		link.risk = reopenedCountMargin * r.closureRate * before.Seconds() * min(1, returnRate*(after+retryDelay).Seconds())
 	}
 }
 

@@ -1,6 +1,7 @@
 package sweep
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -9,15 +10,17 @@ const (
 	// A phase is stalled after stallTimeout of probing in which its remaining work has fallen by at
 	// most maxLostShare of the links. That is longer than a missing peer takes to become unreachable.
 	stallTimeout = 75 * time.Second
+	// Added work offsets the gain, by up to maxLossShare of the links. The ups and downs that churn
+	// causes are then no gain, but work on a large addition is.
+	maxLossShare = 0.02
 	// blockedBatchCount batches without progress double the work that a phase may leave over.
 	blockedBatchCount = 2
 )
 
 // stallDetector tells whether further batches would gain anything for one objective.
 type stallDetector struct {
-	// recent holds the surveys of the last stallTimeout/2, and at least the latest. Only work below
-	// their minimum is a gain. Work that is done and retracted again and again is then none, but
-	// work that was added once is.
+	// recent holds the surveys of the last stallTimeout/2, and at least the latest. The gain is the decrease
+	// of their minimum, so work that is done and retracted again and again is none.
 	recent []workSample
 	// gain is the gain in the last gainTime of useful batches.
 	gain     float64
@@ -38,24 +41,25 @@ func (d *stallDetector) recordWork(measured *pace, current *work, receiptProgres
 	sample := measured.getLatest()
 	// The return of a missing peer is a gain, because it may have to wait for a new channel.
 	sample.remainingCount += float64(current.missingEndCount - len(current.recheckLinks) - receiptProgress)
+	previous, previousMinimum := sample, sample.remainingCount
 	if len(d.recent) > 0 {
-		previous, minimum := d.recent[len(d.recent)-1], d.recent[0].remainingCount
-		if sample.undecidedPairCount < previous.undecidedPairCount ||
-			sample.remainingCount-sample.undecidedPairCount < previous.remainingCount-previous.undecidedPairCount {
-			d.progressBatchCount = max(d.progressBatchCount, measured.batchCount)
-		}
-		for _, earlier := range d.recent {
-			minimum = min(minimum, earlier.remainingCount)
-		}
-		if measured.batchCount > d.batchCount {
-			d.gainTime += sample.at - previous.at
-		}
-		if d.gain += max(0, minimum-sample.remainingCount); d.gain > maxLostShare*sample.linkCount {
-			d.gain, d.gainTime = 0, 0
-		}
+		previous, previousMinimum = d.recent[len(d.recent)-1], d.getMinimum()
 	}
-	d.batchCount = measured.batchCount
 	d.recent = append(slices.DeleteFunc(d.recent, func(earlier workSample) bool { return sample.at-earlier.at > stallTimeout/2 }), sample)
+	if sample.undecidedPairCount < previous.undecidedPairCount ||
+		sample.remainingCount-sample.undecidedPairCount < previous.remainingCount-previous.undecidedPairCount {
+		d.progressBatchCount = max(d.progressBatchCount, measured.batchCount)
+	}
+	if measured.batchCount > d.batchCount {
+		d.batchCount, d.gainTime = measured.batchCount, d.gainTime+sample.at-previous.at
+	}
+	if d.gain = max(-maxLossShare*sample.linkCount, d.gain+previousMinimum-d.getMinimum()); d.gain > maxLostShare*sample.linkCount {
+		d.gain, d.gainTime = 0, 0
+	}
+}
+
+func (d *stallDetector) getMinimum() float64 {
+	return slices.MinFunc(d.recent, func(a, b workSample) int { return cmp.Compare(a.remainingCount, b.remainingCount) }).remainingCount
 }
 
 func (d *stallDetector) isStalled() bool { return d.gainTime >= stallTimeout }
