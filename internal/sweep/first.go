@@ -13,8 +13,6 @@ const (
 	instantLeadTime = 1200 * time.Millisecond
 	// resultDelay is the usual time from a plan to its result.
 	resultDelay = 3500 * time.Millisecond
-	// Below tailPairRatio undecided pairs for each link, discovery leaves sink roles free.
-	tailPairRatio = 4
 )
 
 // discoveryPhase decides the pairs and proves each link once. If a relay is detected while no
@@ -40,10 +38,10 @@ func (*discoveryPhase) chooseNext(s *sequencer) phase {
 }
 
 func (*discoveryPhase) listDemand(s *sequencer) demand {
-	needed := demand{requests: s.work.requests, isPerturbed: s.stall.needsPerturbation()}
+	needed := demand{requests: s.work.requests, isPerturbed: s.stall.needsPerturbation(), prefersProofs: true}
 	// Varied origins reveal relays, which matters at once only if no channel will exclude them.
 	needed.hasFixedOrigins = s.record.Settings.ExclusiveChannels
-	if s.work.undecidedPairCount <= tailPairRatio*int64(s.work.linkCount) {
+	if s.work.isInTail() {
 		needed.optional = s.forecast.listRefreshes(s, false)
 	} else { // the next peer to vanish with many undecided pairs would void them again
 		needed.requests = slices.DeleteFunc(slices.Clone(needed.requests), func(r request) bool { return r.isVoided })

@@ -22,7 +22,7 @@ const (
 	starOverheadLayerCount = 100.0
 	// strictLoadLimit is the number of a peer's links that are left to strict proofs. They
 	// run beside the rechecks and during the horizon.
-	strictLoadLimit = 60.0
+	strictLoadLimit = 35.0
 	// recheckStartShare is the share of the stars that may be missing when rechecks start.
 	recheckStartShare = 0.05
 	// lateLoadFactor scales the load limit from then on, because a late star delays the horizon.

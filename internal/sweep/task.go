@@ -21,8 +21,8 @@ type batchSlot struct {
 	// idleTime is the time, from this batch on, for which the phase needs no batch. Tasks that
 	// take more delay the map.
 	idleTime time.Duration
-	// proofs holds the phase's requests, less the Targets in flight. It is nil while most of the
-	// work is undecided pairs. A task that serves them as fast as the planner delays nothing.
+	// proofs holds the phase's requests, less the Targets in flight. It is nil while the layers
+	// are needed for undecided pairs. A task that serves them as fast as the planner delays nothing.
 	proofs []plan.Proof
 }
 

@@ -14,6 +14,8 @@ const (
 	// phase ends. Link churn always leaves some, and it is published as undecided. It
 	// rounds to zero on small networks.
 	leftoverShare = 0.0003
+	// Below tailPairRatio undecided pairs for each link, discovery leaves sink roles free.
+	tailPairRatio = 4
 	// absenceWeight discounts a pair that is left over after the instant and is no candidate.
 	// It loses no link, and each link that closes adds one until the last batch.
 	absenceWeight = 0.05
@@ -113,3 +115,5 @@ func (w *work) weighUnpublishable() float64 {
 func (w *work) hasManyLateLinks() bool {
 	return float64(w.lateCount) > maxLostShare*float64(w.linkCount)
 }
+
+func (w *work) isInTail() bool { return w.undecidedPairCount <= tailPairRatio*int64(w.linkCount) }

@@ -31,20 +31,27 @@ func (a *adaptivePlanner) PlanLayers(request *Request) []measurement.Layer {
 	}
 	b.relays = request.Timing.predictRelays(b.peerCount, marginScale)
 	likelyHit := a.history.predictHits(b)
-	a.backlog.loadPairs(b, likelyHit)
-	prices, optional := newDemand(b, b.Proofs, a.backlog.countPairs()), newOptionalWork(b, &a.backlog)
-	sinkCount, targetCount, layerCount := 0, 0, 0
-	layers := b.fillLayers(func() measurement.Layer {
-		best := chooseOrdering(b, &a.backlog, prices)
-		sinkCount, targetCount, layerCount = sinkCount+len(best.layer.Sinks), targetCount+len(best.layer.Targets), layerCount+min(1, len(best.layer.Sinks))
-		optional.fillLayer(best)
-		layer := best.buildLayer()
+	if a.backlog.loadPairs(b, likelyHit); a.backlog.isTail {
+		a.backlog.pricePairs(b)
+	}
+	prices := newDemand(b, b.Proofs, a.backlog.countPairs())
+	var orders []*ordering
+	b.fillLayers(func() measurement.Layer {
+		orders = append(orders, chooseOrdering(b, &a.backlog, prices))
+		layer := orders[len(orders)-1].buildLayer()
 		a.backlog.dropIdleSources(&layer)
 		a.backlog.removeLayer(&layer, likelyHit)
 		return layer
 	})
-	a.sinkShare, a.proofCount, a.targetCount = float64(sinkCount)/float64(max(1, layerCount*b.usable.Count())), len(request.Proofs), targetCount
-	return layers
+	a.sinkShare, a.proofCount, a.targetCount = 0, len(request.Proofs), 0
+	for _, layer := range b.layers {
+		a.targetCount += len(layer.Targets)
+		a.sinkShare += float64(len(layer.Sinks)) / float64(len(b.layers)*b.usable.Count())
+	}
+	if len(b.Optional) > 0 {
+		serveOptionalRequests(b, &a.backlog, orders)
+	}
+	return b.layers
 }
 
 // chooseOrdering drafts the next layer, and removes the requests that it serves from prices.
@@ -53,7 +60,7 @@ func chooseOrdering(b *batch, pending *backlog, prices *demand) *ordering {
 	cost := 1 + b.peerCount
 	for peer := range b.usable.All() {
 		if pending.rows[peer].pairCount > 0 || prices.ends[peer].load > 0 {
-			participants, cost = append(participants, peer), cost+len(b.getNeighbors(peer))+sampleWordLimit
+			participants, cost = append(participants, peer), cost+len(b.getNeighbors(peer))+max(sampleWordLimit, len(pending.rows[peer].priced))
 		}
 	}
 	best := newOrdering(b, pending, prices, participants)

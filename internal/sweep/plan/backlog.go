@@ -3,6 +3,7 @@ package plan
 import (
 	"iter"
 	"math/bits"
+	"slices"
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/pairs"
@@ -11,6 +12,8 @@ import (
 // backlog holds the undecided pairs that no planned layer is expected to decide.
 type backlog struct {
 	rows []backlogRow
+	// isTail is true if so few pairs are left that the rows are complete and priced.
+	isTail bool
 }
 
 // backlogRow holds the nonzero words of one peer's row of the pair matrix. A
@@ -18,6 +21,7 @@ type backlog struct {
 type backlogRow struct {
 	words   []uint64
 	indexes []int32
+	priced  []pricedPair
 	// scale is the number of pairs that one sampled pair represents.
 	scale float32
 	// pairCount estimates the number of pairs in the whole row.
@@ -28,7 +32,8 @@ type backlogRow struct {
 // the presumed links and the pairs that the plans in flight will probably decide.
 func (l *backlog) loadPairs(b *batch, likelyHit pairs.Set) {
 	l.clearRows(b.peerCount)
-	if !b.Discover || b.Table.CountUndecidedPairs(nil) == 0 && len(b.Doubtful) == 0 {
+	pairCount := b.Table.CountUndecidedWithin(b.usable) + int64(len(b.Doubtful))
+	if l.isTail = float64(pairCount) <= tailPairCount; !b.Discover || pairCount == 0 {
 		return
 	}
 	inFlight, sampleOffset := b.predictInFlight(likelyHit), b.random.IntN(b.peerCount)
@@ -49,7 +54,7 @@ func (l *backlog) loadPairs(b *batch, likelyHit pairs.Set) {
 				presumed.Add(neighbor)
 			}
 			firstIndex := (sampleOffset + int(peer)) % len(b.usable)
-			l.rows[peer].samplePairs(b, b.listOpenWords(peer, firstIndex, buffer), tested, firstIndex)
+			l.rows[peer].samplePairs(b, b.listOpenWords(peer, firstIndex, buffer), tested, firstIndex, l.isTail)
 			for _, neighbor := range b.presumed[peer] {
 				presumed.Remove(neighbor)
 			}
@@ -63,10 +68,11 @@ func (l *backlog) clearRows(peerCount int) {
 	addedCount := peerCount - len(l.rows)
 	words, indexes := make([]uint64, addedCount*sampleWordLimit), make([]int32, addedCount*sampleWordLimit)
 	for index := range addedCount {
-		l.rows = append(l.rows, backlogRow{words: words[index*sampleWordLimit:], indexes: indexes[index*sampleWordLimit:]})
+		first, end := index*sampleWordLimit, (index+1)*sampleWordLimit
+		l.rows = append(l.rows, backlogRow{words: words[first:end:end], indexes: indexes[first:end:end]})
 	}
 	for peer, row := range l.rows {
-		l.rows[peer] = backlogRow{words: row.words[:0], indexes: row.indexes[:0]}
+		l.rows[peer] = backlogRow{words: row.words[:0], indexes: row.indexes[:0], priced: row.priced[:0]}
 	}
 }
 
@@ -92,7 +98,7 @@ func (b *batch) listOpenWords(peer peerIndex, firstIndex int, buffer pairs.Set) 
 }
 
 // samplePairs reads words, which run cyclically from firstIndex, until the sample is full.
-func (r *backlogRow) samplePairs(b *batch, words iter.Seq2[int, uint64], tested []pairs.Set, firstIndex int) {
+func (r *backlogRow) samplePairs(b *batch, words iter.Seq2[int, uint64], tested []pairs.Set, firstIndex int, isComplete bool) {
 	wordCount := len(b.usable)
 	readCount, scannedCount, pairCount := wordCount, 0, 0
 	for index, word := range words {
@@ -105,7 +111,7 @@ func (r *backlogRow) samplePairs(b *batch, words iter.Seq2[int, uint64], tested 
 		if word != 0 {
 			r.words, r.indexes, pairCount = append(r.words, word), append(r.indexes, int32(index)), pairCount+bits.OnesCount64(word)
 		}
-		if scannedCount++; scannedCount == scanWordLimit || len(r.words) == sampleWordLimit || pairCount >= samplePairLimit {
+		if scannedCount++; !isComplete && (scannedCount == scanWordLimit || len(r.words) == sampleWordLimit || pairCount >= samplePairLimit) {
 			readCount = (index-firstIndex+wordCount)%wordCount + 1
 			break
 		}
@@ -131,9 +137,13 @@ func (l *backlog) dropIdleSources(layer *measurement.Layer) {
 			}
 		})
 	}
+	keepSources(layer, func(source peerIndex) bool { return isNeeded[source] })
+}
+
+func keepSources(layer *measurement.Layer, isNeeded func(peerIndex) bool) {
 	keptCount := 0
 	for index, source := range layer.Sources {
-		if isNeeded[source] {
+		if isNeeded(source) {
 			layer.Sources[keptCount], layer.SourceLevels[keptCount] = source, layer.SourceLevels[index]
 			keptCount++
 		}
@@ -157,6 +167,7 @@ func (l *backlog) removeLayer(layer *measurement.Layer, likelyHit pairs.Set) {
 }
 
 func (r *backlogRow) removePairs(partners pairs.Set) {
+	r.priced = slices.DeleteFunc(r.priced, func(pair pricedPair) bool { return partners.Contains(pair.partner) })
 	pairCount := 0
 	for position, index := range r.indexes {
 		r.words[position] &^= partners[index]

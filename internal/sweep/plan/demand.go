@@ -28,6 +28,8 @@ type demand struct {
 	ends    []endDemand
 	// testedShare estimates the share of the backlog that one layer tests.
 	testedShare float64
+	// meanValue is that of the requests if all had the highest weight.
+	meanValue float32
 }
 
 // endDemand describes the requests of which one peer is an end.
@@ -39,9 +41,6 @@ type endDemand struct {
 	price float32
 	// bottleneckPrice is added for a strict proof, of which a layer serves only one.
 	bottleneckPrice float32
-	// contention is the price of the peer and its neighbors, relative to the mean. Few
-	// links between two contended peers fit into a layer, so they must start first.
-	contention float32
 }
 
 // newDemand prices requests against a backlog of pairCount pairs.
@@ -58,7 +57,6 @@ func newDemand(b *batch, requests []Proof, pairCount float64) *demand {
 		// The known degree is too low at first, so the assumed rate has a cap.
 		discoveryLayers := math.Log(1+pairCount/peerCount) / min(0.1, d.testedShare)
 		d.priceEnds(totalLoad, sinkCount, discoveryLayers+totalLoad/sinkCount)
-		d.measureContention(b)
 	}
 	d.listOptions(b, proofs)
 	return d
@@ -89,36 +87,20 @@ func (d *demand) priceEnds(totalLoad, sinkCount, remainingLayers float64) {
 	}
 }
 
-func (d *demand) measureContention(b *batch) {
-	var sum, count float32
-	for peer := range d.ends {
-		end := &d.ends[peer]
-		if end.load == 0 {
-			continue
-		}
-		end.contention = end.price
-		for _, neighbor := range b.getNeighbors(peerIndex(peer)) {
-			end.contention += d.ends[neighbor].price
-		}
-		sum, count = sum+end.contention, count+1
-	}
-	for peer := range d.ends {
-		d.ends[peer].contention *= count / sum
-	}
-}
-
 func (d *demand) listOptions(b *batch, proofs []Proof) {
 	d.options = make([][]option, b.peerCount)
 	storage := make([]option, len(b.neighbors))
 	for peer := range d.options {
 		d.options[peer] = storage[b.offsets[peer]:b.offsets[peer]:b.offsets[peer+1]]
 	}
+	maxWeight := float32(1)
 	for _, proof := range proofs {
 		source, sink := &d.ends[proof.Source], &d.ends[proof.Sink]
-		value := (source.price + sink.price) * min(source.contention, sink.contention)
+		value := source.price + sink.price
 		if proof.Strict {
 			value += source.bottleneckPrice + sink.bottleneckPrice
 		}
+		d.meanValue, maxWeight = d.meanValue+value/float32(len(proofs)), max(maxWeight, proof.Weight)
 		value *= cmp.Or(proof.Weight, 1)
 		d.options[proof.Sink] = append(d.options[proof.Sink], option{source: proof.Source, value: value, strict: proof.Strict})
 		if proof.Direction == DirectionPreferred {
@@ -126,6 +108,7 @@ func (d *demand) listOptions(b *batch, proofs []Proof) {
 		}
 		d.options[proof.Source] = append(d.options[proof.Source], option{source: proof.Sink, value: value, strict: proof.Strict})
 	}
+	d.meanValue *= maxWeight
 	splitRange(b.peerCount, func(first, end int) {
 		var sorter arrivalSorter
 		for sink := first; sink < end; sink++ {

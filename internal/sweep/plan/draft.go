@@ -28,6 +28,8 @@ type draft struct {
 	rivals pairs.Set
 	// level is that of the next sink, and levelSize the number of sinks that have it.
 	level, levelSize int
+	// reservedLevelCount levels are kept for optional requests.
+	reservedLevelCount int
 	// closedLevels holds, for each closed peer, the lowest level that it must not
 	// replace. It is 0 for a sink or a blocker.
 	closedLevels []int16
@@ -45,24 +47,25 @@ type draft struct {
 
 func newDraft(b *batch, participants []peerIndex) draft {
 	return draft{
-		batch:        b,
-		sinkQuota:    b.getSinkQuota(),
-		open:         pairs.NewSet(b.peerCount, participants...),
-		rivals:       pairs.NewSet(b.peerCount),
-		openCount:    len(participants),
-		closedLevels: make([]int16, b.peerCount),
-		free:         pairs.NewSet(b.peerCount, participants...),
-		windows:      slices.Repeat([]interval{{-never, never}}, b.peerCount),
-		levelSenders: pairs.NewSet(b.peerCount),
-		stars:        make(map[peerIndex][]peerIndex),
-		starSources:  pairs.NewSet(b.peerCount),
+		batch:              b,
+		reservedLevelCount: min(len(b.Optional), topLevel/4),
+		sinkQuota:          b.getSinkQuota(),
+		open:               pairs.NewSet(b.peerCount, participants...),
+		rivals:             pairs.NewSet(b.peerCount),
+		openCount:          len(participants),
+		closedLevels:       make([]int16, b.peerCount),
+		free:               pairs.NewSet(b.peerCount, participants...),
+		windows:            slices.Repeat([]interval{{-never, never}}, b.peerCount),
+		levelSenders:       pairs.NewSet(b.peerCount),
+		stars:              make(map[peerIndex][]peerIndex),
+		starSources:        pairs.NewSet(b.peerCount),
 	}
 }
 
-// addParticipants adds peers that have no role yet.
+// addParticipants makes peers free, and open unless they are rivals.
 func (d *draft) addParticipants(peers []peerIndex) {
 	for _, peer := range peers {
-		if d.free.Add(peer); !d.rivals.Contains(peer) {
+		if d.free.Add(peer); !d.rivals.Contains(peer) && !d.open.Contains(peer) {
 			d.open.Add(peer)
 			d.openCount++
 		}
@@ -156,7 +159,7 @@ func (d *draft) addSink(sink peerIndex, served *option) {
 	d.layer.Sinks, d.layer.SinkLevels = append(d.layer.Sinks, sink), append(d.layer.SinkLevels, uint8(d.level))
 	// The sinks that can still follow share the remaining levels equally.
 	d.levelSize++
-	if d.levelSize*(topLevel-d.level) >= min(d.sinkQuota-len(d.layer.Sinks), d.openCount) {
+	if d.levelSize*(topLevel-d.reservedLevelCount-d.level) >= min(d.sinkQuota-len(d.layer.Sinks), d.openCount) {
 		d.raiseLevel()
 	}
 }
@@ -169,16 +172,16 @@ func (d *draft) closePeer(peer peerIndex, level int) {
 	}
 }
 
-// buildLayer completes the draft. The peers that are still open test every sink.
+// buildLayer returns the draft with its sources. The peers that are still open test every sink.
 func (d *draft) buildLayer() measurement.Layer {
+	layer := d.layer
 	for peer := range d.open.All() {
 		d.closedLevels[peer] = int16(d.level + 1)
 	}
 	for peer, level := range d.closedLevels {
 		if level > 0 {
-			d.layer.Sources = append(d.layer.Sources, peerIndex(peer))
-			d.layer.SourceLevels = append(d.layer.SourceLevels, uint8(level-1))
+			layer.Sources, layer.SourceLevels = append(layer.Sources, peerIndex(peer)), append(layer.SourceLevels, uint8(level-1))
 		}
 	}
-	return d.layer
+	return layer
 }

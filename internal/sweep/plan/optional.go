@@ -1,48 +1,57 @@
 package plan
 
-import "slices"
+import (
+	"slices"
 
-// optionalWork serves Request.Optional with what the other work leaves of each layer.
-type optionalWork struct {
-	prices *demand
-	// idlePeers holds the peers with an optional request and no other work. Only they become
-	// sinks, because a role counts against the budget of the next batches too.
-	idlePeers []peerIndex
-}
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/pairs"
+)
 
-func newOptionalWork(b *batch, pending *backlog) (optional optionalWork) {
-	if len(b.Optional) == 0 {
-		return optional
+// serveOptionalRequests adds targets of Request.Optional above the last level of each of b's layers,
+// whose orderings are orders, and in further layers. The sinks so far keep all their tests.
+func serveOptionalRequests(b *batch, pending *backlog, orders []*ordering) {
+	prices := newDemand(b, b.Optional, 0)
+	for peer := range b.sinkRoles { // a second role would count against the next batches
+		b.sinkRoles[peer] = min(b.sinkRoles[peer], 1)
 	}
-	idle := slices.Clone(b.usable)
-	for _, proof := range b.Proofs {
-		idle.Remove(proof.Source)
-		idle.Remove(proof.Sink)
-	}
-	for peer := range b.usable.All() {
-		if pending.rows[peer].pairCount > 0 {
-			idle.Remove(peer)
+	for _, layer := range b.layers {
+		for _, sink := range layer.Sinks {
+			b.sinkRoles[sink] = 0
 		}
 	}
-	requests := slices.DeleteFunc(slices.Clone(b.Optional), func(proof Proof) bool { return !idle.Contains(proof.Source) && !idle.Contains(proof.Sink) })
-	if len(requests) > 0 {
-		optional.prices = newDemand(b, requests, 0)
-		optional.idlePeers = slices.DeleteFunc(slices.Collect(idle.All()), func(peer peerIndex) bool { return optional.prices.ends[peer].load == 0 })
+	required := b.layers
+	b.layers = nil
+	for index := range b.layerCount {
+		if index == len(required) {
+			orders, required = append(orders[:index], newOrdering(b, pending, prices, nil)), append(required, measurement.Layer{})
+		}
+		layer := orders[index].extendLayer(prices, pairs.NewSet(b.peerCount, required[index].Sources...))
+		if len(layer.Sinks) == 0 {
+			return
+		}
+		b.consumeSinkRoles(layer.Sinks[len(required[index].Sinks):])
+		b.layers = append(b.layers, layer)
 	}
-	return optional
 }
 
-// fillLayer continues o above its last level, so that its sinks keep all their tests.
-func (w *optionalWork) fillLayer(o *ordering) {
-	if len(w.idlePeers) == 0 || o.isFull() || !o.raiseLevel() {
-		return
+// extendLayer continues o with the requests of prices alone. It adds their sources to sources, which
+// holds those that the layer needs so far.
+func (o *ordering) extendLayer(prices *demand, sources pairs.Set) measurement.Layer {
+	o.candidates = slices.DeleteFunc(slices.Collect(o.usable.All()), func(peer peerIndex) bool { return prices.ends[peer].load == 0 })
+	o.ranked = append(o.ranked, o.candidates...)
+	o.addParticipants(o.candidates)
+	o.free.Subtract(sources)
+	o.free.Subtract(pairs.NewSet(o.peerCount, o.layer.Sinks...))
+	o.demand, o.pairPrice, o.reservedLevelCount = prices, 0, 0
+	o.queue, o.sinkQuota = make(sinkQueue, len(o.candidates)), len(o.layer.Sinks)+o.getSinkQuota()
+	if targetCount := len(o.layer.Targets); o.raiseLevel() {
+		o.chooseSinks(o.random, tieBreakShare)
+		for _, target := range o.layer.Targets[targetCount:] {
+			prices.removeRequest(target)
+			sources.Add(target.Source)
+		}
 	}
-	targetCount := len(o.layer.Targets)
-	o.addParticipants(w.idlePeers)
-	o.demand, o.pairPrice = w.prices, 0
-	o.ranked, o.candidates, o.queue = slices.Clone(w.idlePeers), slices.Clone(w.idlePeers), make(sinkQueue, len(w.idlePeers))
-	o.chooseSinks(o.random, tieBreakShare)
-	for _, target := range o.layer.Targets[targetCount:] {
-		w.prices.removeRequest(target)
-	}
+	layer := o.buildLayer()
+	keepSources(&layer, sources.Contains)
+	return layer
 }

@@ -32,6 +32,8 @@ type ordering struct {
 	// sourcePairCounts those with discoverySinks. A peer gives up the latter as a sink,
 	// because a pair of two sinks is not tested.
 	pairCounts, sourcePairCounts []float32
+	// gains holds the pairs that each ranked peer is expected to decide as a sink.
+	gains []float32
 	// weights holds what the layer loses when a peer closes.
 	weights []float32
 	// tieBreaks holds a random factor for each peer.
@@ -49,10 +51,14 @@ func newOrdering(b *batch, pending *backlog, prices *demand, participants []peer
 		hubDegree:        2 * len(b.neighbors) / max(1, b.usable.Count()),
 		pairCounts:       make([]float32, b.peerCount),
 		sourcePairCounts: make([]float32, b.peerCount),
+		gains:            make([]float32, b.peerCount),
 		weights:          make([]float32, b.peerCount),
 		tieBreaks:        make([]float32, b.peerCount),
 		discoverySinks:   pairs.NewSet(b.peerCount),
 		queue:            make(sinkQueue, len(participants)),
+	}
+	if pending.isTail && prices.meanValue > 0 && b.PrefersProofs {
+		o.pairPrice = min(o.pairPrice, prices.meanValue/float32(linkValue))
 	}
 	o.draft, o.ranked, o.candidates = newDraft(b, participants), slices.Clone(participants), slices.Clone(participants)
 	return o
@@ -109,7 +115,9 @@ func (o *ordering) rankSinks(openWeight float32) {
 
 // updateWeights updates ranked, pairCounts and weights, and returns the total weight.
 func (o *ordering) updateWeights() float32 {
-	clear(o.weights)
+	for _, peer := range o.ranked {
+		o.weights[peer] = 0
+	}
 	o.ranked = slices.AppendSeq(o.ranked[:0], o.open.All())
 	splitRange(len(o.ranked), func(first, end int) {
 		for _, peer := range o.ranked[first:end] {
@@ -145,7 +153,7 @@ func (o *ordering) scoreSink(peer peerIndex) scoredSink {
 			best = scoredSink{peer, int32(index), closedWeight, score}
 		}
 	}
-	if gain := o.getDiscoveryValue(peer, o.pairCounts[peer]) - loss; gain > 0 && o.canDiscover(peer) {
+	if gain := o.pairPrice*o.gains[peer] - loss; gain > 0 && o.canDiscover(peer) {
 		closedWeight += o.sumWeights(neighbors[closedCount:])
 		if score := gain / (o.roleCost + closedWeight); score >= best.score {
 			best = scoredSink{peer, -1, closedWeight, score}
@@ -162,15 +170,17 @@ func (o *ordering) sumWeights(peers []peerIndex) (sum float32) {
 	return sum
 }
 
-// getDiscoveryValue returns the value of testing pairCount pairs of sink. A hub
-// probably has a link among them, which voids the rest, so it is better as a source.
-func (o *ordering) getDiscoveryValue(sink peerIndex, pairCount float32) float32 {
-	linkShare := float32(max(0, len(o.getNeighbors(sink))-o.hubDegree)) / float32(o.peerCount)
-	return o.pairPrice * pairCount / (1 + float32(hubSaturation)*linkShare*pairCount)
-}
-
+// recountPairs updates the counts and the gain of peer. A hub probably has a link among its
+// pairs, which voids the rest, so it is better as a source.
 func (o *ordering) recountPairs(peer peerIndex) {
-	o.pairCounts[peer], o.sourcePairCounts[peer] = o.backlog.rows[peer].countPairsWithEach(o.open, o.discoverySinks)
+	row := &o.backlog.rows[peer]
+	if o.backlog.isTail {
+		o.pairCounts[peer], o.sourcePairCounts[peer], o.gains[peer] = row.weighPairs(o.open, o.discoverySinks)
+		return
+	}
+	o.pairCounts[peer], o.sourcePairCounts[peer] = row.countPairsWithEach(o.open, o.discoverySinks)
+	linkShare := float32(max(0, len(o.getNeighbors(peer))-o.hubDegree)) / float32(o.peerCount)
+	o.gains[peer] = o.pairCounts[peer] / (1 + float32(hubSaturation)*linkShare*o.pairCounts[peer])
 }
 
 // updateScore returns entry for the sinks added since its ranking. It reads the neighbors

@@ -9,6 +9,10 @@ const (
 	samplePairLimit = 256
 	// Sampling also stops after scanWordLimit words that have undecided pairs.
 	scanWordLimit = 256
+	// The tail of discovery starts at tailPairCount pairs. Finding a link there is worth linkValue
+	// absences, and so is a first proof.
+	tailPairCount = 30000.0
+	linkValue     = 40.0
 	// exactLevelPeerCount is the number of peers from which predictions merge levels.
 	exactLevelPeerCount = 30000
 	// stablePairCount is the number of a peer's pairs from which one round changes it little.
@@ -28,8 +32,8 @@ const (
 	maxOrderingCount   = 16.0
 	orderingBudget     = 500000.0
 	orderingNoiseShare = 0.5
-	// hubSaturation scales the chance that a hub, as a sink, is hit and decides nothing.
-	hubSaturation = 0.3
+	// hubSaturation scales the odds that the known degrees give an undecided pair of being a link.
+	hubSaturation = 0.2
 	// proofPrice is the value of a layer full of proofs relative to a discovery layer.
 	proofPrice = 1.0
 	// reversedProofShare scales the value of a proof against its preferred direction.

@@ -49,10 +49,12 @@ type Request struct {
 	Timing *Timing
 	// Discover asks for layers that decide undecided pairs.
 	Discover bool
+	// PrefersProofs keeps the last undecided pairs from displacing the proofs of the highest weight.
+	PrefersProofs bool
 	// Proofs holds at most one request for each link. The caller leaves out the
 	// requests that a target of an in-flight plan already serves.
 	Proofs []Proof
-	// Optional holds requests for other candidates of Table. Their sinks are only peers without other work.
+	// Optional holds requests for other candidates of Table. They get only what the other work leaves free.
 	Optional []Proof
 	// Doubtful holds candidates without a request that are probably no links. They are planned as
 	// undecided pairs.
