@@ -25,7 +25,7 @@ func (*discoveryPhase) chooseNext(s *sequencer) phase {
 	if s.stall.isStalled() {
 		return instantPhase{}
 	}
-	missingCount := s.pace.estimateMissedLinks(s.work) + float64(s.work.unfinishedCount-s.work.expectedCount)
+	missingCount := s.pace.estimateMissedLinks(s.work, s.stall.isSlow()) + float64(s.work.unfinishedCount-s.work.expectedCount)
 	// A joiner voids recent open proofs, for good if it cannot be mapped.
 	if hasJoiners := s.state.GetPeerCount() > s.surveyor.corePeerCount && !s.needsExclusiveProofs(); hasJoiners || s.work.isSmallNetwork {
 		missingCount = s.work.countUnfinished()

@@ -80,15 +80,15 @@ func (s *sequencer) estimatePassTime() time.Duration {
 }
 
 // estimateMissedLinks estimates the links among the undecided pairs, from their share among the
-// pairs that were decided last.
-func (p *pace) estimateMissedLinks(current *work) float64 {
+// pairs that were decided last. Without such pairs it assumes the worst, unless isSlow.
+func (p *pace) estimateMissedLinks(current *work, isSlow bool) float64 {
 	oldest, latest := p.recent[len(p.recent)/2], p.getLatest()
 	decidedCount := oldest.undecidedPairCount - latest.undecidedPairCount
-	if decidedCount <= 0 {
+	if decidedCount <= 0 && !isSlow {
 		return latest.undecidedPairCount
 	}
 	meanDensity := latest.linkCount / float64(max(1, countPairs(current.awaited.Count())))
-	return latest.undecidedPairCount * min(1, max(meanDensity, linkDensityMargin*(latest.linkCount-oldest.linkCount)/decidedCount))
+	return latest.undecidedPairCount * min(1, max(meanDensity, linkDensityMargin*(latest.linkCount-oldest.linkCount)/max(1, decidedCount)))
 }
 
 // estimateDiscoverySeconds returns the time until the remaining work falls from pairCount pairs

@@ -104,7 +104,7 @@ func (*secondProofPhase) chooseNext(s *sequencer) phase {
 	switch {
 	case s.work.hasManyLateLinks() && s.rejectInstant():
 		return nil
-	case s.stall.isStalled() || s.work.canLeaveOver(s.work.weighUnpublishable(), s.stall.isBlocked()):
+	case s.stall.isStalled() || s.work.canLeaveOver(s.work.weighUnpublishable(s.stall.isSlow()), s.stall.isBlocked()):
 		return &finishPhase{}
 	default:
 		return nil

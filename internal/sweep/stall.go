@@ -64,6 +64,9 @@ func (d *stallDetector) getMinimum() float64 {
 
 func (d *stallDetector) isStalled() bool { return d.gainTime >= stallTimeout }
 
+// isSlow reports whether even the batches that were planned after the latest gain have had none.
+func (d *stallDetector) isSlow() bool { return d.gainTime > 2*resultDelay }
+
 func (d *stallDetector) isBlocked() bool {
 	return d.batchCount-d.progressBatchCount >= blockedBatchCount
 }

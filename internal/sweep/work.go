@@ -102,11 +102,14 @@ func (w *work) countUnfinished() float64 {
 	return float64(w.undecidedPairCount) + float64(w.unfinishedCount)
 }
 
-// weighUnpublishable returns the weighted number of pairs that need a probe or a horizon.
-func (w *work) weighUnpublishable() float64 {
+// weighUnpublishable returns the weighted number of pairs that need a probe or a horizon. If isSlow,
+// a few undecided pairs no longer count: they are probably those of a peer that can take no role.
+func (w *work) weighUnpublishable(isSlow bool) float64 {
 	undecidedWeight := absenceWeight
 	if w.isSmallNetwork {
 		undecidedWeight = 1
+	} else if isSlow && w.undecidedPairCount < int64(w.awaited.Count()) {
+		undecidedWeight = 0
 	}
 	return float64(w.unfinishedCount+w.unconfirmedCount) + undecidedWeight*float64(w.undecidedPairCount) + absenceWeight*float64(w.unconfirmedPairCount)
 }

@@ -21,11 +21,11 @@ func (l *backlog) pricePairs(b *batch) {
 	var valueSum float32
 	for peer := range l.rows {
 		row := &l.rows[peer]
-		oddsPerDegree := float32(hubSaturation) * float32(len(b.getNeighbors(peerIndex(peer)))) / float32(1+len(b.neighbors))
+		oddsPerDegree := float32(hubSaturation) * l.estimateDegree(b, peerIndex(peer)) / float32(1+len(b.neighbors))
 		for position, index := range row.indexes {
 			for offset := range pairs.Set(row.words[position : position+1]).All() {
 				partner := peerIndex(index)*64 + offset
-				odds := oddsPerDegree * float32(len(b.getNeighbors(partner)))
+				odds := oddsPerDegree * l.estimateDegree(b, partner)
 				row.priced = append(row.priced, pricedPair{partner: partner, linkOdds: odds})
 				loads[peer] += 1 + float32(linkValue)*odds/(1+odds)
 			}
@@ -37,6 +37,11 @@ func (l *backlog) pricePairs(b *batch) {
 			row.priced[index].value = (loads[peer] + loads[pair.partner]) * float32(pairCount) / valueSum
 		}
 	}
+}
+
+// estimateDegree adds to the known links of peer those that its backlog pairs hold at the mean density.
+func (l *backlog) estimateDegree(b *batch, peer peerIndex) float32 {
+	return float32(len(b.getNeighbors(peer))) + l.rows[peer].pairCount*float32(len(b.neighbors))/float32(b.peerCount*b.peerCount)
 }
 
 // weighPairs returns the value of the row's pairs with open and with sinks, and the gain of the peer
