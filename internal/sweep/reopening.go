@@ -32,17 +32,21 @@ type churnRates struct {
 
 func estimateChurnRates(state *infer.State, exclusiveOnly bool) churnRates {
 	churn := state.MeasureChurn(exclusiveOnly)
-	// The risk grows with the square of the rate, whose unbiased estimate from n closures has n(n-1).
-	rates := churnRates{
-		closureRate: max(minClosureRate, math.Sqrt(float64(churn.ClosureCount*(churn.ClosureCount-1)))/max(churn.LinkSeconds, 1)),
-		odds:        newPairHistogram(churn.Links, state.GetPeerCount()),
-	}
+	rates := churnRates{closureRate: estimateClosureRate(&churn), odds: newPairHistogram(churn.Links, state.GetPeerCount())}
 	// The returns themselves are too few for a rate, unless peers redial their neighbors.
 	expectedCount := rates.convertOdds(rates.odds.getMeanOdds()) * churn.ClosedSeconds
 	if rates.hasExcessReturns = float64(churn.ReturnCount) > 1+expectedCount+3*math.Sqrt(expectedCount); rates.hasExcessReturns {
 		rates.redialRate = (float64(churn.ReturnCount) - expectedCount) / max(churn.ClosedSeconds, 1)
 	}
 	return rates
+}
+
+// estimateClosureRate allows for the risk growing with the square of the rate, whose unbiased estimate
+// from n closures has n(n-1). It disregards an excess over minClosureRate that chance explains.
+func estimateClosureRate(churn *infer.Churn) float64 {
+	seconds := max(churn.LinkSeconds, 1)
+	count := math.Sqrt(float64(churn.ClosureCount*(churn.ClosureCount-1))) - math.Sqrt(minClosureRate*seconds)
+	return max(minClosureRate, count/seconds)
 }
 
 // convertOdds returns the return rate. In a steady state, each kind of pair gains as many links as it loses.
