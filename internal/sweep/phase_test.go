@@ -62,15 +62,16 @@ func TestIdleTimeRefreshesTheFirstProofs(t *testing.T) {
 	assert.Less(t, getMeanFirstProofAge(result), 15*time.Second)
 }
 
-func TestHighChurnDelaysTheInstantForARefresh(t *testing.T) {
+func TestHighChurnRefreshesTheFirstProofs(t *testing.T) {
 	t.Parallel()
 	raiseLimit := func(s *measurement.Settings) { s.MaxFalseLinks = 1000 }
 	network := sweeptest.NewRandomNetwork(80, 700, 1)
-	staticAge := getMeanFirstProofAge(finishRun(t, startRunWithSettings(t, network, raiseLimit)))
+	static := finishRun(t, startRunWithSettings(t, network, raiseLimit))
 	for index := range 40 { // the ring comes first, so these links have no common end
 		network.Links[2*index].Closed = sweeptest.Interval{Start: time.Duration(20+index) * time.Second, End: sweeptest.Forever}
 	}
-	assert.Less(t, getMeanFirstProofAge(finishRun(t, startRunWithSettings(t, network, raiseLimit))), staticAge*2/3)
+	result := finishRun(t, startRunWithSettings(t, network, raiseLimit))
+	assert.Less(t, getMeanFirstProofAge(result), min(20*time.Second, getMeanFirstProofAge(static)*4/5))
 }
 
 func TestSweepEndsIfAnAbsenceIsAlwaysRetracted(t *testing.T) {

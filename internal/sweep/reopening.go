@@ -77,10 +77,6 @@ func (r churnRates) assignRisks(links []provedLink, instant time.Time) {
 	}
 }
 
-func (churnRates) estimateReopenedLinks(links []provedLink, _ time.Time) float64 {
-	return sumRisks(links) / reopenedCountMargin
-}
-
 // sumRisks returns the expected number of reopened links.
 func sumRisks(links []provedLink) (count float64) {
 	for index := range links {

@@ -138,8 +138,8 @@ func TestRedialedLinksAreEstimatedAndWithheld(t *testing.T) {
 	t.Parallel()
 	network, random := sweeptest.NewRandomNetwork(200, 600, 1), rand.New(rand.NewPCG(1, 1))
 	for index := range 100 {
-		start := 56*time.Second + time.Duration(random.Int64N(int64(2*time.Second)))
-		network.Links[2*index].Closed = sweeptest.Interval{Start: start, End: start + 7*time.Second}
+		start := 56*time.Second + time.Duration(random.Int64N(int64(6*time.Second)))
+		network.Links[2*index].Closed = sweeptest.Interval{Start: start, End: start + 10*time.Second}
 	}
 	run := startRun(t, network, 1)
 	finishRun(t, run)

@@ -37,9 +37,6 @@ func NewRecord() measurement.Sweep {
 	}
 }
 
-// NewCalibratedRecord is NewRecord.
-func NewCalibratedRecord() measurement.Sweep { return NewRecord() }
-
 // Run is one sweep of a Network in virtual time.
 type Run struct {
 	// Events holds the applied events, and Progress the engine's report after each period.
