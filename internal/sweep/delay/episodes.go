@@ -27,6 +27,13 @@ type episodeFinder struct {
 	boundaries []float32
 	// levels holds the noise of a sample in each period, relative to a quiet one.
 	levels []float32
+	pairs  []periodPair
+}
+
+// periodPair is a samplePair with the periods of each sample's echoes.
+type periodPair struct {
+	periods  [2][2]int
+	residual float64
 }
 
 func (e *episodeFinder) listPeriods(timing *sample) [2]int {
@@ -35,8 +42,7 @@ func (e *episodeFinder) listPeriods(timing *sample) [2]int {
 	return [2]int{source, sink}
 }
 
-func (e *episodeFinder) computeLevel(timing *sample) float32 {
-	periods := e.listPeriods(timing)
+func (e *episodeFinder) getLevel(periods [2]int) float32 {
 	return max(e.levels[periods[0]], e.levels[periods[1]])
 }
 
@@ -54,13 +60,13 @@ func (f *offsetFit) findEpisodes() {
 	}
 	finder, quietNoise := newEpisodeFinder(pairs, periodCount), 0.0
 	for range episodeRoundCount {
-		quietNoise = finder.refineLevels(pairs)
+		quietNoise = finder.refineLevels()
 	}
 	f.jitter = max(min(f.jitter, quietNoise/quietNoisePerJitter), minJitter)
 	parallel.ProcessIndexes(len(f.batchSamples), func(batch int) {
 		for _, timing := range f.batchSamples[batch] {
 			if timing.class == deferredClass {
-				timing.episodeLevel = finder.computeLevel(timing)
+				timing.episodeLevel = finder.getLevel(finder.listPeriods(timing))
 			}
 		}
 	})
@@ -78,25 +84,28 @@ func newEpisodeFinder(pairs []samplePair, periodCount int) *episodeFinder {
 	for period := 1; period < periodCount; period++ {
 		finder.boundaries = append(finder.boundaries, times[period*len(times)/periodCount])
 	}
+	finder.pairs = make([]periodPair, len(pairs))
+	parallel.ProcessRanges(len(pairs), linksPerTask, func(start, end int) {
+		for index, pair := range pairs[start:end] {
+			finder.pairs[start+index] = periodPair{[2][2]int{finder.listPeriods(pair.first), finder.listPeriods(pair.second)}, math.Abs(pair.computeResidual())}
+		}
+	})
 	return finder
 }
 
 // refineLevels judges each period by the residuals against samples that are not clearly noisier,
 // and returns the noise of a quiet period.
-func (e *episodeFinder) refineLevels(pairs []samplePair) (quietNoise float64) {
+func (e *episodeFinder) refineLevels() (quietNoise float64) {
 	const maxPartnerRatio = 1.3
 	residuals := make([][]float64, len(e.levels))
-	addResidual := func(timing, partner *sample, residual float64) {
-		partnerLevel := e.computeLevel(partner)
-		for _, period := range e.listPeriods(timing) {
-			if ratio := float64(partnerLevel / e.levels[period]); ratio <= maxPartnerRatio {
-				residuals[period] = append(residuals[period], residual*math.Sqrt(2/(1+min(1, ratio*ratio))))
+	for _, pair := range e.pairs {
+		for index, periods := range pair.periods {
+			for _, period := range periods {
+				if ratio := float64(e.getLevel(pair.periods[1-index]) / e.levels[period]); ratio <= maxPartnerRatio {
+					residuals[period] = append(residuals[period], pair.residual*math.Sqrt(2/(1+min(1, ratio*ratio))))
+				}
 			}
 		}
-	}
-	for _, pair := range pairs {
-		addResidual(pair.first, pair.second, math.Abs(pair.computeResidual()))
-		addResidual(pair.second, pair.first, math.Abs(pair.computeResidual()))
 	}
 	noises := make([]float64, len(residuals))
 	parallel.ProcessIndexes(len(noises), func(period int) { noises[period] = computeQuantile(residuals[period], periodNoiseFraction) })
