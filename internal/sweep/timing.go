@@ -59,8 +59,8 @@ func (t *timingTask) applyEvent(e *Engine, event measurement.Event) {
 	case event.Calibration != nil:
 		t.budget = cmp.Or(event.Calibration.Budget, t.budget)
 		if jitter := event.Calibration.Jitter; event.Calibration.Ready {
-			t.lag.Jitter = jitter
 			e.estimator.AddQuietJitter(jitter)
+			t.lag.Jitter = e.estimator.GetQuietJitter()
 		}
 	case event.Roster != nil && len(event.Roster.Left) > 0:
 		t.lastDepartureAt = e.state.GetTime()

@@ -25,6 +25,11 @@ func (e *Estimator) AddQuietJitter(jitter time.Duration) {
 	e.maxJitter = min(e.maxJitter, max(toMilliseconds(jitter), quietJitterResolution))
 }
 
+// GetQuietJitter returns the lowest value of AddQuietJitter, which must have been called.
+func (e *Estimator) GetQuietJitter() time.Duration {
+	return time.Duration(e.maxJitter * float64(time.Millisecond))
+}
+
 // changeSummary describes a group of absolute differences between consecutive round trips
 // of a connection, or between consecutive echo gaps of a peer.
 type changeSummary struct {
