@@ -8,6 +8,7 @@ import (
 
 	"gossipmap/internal/leader/execute"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep"
 	"gossipmap/internal/timing"
 	"gossipmap/snapshot"
 )
@@ -73,9 +74,12 @@ func (r *sweepRun) step(now time.Time) {
 			r.refuseSweep(refusal, now)
 			return
 		}
-		r.saveCalibrations()
-		r.saveOutcomes()
-		r.pollDirectory(now)
+		// An event behind the job that completes the map would make the engine estimate all delays again.
+		if r.engineJobs.isIdle() && r.view.step != sweep.StepPublish {
+			r.saveCalibrations()
+			r.saveOutcomes()
+			r.pollDirectory(now)
+		}
 		r.advanceEngine(now)
 	case sweepOver:
 		if r.stateJobs.isIdle() { // the next executor must load everything that this one has saved
