@@ -10,15 +10,17 @@ import (
 )
 
 const (
-	// forecastLifetime is the probing time after which the churn is measured again.
+	// forecastLifetime is the least probing time after which the churn is measured again.
 	forecastLifetime = 10 * time.Second
 	// highRisk is the expected number of reopened links above which the instant waits for a refresh.
 	highRisk = 0.03
 	// churnSampleCount is the number of links that a batch may probe again whatever the risk. A
 	// sweep sees links close in no other way before the instant.
 	churnSampleCount = 400
+	// exposureSampleCount bounds the links that each forecast reads.
+	exposureSampleCount = 30_000
 	// passDelayShare is the mean time from the instant to a risky link's second proof, as a share of the pass.
-	passDelayShare = 0.4
+	passDelayShare = 0.5
 )
 
 // riskForecast predicts the reopened links of a map whose instant is now, and orders the proofs
@@ -38,15 +40,9 @@ type riskForecast struct {
 
 func (f *riskForecast) update(s *sequencer) {
 	if f.expiresAt <= s.pace.probingTime {
-		f.expiresAt, f.exposureTime = s.pace.probingTime+forecastLifetime, time.Time{}
+		f.expiresAt, f.exposureTime = s.pace.probingTime+max(forecastLifetime, s.pace.probingTime/8), time.Time{}
 		f.rates, f.links = estimateChurnRates(&s.state, f.exclusiveOnly), listCandidates(&s.state)
 		f.returnRates = f.rates.listReturnRates(f.links)
-	}
-	if now := s.state.GetTime(); !now.Equal(f.exposureTime) {
-		f.exposureTime, f.meanExposure = now, 0
-		for index := range f.links {
-			f.meanExposure += f.getExposure(index) / float64(len(f.links))
-		}
 	}
 }
 
@@ -67,11 +63,21 @@ func (f *riskForecast) convertExposure(s *sequencer, totalExposure float64) floa
 
 func (f *riskForecast) estimateRisk(s *sequencer) float64 {
 	f.update(s)
+	if now := s.state.GetTime(); !now.Equal(f.exposureTime) {
+		stride := 1 + len(f.links)/exposureSampleCount
+		f.exposureTime, f.meanExposure = now, 0
+		for index := 0; index < len(f.links); index += stride {
+			f.meanExposure += f.getExposure(index) * float64(stride) / float64(len(f.links))
+		}
+	}
 	return f.convertExposure(s, f.meanExposure*float64(len(f.links)))
 }
 
-// estimateRefreshedRisk is estimateRisk after a whole refresh.
+// estimateRefreshedRisk is estimateRisk after a whole refresh. It is 0 while too few links are known to tell.
 func (f *riskForecast) estimateRefreshedRisk(s *sequencer) float64 {
+	if !s.work.isInTail() && !s.hasInstant() {
+		return 0
+	}
 	f.update(s)
 	rateSum := 0.0
 	for _, rate := range f.returnRates {

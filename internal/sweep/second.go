@@ -105,10 +105,21 @@ func (*secondProofPhase) chooseNext(s *sequencer) phase {
 	case s.work.hasManyLateLinks() && s.rejectInstant():
 		return nil
 	case s.stall.isStalled() || s.work.canLeaveOver(s.work.weighUnpublishable(s.stall.isSlow()), s.stall.isBlocked()):
+		if isLaterInstantSafer(s) && s.rejectInstant() {
+			return nil
+		}
 		return &finishPhase{}
 	default:
 		return nil
 	}
+}
+
+// isLaterInstantSafer reports whether the map would withhold links for their risk of having
+// reopened, and one with a later instant would not. Much churn shows only in the second proofs.
+func isLaterInstantSafer(s *sequencer) bool {
+	proved, err := s.collectProvedMap() // BuildSnapshot reports an error
+	later, limit := riskForecast{exclusiveOnly: s.record.Settings.ExclusiveChannels}, s.record.Settings.MaxFalseLinks
+	return err == nil && sumRisks(proved.links) > limit && later.estimateRefreshedRisk(s) < limit
 }
 
 func (p *secondProofPhase) listDemand(s *sequencer) demand {
@@ -121,15 +132,8 @@ func (p *secondProofPhase) listDemand(s *sequencer) demand {
 // finishPhase has its proofs, and waits for the tasks.
 type finishPhase struct{}
 
-// chooseNext rejects the instant if the map would withhold links for their risk of having
-// reopened, and a second instant would not. Much churn shows only in the second proofs.
 func (*finishPhase) chooseNext(s *sequencer) phase {
 	if !s.tasks.isFinished(s.Engine) || s.continueRemeasurement() {
-		return nil
-	}
-	proved, err := s.collectProvedMap()
-	next := riskForecast{exclusiveOnly: s.record.Settings.ExclusiveChannels}
-	if limit := s.record.Settings.MaxFalseLinks; err == nil && sumRisks(proved.links) > limit && next.estimateRefreshedRisk(s) < limit && s.rejectInstant() {
 		return nil
 	}
 	return publishPhase{}

@@ -102,7 +102,9 @@ func (r *backlogRow) samplePairs(b *batch, words iter.Seq2[int, uint64], tested 
 	wordCount := len(b.usable)
 	readCount, scannedCount, pairCount := wordCount, 0, 0
 	for index, word := range words {
-		word &= b.usable[index]
+		if word &= b.usable[index]; word == 0 { // dead entries keep every word undecided
+			continue
+		}
 		for _, partners := range tested {
 			if word &^= partners[index]; word == 0 {
 				break
