@@ -35,7 +35,10 @@ func (r *sweepRun) superviseExclusion(now time.Time) bool {
 		})
 		return true
 	}
-	if test.ApplyVerdict(supervisor.TakeCanaryVerdict()); !test.NeedsRoles(r.view.progress, now) {
+	if verdict := supervisor.TakeCanaryVerdict(); test.ApplyVerdict(verdict) {
+		r.runtime.Logger.Info("canaries reviewed", "passed", verdict.HasPassed, "repetition_count", verdict.Repetitions.Count())
+	}
+	if !test.NeedsRoles(r.view.progress, now) {
 		return false
 	}
 	var roles *measurement.CanaryRoles
@@ -60,7 +63,7 @@ func (r *sweepRun) saveAlarm(alarm *measurement.Alarm, now time.Time) {
 // checkPreparationTime returns a refusal if no reused channel can become exclusive within the window.
 func (r *sweepRun) checkPreparationTime(now time.Time) *measurement.RefusalError {
 	duration := r.readClusterTime(now).Sub(r.record.StartedAt) + r.executor.GetPreparationTime(now)
-	if maxWindow := r.record.Settings.MaxWindow; r.executor.IsPreparingChannels() && duration > maxWindow {
+	if maxWindow := r.record.Settings.MaxWindow; r.executor.GetPreparationTime(now) > 0 && duration > maxWindow {
 		return measurement.NewRefusal(measurement.RefusalWindow, "the sweep would exceed max_window (%s): "+
 			"it needs reused channels against peers that keep channels, and those take until %s", maxWindow, duration.Round(time.Second))
 	}
@@ -69,7 +72,7 @@ func (r *sweepRun) checkPreparationTime(now time.Time) *measurement.RefusalError
 
 // describePreparation adds the wait for reused channels to progress.
 func (r *sweepRun) describePreparation(progress *measurement.Progress, now time.Time) {
-	if r.executor.IsPreparingChannels() {
+	if r.executor.GetPreparationTime(now) > 0 {
 		progress.Phase = measurement.PhasePrepareChannels
 		progress.RemainingSeconds = r.executor.GetPreparationTime(now).Seconds() + max(progress.RemainingSeconds, gossip.ChannelExpiry.Seconds())
 	}

@@ -49,7 +49,12 @@ func (t *CanaryTest) isRoundDue(at time.Time) bool {
 // ReserveLoad adds to backlog what the bursts before the given batch can leave unsettled at its release.
 func (t *CanaryTest) ReserveLoad(backlog budget.Backlog, batch measurement.BatchID, releaseAt time.Time) {
 	if t.isRoundDue(releaseAt) {
-		backlog.AddLoad(t.buildLoad(t.round.remaining))
+		load := t.buildLoad(t.round.remaining)
+		if t.record.IsMapComplete {
+			load = t.buildLoad(limitCanaries(t.round.remaining, measurement.MaxCanaryBurst))
+			mergeLoads(load, t.buildLoad(t.round.remaining&^limitCanaries(t.round.remaining, measurement.MaxCanaryBurst)))
+		}
+		backlog.AddLoad(load)
 		if t.round.firstBatch == 0 {
 			t.round.firstBatch, t.round.dueAt = batch, releaseAt
 		}
@@ -64,6 +69,15 @@ func (t *CanaryTest) buildLoad(canaries measurement.CanaryMask) *budget.Load {
 		load.Replacements[peer] = uint8((mask & canaries).Count())
 	}
 	return load
+}
+
+// mergeLoads moves earlier into load. A link delivers the leaks of one burst in a flood window, so a
+// sink with at most one unknown link needs only the larger of its two reserves.
+func mergeLoads(load, earlier *budget.Load) {
+	for peer, count := range earlier.Replacements {
+		load.Replacements[peer] = max(load.Replacements[peer], count)
+	}
+	*earlier = budget.Load{}
 }
 
 // StartBurst injects as many canaries at startAt as the budget allows, if they are due before
@@ -122,6 +136,11 @@ func (t *CanaryTest) addBurst(canaries measurement.CanaryMask, startAt time.Time
 	b := &canaryBurst{
 		release:  &budget.Release{Load: *t.buildLoad(canaries), StartAt: startAt, LastEchoAt: startAt},
 		payloads: map[measurement.PeerIndex]*control.Payload{},
+	}
+	for _, earlier := range t.bursts {
+		if t.record.IsMapComplete {
+			mergeLoads(&b.release.Load, &earlier.release.Load)
+		}
 	}
 	t.bursts, t.Guard.Releases = append(t.bursts, b), append(t.Guard.Releases, b.release)
 	return b

@@ -27,10 +27,12 @@ const (
 const (
 	// renewalStepCount canaries are renewed in each percent of the expiry.
 	renewalStepCount = 2
-	// With more than maxUndecidedShare of the pairs undecided, or maxUnknownDegree undiscovered links
+	// With more than maxUndecidedShare of the pairs undecided, or maxUnknownDegree undiscovered candidates
 	// for each peer, such links would reach nearly all sinks.
 	maxUndecidedShare = 0.3
-	maxUnknownDegree  = 5
+	maxUnknownDegree  = 10
+	// Below rareUnknownDegree, hardly any sink has two unknown links, let alone two slow ones.
+	rareUnknownDegree = 0.1
 )
 
 // canaryRecord is the saved part of a CanaryTest, without its roles.
@@ -44,6 +46,8 @@ type canaryRecord struct {
 	// RoundCount counts the rounds that have started. IsInjecting is true while a burst has not spread.
 	RoundCount             int
 	IsInjecting, HasPassed bool
+	// IsMapComplete is true if the roles were chosen below rareUnknownDegree.
+	IsMapComplete bool
 	// LastSeed is the highest channel that any test of the sweep has been offered.
 	LastSeed uint64
 }
@@ -152,6 +156,7 @@ func (t *CanaryTest) NeedsRoles(progress *measurement.Progress, now time.Time) b
 	if (undecidedShare > maxUndecidedShare || unknownDegree > maxUnknownDegree) && progress.ProvedTwice == 0 && t.record.RenewalCount < maxRenewalCount/2 {
 		t.startRenewal(now)
 	}
+	t.record.IsMapComplete = unknownDegree < rareUnknownDegree
 	return t.renewal == nil
 }
 
@@ -281,16 +286,14 @@ func (t *CanaryTest) TakeReport(now time.Time) (measurement.CanaryReport, bool) 
 	return report, true
 }
 
-// ApplyVerdict takes the engine's latest verdict.
-func (t *CanaryTest) ApplyVerdict(verdict measurement.CanaryVerdict) {
-	if t.roles == nil {
-		return
+// ApplyVerdict takes the engine's latest verdict, and reports whether it changes anything.
+func (t *CanaryTest) ApplyVerdict(verdict measurement.CanaryVerdict) bool {
+	if t.roles == nil || verdict == (measurement.CanaryVerdict{HasPassed: t.record.HasPassed}) {
+		return false
 	}
-	if verdict.HasPassed != t.record.HasPassed {
-		t.record.HasPassed = verdict.HasPassed
-		t.saveRecord()
-	}
-	if verdict.Repetitions != 0 {
+	if t.record.HasPassed = verdict.HasPassed; verdict.Repetitions != 0 {
 		t.round = &canaryRound{remaining: verdict.Repetitions, isRepetition: true}
 	}
+	t.saveRecord()
+	return true
 }

@@ -11,15 +11,13 @@ import (
 )
 
 const (
-	// fillSequenceCount is the least length of a filled channel. A shorter one loses its vanished
-	// members sooner, and a longer one needs fewer seeds.
-	fillSequenceCount = 72
-	// A supply has up to maxSupplySequenceCount sequences.
-	maxSupplySequenceCount = gossip.MaxHeldMessages / 2
-	// After maxGossipedCount further messages, a peer may have evicted a filled channel.
-	maxGossipedCount = gossip.MaxHeldMessages * 3 / 4
 	// PreparationTime is the usual time from the first fill until that channel is seeded again.
 	PreparationTime = gossip.ChannelExpiry + measurement.IgnoreDuration + 20*time.Second
+	// discoveryTime is the last part of that wait. It has no fills, so that open batches can run.
+	discoveryTime = time.Minute
+	// After maxGossipedCount further messages, a peer may have evicted a filled channel.
+	// Fills take at most half of them.
+	maxGossipedCount = gossip.MaxHeldMessages * 3 / 4
 )
 
 // filledChannel is a channel whose first sequences all peers have got as blockers.
@@ -30,15 +28,11 @@ type filledChannel struct {
 	RelayedUntil poolTime
 	// GossipedCount is supplyRecord.GossipedCount before the fill.
 	GossipedCount int
-	// PlannedCount is Fill.SequenceCount with the unreleased batches.
-	PlannedCount uint32
 }
 
 type supplyRecord struct {
 	// Channels is ordered by age.
 	Channels []*filledChannel
-	// RemainingCount is the number of sequences that have yet to be filled.
-	RemainingCount int
 	// GossipedCount counts the messages of all releases.
 	GossipedCount int
 }
@@ -46,6 +40,9 @@ type supplyRecord struct {
 // Supply prepares reused channels. It fills a channel with blockers, and waits until the peers with
 // a measured expiry accept it again. A peer with a longer expiry then ignores the channel or still
 // holds the blockers, so it relays nothing when the pool seeds and uses the channel again.
+//
+// A fill is a single batch. A peer that joined between two would keep the second one staged,
+// and relay it on top of the batch that closes its gap.
 type Supply struct {
 	Pool   *Pool
 	record supplyRecord
@@ -67,41 +64,34 @@ func (s *Supply) saveRecord(now time.Time) {
 
 // GetWait returns the time until the next channel can be seeded again.
 func (s *Supply) GetWait(now time.Time) time.Duration {
-	if len(s.record.Channels) == 0 || s.record.Channels[0].SequenceCount < fillSequenceCount {
+	if len(s.record.Channels) == 0 {
 		return PreparationTime
 	}
 	ignoreTime := measurement.IgnoreDuration + measurement.IgnoreDuration/timing.MaxClockDriftInverse
 	return max(0, s.record.Channels[0].RelayedUntil+s.Pool.getLongestExpiry()+timing.MinHitReserve+ignoreTime-s.Pool.readClock(now))
 }
 
-// NeedsFill reports whether the next batch should be a fill. A supply that is used up starts again.
-func (s *Supply) NeedsFill(now time.Time) bool {
-	if len(s.record.Channels) == 0 && s.Pool.IsEmpty() {
-		s.record.RemainingCount = maxSupplySequenceCount
-	} else if s.GetWait(now) == 0 {
-		s.record.RemainingCount = 0
-	}
-	return s.record.RemainingCount > 0 || s.findUnfinishedChannel() != nil
+// IsPreparing reports whether no channel will be exclusive for so long that other batches should wait.
+func (s *Supply) IsPreparing(now time.Time) bool {
+	return s.Pool.IsEmpty() && s.GetWait(now) > discoveryTime
 }
 
-func (s *Supply) findUnfinishedChannel() *filledChannel {
-	if count := len(s.record.Channels); count > 0 && s.record.Channels[count-1].PlannedCount < fillSequenceCount {
-		return s.record.Channels[count-1]
-	}
-	return nil
+// NeedsFill reports whether a fill is due, at least interval after the previous one. A supply that is used up starts again.
+func (s *Supply) NeedsFill(interval time.Duration, now time.Time) bool {
+	channels := s.record.Channels
+	return s.IsPreparing(now) && (len(channels) == 0 ||
+		s.record.GossipedCount-channels[0].GossipedCount < maxGossipedCount/2 && s.Pool.readClock(now)-channels[len(channels)-1].RelayedUntil > interval)
 }
 
-// TakeFillSlot returns the slot for a batch of blockers. The first on each channel is a seed.
-func (s *Supply) TakeFillSlot(maxLayerCount int, allocateChannel func() uint64, now time.Time) (slot measurement.Slot, layerCount int) {
-	c, layerCount := s.findUnfinishedChannel(), maxLayerCount
-	if c == nil {
-		c = &filledChannel{ID: allocateChannel(), GossipedCount: s.record.GossipedCount}
-		s.record.Channels, layerCount = append(s.record.Channels, c), 0
+// NeedsSeed returns the channel that is due for its second seed, if there is one.
+func (s *Supply) NeedsSeed(now time.Time) (id uint64, isDue bool) {
+	for s.GetWait(now) == 0 && len(s.Pool.channels) >= 2*maxChannelCount { // a later seed would lengthen its wait
+		s.removeChannel(s.record.Channels[0].ID, now)
 	}
-	slot = measurement.Slot{Channel: c.ID, ReleaseSequence: c.PlannedCount}
-	c.PlannedCount, s.record.RemainingCount = c.PlannedCount+1+uint32(layerCount), s.record.RemainingCount-1-layerCount
-	s.saveRecord(now)
-	return slot, layerCount
+	if s.GetWait(now) > 0 {
+		return 0, false
+	}
+	return s.record.Channels[0].ID, true
 }
 
 func (s *Supply) findChannel(id uint64) *filledChannel {
@@ -111,44 +101,34 @@ func (s *Supply) findChannel(id uint64) *filledChannel {
 	return nil
 }
 
-// GetNextChannel returns the channel to which GetWait refers, once that is 0.
-func (s *Supply) GetNextChannel() uint64 { return s.record.Channels[0].ID }
-
-// RecordRelease takes every release. That of a second seed moves its channel to the pool.
-func (s *Supply) RecordRelease(slot measurement.Slot, layerCount int, now time.Time) {
-	if len(s.record.Channels) == 0 {
-		return
+func (s *Supply) removeChannel(id uint64, now time.Time) {
+	if removed := s.findChannel(id); removed != nil {
+		s.record.Channels = slices.DeleteFunc(s.record.Channels, func(c *filledChannel) bool { return c == removed })
+		s.saveRecord(now)
 	}
-	s.record.GossipedCount += 1 + layerCount
-	released := s.findChannel(slot.Channel)
-	isSecondSeed := released != nil && slot.ReleaseSequence < released.SequenceCount
-	switch {
-	case released == nil:
-	case !isSecondSeed:
-		released.Fill = measurement.Fill{SequenceCount: slot.ReleaseSequence + 1 + uint32(layerCount), ReleasedAt: s.Pool.Anchor.Convert(now)}
-		released.RelayedUntil = s.Pool.readClock(now)
-	default:
-		s.Pool.AddChannel(measurement.Slot{Channel: slot.Channel, ReleaseSequence: 1}, &released.Fill, now)
-	}
-	s.record.Channels = slices.DeleteFunc(s.record.Channels, func(c *filledChannel) bool {
-		return c == released && isSecondSeed || s.record.GossipedCount-c.GossipedCount > maxGossipedCount
-	})
-	s.saveRecord(now)
 }
 
-// Step takes the released batches that can still cause a message, and the channels of the
-// unreleased ones. It drops a channel whose fill has been abandoned.
-func (s *Supply) Step(relays []Relay, unreleased []uint64, now time.Time) {
+// RecordRelease takes every release. That of a second seed moves its channel to the pool.
+func (s *Supply) RecordRelease(slot measurement.Slot, plan *measurement.Plan, now time.Time) {
+	if seeded := s.findChannel(slot.Channel); seeded != nil {
+		s.Pool.AddChannel(measurement.Slot{Channel: slot.Channel, ReleaseSequence: 1}, &seeded.Fill, now)
+		s.removeChannel(slot.Channel, now)
+	} else if plan.IsFill {
+		fill := measurement.Fill{SequenceCount: 1 + uint32(len(plan.Layers)), ReleasedAt: s.Pool.Anchor.Convert(now)}
+		s.record.Channels = append(s.record.Channels, &filledChannel{fill, slot.Channel, s.Pool.readClock(now), s.record.GossipedCount})
+	}
+	if len(s.record.Channels) > 0 {
+		s.record.GossipedCount += 1 + len(plan.Layers)
+		s.record.Channels = slices.DeleteFunc(s.record.Channels, func(c *filledChannel) bool { return s.record.GossipedCount-c.GossipedCount > maxGossipedCount })
+		s.saveRecord(now)
+	}
+}
+
+// RecordRelays takes the released batches that can still cause a message.
+func (s *Supply) RecordRelays(relays []Relay) {
 	for _, relay := range relays {
 		if c := s.findChannel(relay.Slot.Channel); c != nil {
 			c.RelayedUntil = max(c.RelayedUntil, s.Pool.readClock(relay.SpreadEndedAt), s.Pool.readClock(relay.WritesEndedAt))
 		}
-	}
-	count := len(s.record.Channels)
-	s.record.Channels = slices.DeleteFunc(s.record.Channels, func(c *filledChannel) bool {
-		return c.PlannedCount > c.SequenceCount && !slices.Contains(unreleased, c.ID)
-	})
-	if len(s.record.Channels) < count || count > 0 && s.Pool.readClock(now)-s.Pool.record.SavedAt > saveInterval {
-		s.saveRecord(now)
 	}
 }

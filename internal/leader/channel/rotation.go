@@ -45,7 +45,7 @@ func (p *Pool) ChooseChannel(leadTime time.Duration, now time.Time) (best *Choic
 			continue
 		}
 		if c.unreleasedCount > 0 { // that batch will reach all of its members
-			members = c.Members
+			members = c.Members.Difference(c.Lacking)
 		}
 		choice := &Choice{Channel: c, Members: members, Usable: c.listUsable(members)}
 		if 2*choice.Usable.Count() < relaying.Count() { // its renewal is overdue

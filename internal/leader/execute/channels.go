@@ -10,6 +10,7 @@ import (
 	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
+	"gossipmap/internal/timing"
 )
 
 // restoreChannels takes over the saved channels if areUsable, and otherwise discards them.
@@ -33,7 +34,8 @@ func (e *Executor) stepChannels(now time.Time) {
 	e.pool.EchoUncertainty, e.pool.SendWindow = e.fleet.GetEchoUncertainty(), e.findSendWindow(now)
 	e.pool.RecordRelays(relays, now)
 	e.pool.Step(now)
-	e.stepSupply(relays, now)
+	e.pool.Supply.RecordRelays(relays)
+	e.finishFills(now)
 	e.stepCanaries(now)
 }
 
@@ -47,7 +49,7 @@ func (b *batch) describeRelay() channel.Relay {
 
 // recordChannelRelease runs once, before the release of b is saved.
 func (r *releaser) recordChannelRelease(b *batch, now time.Time) {
-	r.pool.Supply.RecordRelease(b.Slot, len(b.Batch.Layers), now)
+	r.pool.Supply.RecordRelease(b.Slot, &b.Batch.Plan, now)
 	if b.Batch.Channel = (&measurement.ChannelHistory{Slot: b.Slot}); b.providesChannel {
 		r.pool.AddChannel(measurement.Slot{Channel: b.Slot.Channel, ReleaseSequence: b.Slot.ReleaseSequence + 1 + uint32(len(b.Batch.Layers))}, nil, now)
 		b.providesChannel = false
@@ -66,4 +68,9 @@ func (r *releaser) recordChannelRelease(b *batch, now time.Time) {
 	})
 	slices.SortStableFunc(history.Renewals, func(a, b measurement.Renewal) int { return a.StartedAt.Compare(b.StartedAt) })
 	b.Batch.Channel = &history
+}
+
+// getChannelInterval returns the time between the first releases of two channels. See openChains.
+func (e *Executor) getChannelInterval() time.Duration {
+	return min(max(e.sweep.Settings.MaxLinkDelay, e.guard.Lateness+e.guard.Spacing), timing.AbsenceHorizon, e.rules.expiry.Shortest/3)
 }

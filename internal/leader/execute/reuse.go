@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"gossipmap/internal/leader/channel"
+	"gossipmap/internal/leader/pacing"
 	"gossipmap/internal/measurement"
 )
 
@@ -33,47 +33,44 @@ func (e *Executor) discardBatchesBeforeAlarm(now time.Time) {
 	}
 }
 
-// IsPreparingChannels reports whether the sweep waits for its first reused channel, or for a new supply.
-func (e *Executor) IsPreparingChannels() bool { return e.sweep.ReusesChannels() && e.pool.IsEmpty() }
-
-// GetPreparationTime returns the rest of that wait.
-func (e *Executor) GetPreparationTime(now time.Time) time.Duration { return e.pool.Supply.GetWait(now) }
-
-// queueSupplyBatch queues a fill or a second seed if one is due. It reports whether the engine gets no batch now.
-func (e *Executor) queueSupplyBatch(request *PlanRequest, queue []*batch, startAt, now time.Time) bool {
-	switch supply := &e.pool.Supply; {
-	case !e.sweep.ReusesChannels():
-		return false
-	case supply.NeedsFill(now):
-		if e.chooseShape(request, queue, startAt) {
-			// The seed of a fill can reach a joiner late, in the flood window of the next batch.
-			slot, layerCount := supply.TakeFillSlot(min(request.Shape.LayerCount, e.rules.budget-2), e.allocateChannel, now)
-			e.queueBlockers(request, slot, layerCount, now)
-		}
-	case supply.GetWait(now) == 0 && !slices.ContainsFunc(queue, (*batch).isSeed):
-		e.queueBlockers(request, measurement.Slot{Channel: supply.GetNextChannel()}, 0, now)
-	default:
-		return e.pool.IsEmpty()
+// GetPreparationTime returns the wait for the first reused channel, or for a new supply. It is 0 while the engine gets batches.
+func (e *Executor) GetPreparationTime(now time.Time) time.Duration {
+	if !e.sweep.ReusesChannels() || !e.pool.Supply.IsPreparing(now) {
+		return 0
 	}
-	return true
+	return e.pool.Supply.GetWait(now)
 }
 
-func (e *Executor) queueBlockers(request *PlanRequest, slot measurement.Slot, layerCount int, now time.Time) {
-	_ = request.SetPlan(measurement.Plan{Layers: make([]measurement.Layer, layerCount), IsFill: true}) // empty layers exceed no limit of the encoding
+// queueSupplyBatch queues a fill or a second seed if one is due. It reports whether the engine gets no batch now.
+func (e *Executor) queueSupplyBatch(request *PlanRequest, queue []*batch, now time.Time) bool {
+	if e.discardBatchesBeforeAlarm(now); !e.sweep.ReusesChannels() {
+		return false
+	}
+	supply := &e.pool.Supply
+	if id, isDue := supply.NeedsSeed(now); isDue && !slices.ContainsFunc(queue, (*batch).isSeed) {
+		e.queueOwnBatch(request, id, measurement.Plan{}, now)
+		return true
+	}
+	// A fill has no sinks, and so takes the whole budget. The batch on its channel has one layer fewer.
+	layerCount := min(e.issuer.GetCommonCapacity(e.placement)-1, pacing.MaxLayerCount)
+	if len(queue) == 0 && layerCount > 1 && supply.NeedsFill(e.getChannelInterval(), now) {
+		e.queueOwnBatch(request, e.allocateChannel(), measurement.Plan{Layers: make([]measurement.Layer, layerCount), IsFill: true}, now)
+	}
+	return supply.IsPreparing(now)
+}
+
+func (e *Executor) queueOwnBatch(request *PlanRequest, channel uint64, plan measurement.Plan, now time.Time) {
+	_ = request.SetPlan(plan) // empty layers exceed no limit of the encoding
 	b := request.newBatch(e.sweep.ID, now)
-	b.Slot = slot
+	b.Slot.Channel = channel
 	e.queueBatch(b, request.encodedPlan)
 }
 
-// stepSupply ends each fill that has spread, because it needs no check.
-func (e *Executor) stepSupply(relays []channel.Relay, now time.Time) {
-	var unreleased []uint64
+// finishFills ends each fill that has spread, because it needs no check.
+func (e *Executor) finishFills(now time.Time) {
 	for _, b := range e.batches {
-		if b.state <= batchStaging {
-			unreleased = append(unreleased, b.Slot.Channel)
-		} else if b.state == batchAwaitingHits && b.Batch.IsFill {
+		if b.state == batchAwaitingHits && b.Batch.IsFill {
 			b.enterState(batchFinished, now)
 		}
 	}
-	e.pool.Supply.Step(relays, unreleased, now)
 }
