@@ -12,11 +12,12 @@ import (
 	"gossipmap/internal/sweep/calibrate"
 )
 
-// runSweepStarts cancels each sweep at timeLimit. Half of the 50 hidden peers have hiddenLimit.
+// runSweepStarts cancels each sweep at options.TimeLimit. Half of the 50 hidden peers have hiddenLimit.
 func runSweepStarts(t *testing.T, hiddenLimit int, options simulator.Options, overrides ...string) *simulator.Result {
 	t.Helper()
 	classes := fmt.Sprintf("network.peer_classes=[{share: 0.5, unreachable_only: true, flood_limit: %d}]", hiddenLimit)
-	result, err := simulator.Run(t.Context(), parseScenario(t, append(overrides, "network.unreachable_fraction=0.5", classes)...), options)
+	overrides = append(overrides, "network.unreachable_fraction=0.5", "mapper.max_link_delay=1s", classes) // the frames then follow each other at once
+	result, err := simulator.Run(t.Context(), parseScenario(t, overrides...), options)
 	require.NoError(t, err)
 	requireNoHarm(t, result.Network)
 	return result

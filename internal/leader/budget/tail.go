@@ -86,7 +86,7 @@ func (t *Tail) GetPathReserve(settings *measurement.Settings, peerCount int, now
 	switch {
 	case settings.Receipts, peerCount > sparseInverse*(t.UnreachedCount+unseenPeerCount):
 		return 0
-	case isSmall && !isMeasured && settings.MaxLinkDelay >= slowPathLateness && peerCount <= sparseInverse*(1+t.UnreachedCount):
+	case isSmall && !isMeasured && settings.MaxLinkDelay >= slowPathLateness:
 		return settings.AbsenceHorizon
 	case lateness >= slowPathLateness, isSmall && lateness >= overlapLateness:
 		return min(2*lateness, settings.AbsenceHorizon)

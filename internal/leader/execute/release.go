@@ -96,7 +96,7 @@ func (r *releaser) releaseIfDue(b *batch, now time.Time) {
 	}
 	r.excludeLaggingPeers(b)
 	load, guard := b.measureLoad(len(r.rules.bumps)), r.guard
-	if b.IsTruncationTest { // only a path that changes between two particular bursts would overlap them
+	if b.IsTruncationTest && guard.CountOverlap(startAt) == 1 { // a beacon has many origins, so hardly any joiner gets it late
 		guard.PathReserve = 0
 	}
 	switch {
