@@ -64,6 +64,11 @@ func (p *testProber) restart(ctx context.Context, t *testing.T) {
 	go prober.Run(ctx)
 }
 
+func sleepUntilVirtualTick(interval time.Duration) (lag time.Duration) {
+	time.Sleep(time.Until(time.Now().Truncate(interval).Add(interval)))
+	return 0
+}
+
 // runSchedule gives the control paths of adjacent probers opposite asymmetries, the worst case for their clock estimates.
 func runSchedule(t *testing.T, seed uint64, exclusiveChannels bool, asymmetry float64) {
 	ctx, cancel := context.WithCancel(t.Context())
@@ -79,7 +84,7 @@ func runSchedule(t *testing.T, seed uint64, exclusiveChannels bool, asymmetry fl
 		p := &probers[index]
 		p.config = daemon.Config{
 			Name: strconv.Itoa(index), Region: "europe", Coordinators: []string{"leader"},
-			SpoolDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+			SpoolDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler), SleepUntilTick: sleepUntilVirtualTick,
 			CoordinatorDialer: leaderDialer{leader, drawDuration(random, time.Millisecond, 150*time.Millisecond), &p.controlStall, asymmetry * float64(1-index%2*2)},
 			PeerDialer:        peerDialer{network, drawDuration(random, time.Millisecond, 150*time.Millisecond), &p.peerStall},
 		}

@@ -35,7 +35,7 @@ func (e *Executor) predictRelease(now time.Time) time.Time {
 // b is the last open batch on its channel.
 func (e *Executor) assignOpenSlot(b *batch, now time.Time) (isLast bool) {
 	c, startAt := &e.chains, e.predictRelease(now)
-	interval := min(max(e.sweep.Settings.MaxLinkDelay, e.guard.Lateness+e.guard.Spacing), timing.AbsenceHorizon, e.rules.expiry.Shortest/3)
+	interval := e.getChannelInterval()
 	c.tails = slices.DeleteFunc(c.tails, func(tail *batch) bool { return tail.IsVoid || tail.state == batchFinished && tail.release == nil })
 	isAlone := startAt.Sub(c.usedAt) > e.rules.expiry.Shortest/6 || len(e.batches) > 0 && e.batches[len(e.batches)-1].Batch.Members != nil
 	switch age := startAt.Sub(c.startedAt); {
