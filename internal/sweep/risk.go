@@ -21,12 +21,32 @@ func (e *Engine) isExclusionDoubtful(proved *provedMap) bool {
 	return e.record.Settings.ExclusiveChannels && !e.record.Settings.ReusedChannels && e.state.IsRelayDetected() && proved.churn.hasExcessReturns
 }
 
+// estimateLateOpenings returns the expected number of links that opened after the instant, and
+// whose first proof an undetected relay carried. Such a pair is assumed to open as often as a
+// closed link reopens, and all of them together no more often than links close.
+func (e *Engine) estimateLateOpenings(proved *provedMap) float64 {
+	linkSeconds := float64(proved.candidateCount) * e.state.GetTime().Sub(e.state.GetInstant()).Seconds()
+	estimateCount := func(churn churnRates) float64 {
+		churn.redialRate = 0 // the pair had no link to redial
+		return reopenedCountMargin * min(churn.convertOdds(churn.odds.getMeanOdds())*e.state.SumRefutationSeconds(), churn.closureRate*linkSeconds)
+	}
+	if upperBound := estimateCount(proved.churn); upperBound < negligibleRisk {
+		return upperBound
+	}
+	// The closures among exclusively proved links explain their share of the refuted pairs.
+	exclusive := estimateChurnRates(&e.state, true)
+	return estimateCount(exclusive) * max(0, 1-exclusive.closureRate/estimateChurnRates(&e.state, false).closureRate)
+}
+
 // estimateRisk returns the estimates of proved, or an error if they exceed max_false_links.
 func (e *Engine) estimateRisk(proved *provedMap) (snapshot.Coverage, error) {
 	relayCount := e.state.EstimateRelayCount(e.state.SelectPeers(func(peer measurement.PeerIndex) bool {
 		return e.state.IsMeasurable(peer) && e.state.HasEchoed(peer)
 	}))
 	relayedCount, reopenedCount := e.receipts.EstimateFalseLinks(), sumRisks(proved.links)
+	if e.record.Settings.ExclusiveChannels && !e.state.IsRelayDetected() {
+		relayedCount += e.estimateLateOpenings(proved)
+	}
 	if e.isDefenseWaived() || e.isExclusionDoubtful(proved) {
 		// A relay that always copies one neighbor links it to each of the others.
 		relayedCount = relayCount * max(minFalseLinksPerRelay, e.getMeanDegree())
@@ -34,7 +54,7 @@ func (e *Engine) estimateRisk(proved *provedMap) (snapshot.Coverage, error) {
 	coverage := snapshot.Coverage{EstimatedHiddenRelays: relayCount, ExpectedFalseLinks: relayedCount + reopenedCount}
 	if limit := e.record.Settings.MaxFalseLinks; coverage.ExpectedFalseLinks > limit {
 		return coverage, measurement.NewRefusal(RefusalFalseLinks, "the map is expected to have %.3g false links, which exceeds max_false_links (%g): "+
-			"%.3g through about %.0f hidden relays that may not be excluded, and %.3g that closed and reopened around the instant",
+			"%.3g through hidden relays, of which about %.0f were detected, and %.3g that closed and reopened around the instant",
 			coverage.ExpectedFalseLinks, limit, relayedCount, relayCount, reopenedCount)
 	}
 	return coverage, nil

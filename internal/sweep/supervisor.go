@@ -2,10 +2,12 @@ package sweep
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/canary"
+	"gossipmap/internal/sweep/pairs"
 	"gossipmap/snapshot"
 )
 
@@ -37,7 +39,7 @@ func NewSupervisor(record measurement.Sweep, previous *snapshot.Snapshot, seed u
 	}
 	if record.Settings.Canaries && !record.Settings.ReusedChannels {
 		s.canaries = &canaryTask{}
-		s.tasks = append(s.tasks, s.canaries)
+		s.tasks = append(taskList{s.canaries}, s.tasks...)
 	}
 	return s, nil
 }
@@ -106,7 +108,7 @@ func (s *Supervisor) TakeCanaryVerdict() (verdict measurement.CanaryVerdict) {
 	return verdict
 }
 
-// canaryTask holds the publication until every leak is explained. The phases plan its probes as undecided pairs.
+// canaryTask holds the publication until every leak is explained.
 type canaryTask struct {
 	review      canary.Review
 	repetitions measurement.CanaryMask
@@ -130,8 +132,28 @@ func (t *canaryTask) updateReview(e *Engine) {
 	t.repetitions |= t.review.Update(&e.state, e.state.SelectPeers(e.state.IsMeasurable))
 }
 
-func (*canaryTask) planBatch(*Engine, batchSlot) (measurement.Plan, bool) {
-	return measurement.Plan{}, false
+// planBatch gives one layer of the phase's batch to the retests. Their sinks get no other role.
+func (t *canaryTask) planBatch(e *Engine, slot batchSlot) (measurement.Plan, bool) {
+	lastEnded, nonSinks := slot.Batch, pairs.NewSet(e.state.GetPeerCount(), slot.NonSinks...)
+	if len(e.inFlight) > 0 {
+		lastEnded = e.inFlight[0].id - 1
+	}
+	retests := t.review.PlanRetests(e.state.GetTable(), slot.usable, e.state.SelectPeers(func(peer measurement.PeerIndex) bool {
+		hasSinkRole := slot.SinkRoleLimits == nil || int(peer) < len(slot.SinkRoleLimits) && slot.SinkRoleLimits[peer] > 0
+		return hasSinkRole && slot.usable.Contains(peer) && !nonSinks.Contains(peer)
+	}), slot.Batch, lastEnded)
+	if len(retests.Sinks) == 0 {
+		return measurement.Plan{}, false
+	}
+	var planned measurement.Plan
+	if slot.Shape.LayerCount--; slot.Shape.LayerCount > 0 {
+		slot.usable = slices.Clone(slot.usable)
+		slot.usable.Subtract(pairs.NewSet(e.state.GetPeerCount(), retests.Sinks...))
+		needed := e.sequencer.phase.listDemand(e.sequencer)
+		planned, _ = e.planner.planBatch(e, slot, needed, e.planner.buildRequest(e, slot, needed))
+	}
+	planned.Layers = append(planned.Layers, retests)
+	return planned, true
 }
 
 func (t *canaryTask) isFinished(e *Engine) bool {

@@ -81,8 +81,8 @@ func mergeLoads(load, earlier *budget.Load) {
 }
 
 // StartBurst injects as many canaries at startAt as the budget allows, if they are due before
-// the release of nextBatch. They reach a hidden peer within spreadTime.
-func (t *CanaryTest) StartBurst(nextBatch measurement.BatchID, startAt time.Time, spreadTime time.Duration, now time.Time) {
+// the release of nextBatch.
+func (t *CanaryTest) StartBurst(nextBatch measurement.BatchID, startAt, now time.Time) {
 	earliest, isKnown := t.Guard.GetBurstTime()
 	if !t.isRoundDue(now) || t.round.firstBatch == 0 || nextBatch < t.round.firstBatch || !isKnown || startAt.Before(earliest) || !t.Pool.Placement.IsStable(now) {
 		return
@@ -98,7 +98,7 @@ func (t *CanaryTest) StartBurst(nextBatch measurement.BatchID, startAt time.Time
 		t.record.RoundCount++
 	}
 	b := t.addBurst(canaries, startAt)
-	b.release.LastEchoAt, t.record.IsInjecting = startAt.Add(spreadTime), true
+	b.release.LastEchoAt, t.record.IsInjecting = startAt.Add(timing.WaveTime), true
 	for _, source := range selectPeers(t.roles.Sources, canaries) {
 		payload := t.buildPayload(t.roles.Sources[source]&canaries, func(id uint64, index uint8) gossip.Message {
 			return measurement.NewCanaryVersion(id, t.getFirstNumber()+index, source, t.round.rank)

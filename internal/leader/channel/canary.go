@@ -19,14 +19,14 @@ const (
 	// No seed adds a canary after seedingPercent.
 	seedingPercent = 40
 	// A renewal starts at renewalPercent. A later one would have a better map, and less time for a leader change.
-	renewalPercent = 76
+	renewalPercent = 72
+	// The canaries follow each other for renewalSpanPercent, so that staging keeps its credits.
+	renewalSpanPercent = 16
 	// After renewalEndPercent, it no longer waits for a few members.
 	renewalEndPercent = 92
 )
 
 const (
-	// renewalStepCount canaries are renewed in each percent of the expiry.
-	renewalStepCount = 2
 	// With more than maxUndecidedShare of the pairs undecided, or maxUnknownDegree undiscovered candidates
 	// for each peer, such links would reach nearly all sinks.
 	maxUndecidedShare = 0.3
@@ -72,6 +72,7 @@ type CanaryTest struct {
 // canaryRenewal stages one message on each canary at each of its members.
 type canaryRenewal struct {
 	startedAt time.Time
+	canaries  measurement.CanaryMask
 	// missing holds, by peer, the canaries without a write.
 	missing  []measurement.CanaryMask
 	payloads map[measurement.CanaryMask]*control.Payload
@@ -90,7 +91,7 @@ func (t *CanaryTest) Start(saved map[string][]byte, isUsable bool, now time.Time
 		return err
 	}
 	if t.report.IsRoundComplete = t.record.HasPassed; !t.record.HasPassed {
-		t.round = &canaryRound{remaining: t.getSeededCanaries()}
+		t.round = &canaryRound{remaining: t.getActiveCanaries()}
 	}
 	if t.record.RoundCount > 0 { // the latest burst may still count against the budget
 		restored := t.addBurst(allCanaries, now)
@@ -163,12 +164,24 @@ func (t *CanaryTest) NeedsRoles(progress *measurement.Progress, now time.Time) b
 // SetRoles answers NeedsRoles.
 func (t *CanaryTest) SetRoles(roles *measurement.CanaryRoles) {
 	if len(t.record.Channels) > 0 {
-		t.roles, t.round, t.Pool.Issuer.Changes[state.CanaryRolesKey] = roles, &canaryRound{remaining: t.getSeededCanaries()}, roles
+		t.roles, t.Pool.Issuer.Changes[state.CanaryRolesKey] = roles, roles
+		t.round = &canaryRound{remaining: t.getActiveCanaries()}
 	}
 }
 
 func (t *CanaryTest) getSeededCanaries() measurement.CanaryMask {
 	return allCanaries >> (measurement.CanaryCount - len(t.record.Channels))
+}
+
+// getActiveCanaries returns the seeded canaries that have members.
+func (t *CanaryTest) getActiveCanaries() (canaries measurement.CanaryMask) {
+	if t.roles == nil {
+		return t.getSeededCanaries()
+	}
+	for _, mask := range t.roles.Sources {
+		canaries |= mask
+	}
+	return canaries & t.getSeededCanaries()
 }
 
 // Step renews the canaries, and follows their bursts.
@@ -186,7 +199,10 @@ func (t *CanaryTest) Step(now time.Time) {
 }
 
 func (t *CanaryTest) startRenewal(now time.Time) {
-	t.renewal = &canaryRenewal{startedAt: now, missing: make([]measurement.CanaryMask, t.Pool.Tested.Len()), payloads: map[measurement.CanaryMask]*control.Payload{}}
+	t.renewal = &canaryRenewal{
+		startedAt: now, canaries: t.getActiveCanaries(),
+		missing: make([]measurement.CanaryMask, t.Pool.Tested.Len()), payloads: map[measurement.CanaryMask]*control.Payload{},
+	}
 	for peer := range t.Pool.Tested.EachSet() {
 		if t.roles == nil {
 			t.renewal.missing[peer] = t.getSeededCanaries()
@@ -203,11 +219,11 @@ func (t *CanaryTest) startRenewal(now time.Time) {
 func (t *CanaryTest) advanceRenewal(now time.Time) {
 	r, placement := t.renewal, t.Pool.Placement
 	elapsedPercent := int(100 * now.Sub(r.startedAt) / t.Pool.Expiry.Shortest)
-	due, missingCount, isBlocked := ^(allCanaries << ((elapsedPercent + 1) * renewalStepCount)), 0, false
+	due, missingCount, isBlocked := ^(allCanaries << (1 + elapsedPercent*r.canaries.Count()/renewalSpanPercent)), 0, false
 	group := t.Pool.Issuer.NewGroup(0, func(grant.Result) {}, now)
 	group.SendWindow = t.Pool.SendWindow
 	for _, peer := range selectPeers(r.missing, due) {
-		canaries := limitCanaries(r.missing[peer]&due, min(renewalStepCount, t.Guard.Limit/budget.MinLimit))
+		canaries := limitCanaries(r.missing[peer]&due, t.Guard.Limit/budget.MinLimit)
 		if t.Pool.grantExchange(group, peer, t.getRenewalPayload(canaries)) {
 			r.missing[peer] &^= canaries
 		}
@@ -216,7 +232,7 @@ func (t *CanaryTest) advanceRenewal(now time.Time) {
 		}
 	}
 	isOverdue := elapsedPercent > renewalEndPercent-renewalPercent && 2*missingCount < int(t.Pool.Tested.Count())
-	if isOverdue || due == allCanaries && !isBlocked && missingCount <= placement.GetToleratedCount() {
+	if isOverdue || r.canaries&^due == 0 && !isBlocked && missingCount <= placement.GetToleratedCount() {
 		if t.renewal, t.record.RefreshedAt = nil, t.Pool.Anchor.Convert(r.startedAt); t.roles == nil {
 			t.record.RelayedUntil = t.Pool.readClock(now) + timing.MaxSendWindow
 		}

@@ -36,7 +36,7 @@ func (e *Executor) stepCanaries(now time.Time) {
 			test.AddSeed(seed, min(b.SeedCount, e.rules.budget)-firstOffset, b.Batch.ReleasedAt)
 		}
 	}
-	test.StartBurst(nextBatch, now.Add(e.getReleaseLead()), e.policy.SpreadTime, now)
+	test.StartBurst(nextBatch, now.Add(e.getReleaseLead()), now)
 }
 
 // queueCanarySeed queues the channels that the truncation test has not provided, and reports

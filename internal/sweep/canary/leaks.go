@@ -12,9 +12,8 @@ import (
 type Evidence interface {
 	// GetPairState disregards requests for further probes.
 	GetPairState(a, b measurement.PeerIndex) pairs.State
-	// RetestAbsence reports whether a batch released after since has shown a confirmed absence of
-	// the absent pair a-b. If no such batch has tested it, it requests a probe.
-	RetestAbsence(a, b measurement.PeerIndex, since time.Time) bool
+	// FindAbsenceSince reports whether a batch released after since has shown the pair absent, and whether that is confirmed.
+	FindAbsenceSince(a, b measurement.PeerIndex, since time.Time) (isAbsent, isConfirmed bool)
 }
 
 // version identifies what one source got on one canary.
@@ -29,6 +28,9 @@ type suspect struct {
 	reportedAt time.Time
 	// isRetested is true once the sink was absent with all holders.
 	isRetested bool
+	// untested lists the holders without a verdict since the leak. retestBatch is the latest batch that probes them.
+	untested    []measurement.PeerIndex
+	retestBatch measurement.BatchID
 }
 
 // Review follows the leaks of one test.
@@ -93,7 +95,7 @@ func (r *Review) Update(evidence Evidence, usable pairs.Set) (repetitions measur
 	r.suspects, r.reopened = append(r.suspects, r.reopened...), nil
 	r.suspects = slices.DeleteFunc(r.suspects, func(s *suspect) bool {
 		holders := r.holders[version{s.Source, s.Canary}]
-		switch {
+		switch s.untested = nil; {
 		case slices.ContainsFunc(holders, isUnusable):
 			return true
 		case hasPair(evidence, s.Sink, holders, pairs.Candidate):
@@ -101,7 +103,7 @@ func (r *Review) Update(evidence Evidence, usable pairs.Set) (repetitions measur
 				r.reopened = append(r.reopened, s)
 			}
 			return true
-		case hasPair(evidence, s.Sink, holders, pairs.Undecided), !s.retestHolders(evidence, holders), !r.isRoundComplete:
+		case hasPair(evidence, s.Sink, holders, pairs.Undecided), !s.checkRetest(evidence, holders), !r.isRoundComplete:
 		case r.hasUnobservedCarrier(evidence, s.Sink, holders):
 			return true
 		default:
@@ -130,12 +132,39 @@ func hasPair(evidence Evidence, peer measurement.PeerIndex, others []measurement
 	return slices.ContainsFunc(others, func(other measurement.PeerIndex) bool { return evidence.GetPairState(peer, other) == state })
 }
 
-func (s *suspect) retestHolders(evidence Evidence, holders []measurement.PeerIndex) (areAbsent bool) {
-	areAbsent, s.isRetested = true, true
+// checkRetest reports whether probes after the leak have confirmed the sink's absence with all other holders.
+func (s *suspect) checkRetest(evidence Evidence, holders []measurement.PeerIndex) (isUnexplained bool) {
+	isUnexplained, s.isRetested, s.untested = true, true, nil
 	for _, holder := range holders {
-		areAbsent = (holder == s.Sink || evidence.RetestAbsence(holder, s.Sink, s.reportedAt)) && areAbsent
+		if isAbsent, isConfirmed := evidence.FindAbsenceSince(holder, s.Sink, s.reportedAt); holder != s.Sink && !isConfirmed {
+			if isUnexplained = false; !isAbsent {
+				s.untested = append(s.untested, holder)
+			}
+		}
 	}
-	return areAbsent
+	return isUnexplained
+}
+
+// PlanRetests returns a layer in which suspects are sinks and their holders sources. A new link
+// then hits its sink, so that the layer shows no absence whose horizon the sweep would await.
+// Only the peers in canBeSource and canBeSink get those roles, and batches up to lastEnded have ended.
+func (r *Review) PlanRetests(table *pairs.Table, canBeSource, canBeSink pairs.Set, batch, lastEnded measurement.BatchID) measurement.Layer {
+	sources, sinks := pairs.NewSet(table.GetPeerCount()), pairs.NewSet(table.GetPeerCount())
+	isNear := func(peer measurement.PeerIndex, others pairs.Set) bool {
+		return others.Contains(peer) || slices.ContainsFunc(table.GetNeighbors(peer), others.Contains)
+	}
+	for _, s := range r.suspects {
+		if len(s.untested) == 0 || s.retestBatch > lastEnded || !canBeSink.Contains(s.Sink) || isNear(s.Sink, sources) ||
+			slices.ContainsFunc(s.untested, func(holder measurement.PeerIndex) bool { return !canBeSource.Contains(holder) || isNear(holder, sinks) }) {
+			continue
+		}
+		sinks.Add(s.Sink)
+		for _, holder := range s.untested {
+			sources.Add(holder)
+		}
+		s.retestBatch = batch
+	}
+	return measurement.Layer{Sources: slices.Collect(sources.All()), Sinks: slices.Collect(sinks.All())}
 }
 
 // hasUnobservedCarrier reports whether a path through a vanished member needs at most one new link.

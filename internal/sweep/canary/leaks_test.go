@@ -20,7 +20,9 @@ func (e fixedEvidence) GetPairState(a, b measurement.PeerIndex) pairs.State {
 	return pairs.Absent
 }
 
-func (fixedEvidence) RetestAbsence(_, _ measurement.PeerIndex, _ time.Time) bool { return true }
+func (fixedEvidence) FindAbsenceSince(_, _ measurement.PeerIndex, _ time.Time) (isAbsent, isConfirmed bool) {
+	return true, true
+}
 
 var allPeers = pairs.NewSet(4, 0, 1, 2, 3)
 

@@ -4,6 +4,7 @@ package canary
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -12,8 +13,14 @@ import (
 	"gossipmap/internal/sweep/pairs"
 )
 
-// Beyond one for each canary, a group covers one refuted pair for every refutedPairInverse peers.
-const refutedPairInverse = 50
+const (
+	// Beyond one for each canary, a group covers one refuted pair for every refutedPairInverse peers.
+	refutedPairInverse = 50
+	// Each group costs the time of a batch, so the second has members only if the first misses a relay with maxMissChance.
+	maxMissChance = 0.005
+	// A peer that accepts no connections may have no more than maxRelayDegree links, however many the mapped peers have.
+	maxRelayDegree = 8
+)
 
 // ChooseRoles gives the peers in usable their roles, so that no sink has a candidate link with
 // another member. A hidden relay leaks if it is adjacent to a source and a sink, so each canary
@@ -40,6 +47,9 @@ func ChooseRoles(table *pairs.Table, usable pairs.Set, refuted []measurement.Pro
 		for _, peer := range order {
 			g.addSink(peer, g.canaries)
 		}
+		if g.estimateMissChance(order) < maxMissChance {
+			break
+		}
 	}
 	return roles
 }
@@ -52,6 +62,21 @@ type group struct {
 	// barred holds, by peer, the canaries in which a neighbor must stay a source.
 	barred                   []measurement.CanaryMask
 	sourceCounts, sinkCounts [measurement.CanaryCount]int
+}
+
+// estimateMissChance returns the chance that a relay with the degree of one of peers has at least
+// three links, and no source and sink among the neighbors that it does not copy.
+func (g *group) estimateMissChance(peers []measurement.PeerIndex) (chance float64) {
+	peerCount, uncoveredShare := float64(len(peers)), 1.0
+	for index, sinkCount := range g.sinkCounts {
+		uncoveredShare *= 1 - 2*float64(sinkCount)*float64(g.sourceCounts[index])/(peerCount*peerCount)
+	}
+	for _, peer := range peers {
+		if otherCount := min(len(g.table.GetNeighbors(peer)), maxRelayDegree) - 1; otherCount > 1 {
+			chance += math.Pow(uncoveredShare, float64(otherCount*(otherCount-1)/2)) / peerCount
+		}
+	}
+	return chance
 }
 
 func (g *group) addPair(pair measurement.Probe) {

@@ -1,7 +1,6 @@
 package infer
 
 import (
-	"math"
 	"slices"
 	"sort"
 	"time"
@@ -22,6 +21,9 @@ const (
 	// many. Failures count as churn up to maxUsualClosureRate, 1 an hour.
 	falseDetectionChance = 0.001
 	maxUsualClosureRate  = 1.0 / 3600
+	// copiedPeerFactor allows for the different peers that a relay copies before its pairs have
+	// their first verdicts. journal/hidden-peer-estimate.md has the measurements.
+	copiedPeerFactor = 1.35
 )
 
 // relaySigns counts the pairs of one peer that suggest an adjacent hidden relay.
@@ -114,29 +116,56 @@ func (s *State) hasImprobableFailures(peer measurement.PeerIndex, failedPairCoun
 	}
 	closureRate := min(float64(1+len(s.failedPairs)-failedPairCount)/max(s.linkSeconds, 1), maxUsualClosureRate)
 	meanCount := closureRate * s.now.Sub(s.batches[0].releasedAt).Seconds() * float64(s.peers[peer].openPairCount+failedPairCount)
+	return s.isImprobable(failedPairCount, meanCount)
+}
+
+// hasImprobableChanges compares the pairs of peer that have opened and closed with those of all other peers.
+func (s *State) hasImprobableChanges(peer measurement.PeerIndex, pairCount, totalCount int) bool {
+	share := float64(s.peers[peer].openPairCount+pairCount) / float64(s.openPairCount+totalCount)
+	return s.exceedsChurn(peer, pairCount) && s.isImprobable(pairCount, share*float64(totalCount-pairCount))
+}
+
+// isImprobable reports whether hardly any sweep has a peer with pairCount pairs of a kind of which each expects meanCount.
+func (s *State) isImprobable(pairCount int, meanCount float64) bool {
 	chance := float64(len(s.peers))
-	for count := range failedPairCount { // meanCount^n/n! bounds the chance of n or more
+	for count := range pairCount { // meanCount^n/n! bounds the chance of n or more
 		chance *= meanCount / float64(count+1)
 	}
 	return chance < falseDetectionChance
 }
 
-// EstimateRelayCount returns the number of hidden relays, or 0 if none is detected. It
-// assumes that they have the mean degree of the mapped peers.
+// EstimateRelayCount returns the number of hidden relays, or 0 if none is detected. In each batch a
+// relay connects the peer that it copies to its other mapped neighbors, and is assumed to have as many
+// of those as a mapped peer has.
 func (s *State) EstimateRelayCount(mapped pairs.Set) float64 {
 	if !s.isRelayDetected || mapped.Count() == 0 {
 		return 0
 	}
-	counts := s.countRelaySigns(len(s.batches))
-	var degreeSum, unaffectedCount float64
+	var degreeSum, falsePairCount float64
 	for peer := range mapped.All() {
 		degreeSum += float64(s.peers[peer].openPairCount)
-		if counts[peer].intermittentCount == 0 && counts[peer].failedCount < 2 { // one is probably a link that closed
-			unaffectedCount++
+	}
+	for history := range s.failedPairs {
+		// A pass after an absence does not count, because the number of those depends on the plans.
+		if first := &history.failedRuns[0]; !first.isReopened && !first.hasExclusivePass() {
+			falsePairCount++
 		}
 	}
-	// The number of relays at a peer is about Poisson, and an unaffected peer has none.
-	peerCount := float64(mapped.Count())
-	relaysPerPeer := math.Log(peerCount / max(unaffectedCount, 0.5))
-	return max(relaysPerPeer*peerCount*peerCount/max(degreeSum, peerCount), float64(s.SelectPeers(s.WasUnreachable).Count()), 1)
+	pairsPerRelay := copiedPeerFactor * max(1, degreeSum/float64(mapped.Count())-1)
+	return max(falsePairCount/pairsPerRelay, float64(s.SelectPeers(s.WasUnreachable).Count()), 1)
+}
+
+// SumRefutationSeconds sums the time from the instant to the refutation, over the pairs that had
+// passed in open batches before the instant and were refuted after it. An undetected relay may have
+// carried those passes, and a link that opened in that time would have been published.
+func (s *State) SumRefutationSeconds() float64 {
+	var sum time.Duration
+	for history := range s.failedPairs {
+		for _, failed := range history.failedRuns {
+			if failed.getFirstBatch().releasedAt.Before(s.instant) && !failed.hasExclusivePass() {
+				sum += max(0, failed.refutedBy.checkedAt.Sub(s.instant))
+			}
+		}
+	}
+	return sum.Seconds()
 }

@@ -13,15 +13,12 @@ import (
 // GetPairState returns what the probes have shown of the pair a-b. Unlike the table, it disregards requests for further probes.
 func (s *State) GetPairState(a, b measurement.PeerIndex) pairs.State { return s.getState(a, b) }
 
-// RetestAbsence reports whether a batch released after since has shown a confirmed absence of
-// the absent pair a-b. If no such batch has a verdict, it makes the planner test the pair.
-func (s *State) RetestAbsence(a, b measurement.PeerIndex, since time.Time) bool {
+// FindAbsenceSince reports whether a batch released after since has shown the pair a-b absent,
+// and whether such a verdict has passed its horizon.
+func (s *State) FindAbsenceSince(a, b measurement.PeerIndex, since time.Time) (isAbsent, isConfirmed bool) {
 	first := sort.Search(len(s.layers), func(number int) bool { return s.layers[number].batch.releasedAt.After(since) })
-	if !areAllAbsent(s.layers[first:], a, b) {
-		s.requestAbsence(a, b)
-	}
 	confirmed := s.getConfirmedLayers()
-	return areAllAbsent(confirmed[min(first, len(confirmed)):], a, b)
+	return areAllAbsent(s.layers[first:], a, b), areAllAbsent(confirmed[min(first, len(confirmed)):], a, b)
 }
 
 // ListRefutedPairs returns, in ascending order, the absent pairs that have once passed a probe.
