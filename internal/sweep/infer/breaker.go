@@ -46,12 +46,13 @@ func (s *State) checkFailedPairs() {
 	if s.exclusiveBatchCount == 0 || s.closureError != nil || s.exclusionError != nil {
 		return
 	}
-	closureCount, intermittentCounts := 0, make([]int, len(s.peers))
+	closureCount, intermittentCount, intermittentCounts := 0, 0, make([]int, len(s.peers))
 	for history := range s.failedPairs {
 		if s.isClosure(&history.failedRuns[0]) {
 			closureCount++
 		}
 		if s.isIntermittentWithExclusivePass(history) {
+			intermittentCount++
 			intermittentCounts[history.A]++
 			intermittentCounts[history.B]++
 		}
@@ -60,7 +61,7 @@ func (s *State) checkFailedPairs() {
 		s.closureError = fmt.Errorf("%d proved links have closed, where churn explains at most %.0f", closureCount, limit)
 	}
 	for peer, count := range intermittentCounts {
-		if s.exceedsChurn(measurement.PeerIndex(peer), count) {
+		if s.hasImprobableChanges(measurement.PeerIndex(peer), count, intermittentCount) {
 			s.exclusionError = fmt.Errorf("%d pairs of peer %q passed only some probes in exclusive batches, so a hidden relay has kept a channel that should have expired",
 				count, s.GetRoster().Peers[peer].ID)
 		}
