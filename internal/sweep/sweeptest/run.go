@@ -47,7 +47,7 @@ type Run struct {
 
 	network *Network
 	record  measurement.Sweep
-	engine  *sweep.Engine
+	engine  *sweep.Supervisor
 	random  *rand.Rand
 	roster  measurement.Roster
 	// positions maps a roster index to a position in Network.Peers.
@@ -58,12 +58,13 @@ type Run struct {
 	// untested holds the roster entries that no calibration has named.
 	untested []measurement.PeerIndex
 	// horizons holds the answers that the sinks of released batches will give at the horizon.
-	horizons []horizonAnswer
+	horizons    []horizonAnswer
+	canaryRoles *measurement.CanaryRoles
 }
 
 // NewRun prepares a sweep of network. previous may be nil.
 func NewRun(network *Network, record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (*Run, error) {
-	engine, err := sweep.New(record, previous, seed)
+	engine, err := sweep.NewSupervisor(record, previous, seed)
 	return &Run{network: network, record: record, engine: engine, random: rand.New(rand.NewPCG(seed, 2))}, err
 }
 
@@ -78,14 +79,14 @@ func (r *Run) FinishSweep() (*snapshot.Snapshot, error) {
 // ReplaceEngine imitates a leader change: the batches in flight are lost, and a new
 // engine replays the events.
 func (r *Run) ReplaceEngine() error {
-	engine, err := sweep.New(r.record, nil, r.random.Uint64())
+	engine, err := sweep.NewSupervisor(r.record, nil, r.random.Uint64())
 	if err != nil {
 		return err
 	}
 	for _, event := range r.Events {
 		engine.Apply(event)
 	}
-	r.engine, r.inFlight = engine, nil
+	r.engine, r.inFlight, r.canaryRoles = engine, nil, nil
 	return nil
 }
 
@@ -98,6 +99,7 @@ func (r *Run) AdvanceUntil(elapsed time.Duration) bool {
 			r.applyEvent(measurement.Event{Result: r.inFlight[0]})
 			r.inFlight = r.inFlight[1:]
 		}
+		r.runCanaries()
 		r.Progress = append(r.Progress, r.engine.GetProgress())
 		switch r.engine.GetStep() {
 		case sweep.StepPublish:
@@ -185,7 +187,7 @@ func (r *Run) startBatch() {
 		renewedAt := r.getTime().Add(-renewalAge)
 		batch.Channel = &measurement.ChannelHistory{
 			Slot: measurement.Slot{Channel: uint64(batch.ID), ReleaseSequence: 1}, RelayedUntil: r.getTime().Add(-gossip.ChannelExpiry),
-			Renewals: []measurement.Renewal{{StartedAt: renewedAt, EndedAt: renewedAt, Peers: *batch.Members}},
+			Renewals: []measurement.Renewal{{StartedAt: renewedAt, EndedAt: renewedAt, Peers: *batch.Members}}, Fill: r.newFill(),
 		}
 	}
 	var isUseful bool
