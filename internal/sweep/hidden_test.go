@@ -10,6 +10,8 @@ import (
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/sweeptest"
+	"gossipmap/internal/verify"
+	"gossipmap/snapshot"
 )
 
 func newNetworkWithRelays(peerCount, linkCount, relayCount int, seed uint64) *sweeptest.Network {
@@ -83,19 +85,69 @@ func TestDetectionAtAnyTimeLeavesTheMapComplete(t *testing.T) {
 	}
 }
 
-// Such a relay shows only if the neighbor that it copies varies, which is a matter of chance.
-func TestHiddenRelaysThatKeepChannelsAreMostlyRefused(t *testing.T) {
-	t.Parallel()
-	refusedCount := 0
-	for seed := range uint64(10) {
+func startRunWithCanaries(t *testing.T, network *sweeptest.Network, seed uint64) *sweeptest.Run {
+	t.Helper()
+	record := sweeptest.NewRecord()
+	record.Settings.Canaries = true
+	run, err := sweeptest.NewRun(network, record, nil, seed)
+	require.NoError(t, err)
+	return run
+}
+
+func hasAlarm(event measurement.Event) bool { return event.Alarm != nil }
+
+func TestHiddenRelaysThatKeepChannelsLeaveNoFalseLink(t *testing.T) {
+	runSeeds(t, 10, func(t *testing.T, seed uint64) {
 		network := newNetworkWithRelays(100, 500, 4, seed)
 		network.Peers[0].KeepsChannels, network.Peers[50].KeepsChannels = true, true
-		if _, err := startCalibratedRun(t, network, seed).FinishSweep(); err != nil {
-			require.ErrorContains(t, err, "hidden relay")
-			refusedCount++
+		run := startRunWithCanaries(t, network, seed)
+		result := finishRun(t, run)
+		assert.InDelta(t, 1, checkMap(t, network, result), 0)
+		assert.True(t, slices.ContainsFunc(run.Events, hasAlarm))
+		require.NoError(t, verify.CheckSnapshot(withCurrentRules(result), sweeptest.ListEvents(run.Events)))
+	})
+}
+
+func withCurrentRules(result *snapshot.Snapshot) *snapshot.Snapshot {
+	result.ProofRulesVersion = verify.RulesVersion
+	return result
+}
+
+func TestAfterAnAlarmOnlyFilledSequencesVerify(t *testing.T) {
+	t.Parallel()
+	network := newNetworkWithRelays(40, 160, 1, 1)
+	network.Peers[0].KeepsChannels = true
+	run := startRunWithCanaries(t, network, 1)
+	result := withCurrentRules(finishRun(t, run))
+	checkFills := func(fill func(measurement.ChannelHistory) *measurement.Fill) error {
+		for _, event := range run.Events {
+			if event.Result != nil && event.Result.Batch.Members != nil {
+				event.Result.Batch.Channel.Fill = fill(*event.Result.Batch.Channel)
+			}
+		}
+		return verify.CheckSnapshot(result, sweeptest.ListEvents(run.Events))
+	}
+	newFill := func(sequenceCount uint32, age time.Duration) func(measurement.ChannelHistory) *measurement.Fill {
+		return func(history measurement.ChannelHistory) *measurement.Fill {
+			return &measurement.Fill{SequenceCount: sequenceCount, ReleasedAt: history.RelayedUntil.Add(-age)}
 		}
 	}
-	assert.GreaterOrEqual(t, refusedCount, 8)
+	require.NoError(t, checkFills(newFill(64, 659*time.Second)))
+	require.ErrorIs(t, checkFills(newFill(64, 661*time.Second)), verify.ErrMismatch, "a peer with an expiry of 61 s accepted the seed")
+	require.ErrorIs(t, checkFills(newFill(2, 659*time.Second)), verify.ErrMismatch)
+	require.ErrorIs(t, checkFills(func(measurement.ChannelHistory) *measurement.Fill { return nil }), verify.ErrMismatch)
+}
+
+func TestLinksThatOpenAroundTheCanariesCauseNoAlarm(t *testing.T) {
+	runSeeds(t, 2, func(t *testing.T, seed uint64) {
+		network := sweeptest.NewRandomNetwork(150, 750, seed)
+		for index := range 30 {
+			network.Links[index].Closed = sweeptest.Interval{End: 58 * time.Second}
+		}
+		run := startRunWithCanaries(t, network, seed)
+		checkMap(t, network, finishRun(t, run))
+		assert.False(t, slices.ContainsFunc(run.Events, hasAlarm))
+	})
 }
 
 func startOpenRun(t *testing.T, network *sweeptest.Network, maxFalseLinks float64) *sweeptest.Run {
@@ -123,4 +175,30 @@ func TestRelaysWithoutExclusiveChannelsAreRefusedUnlessTheLimitIsRaised(t *testi
 	assert.Less(t, refused.Elapsed, time.Minute)
 	require.ErrorContains(t, err, "a false link, which exceeds max_false_links (0.05)")
 	assert.Greater(t, finishRun(t, startOpenRun(t, network, 100)).Coverage.ExpectedFalseLinks, 0.05)
+}
+
+func TestRepetitionRemovesRelaysThatCopyDifferentPeers(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		network := newNetworkWithRelays(150, 750, 1+int(seed), seed)
+		assert.Greater(t, checkMap(t, network, finishRun(t, startOpenRun(t, network, 100))), 0.9)
+	})
+}
+
+// The relay has two links, so its pair looks like a link that closed at the instant.
+func TestFirstProofThroughAnUndetectedRelayRaisesTheExpectedFalseLinks(t *testing.T) {
+	t.Parallel()
+	network := sweeptest.NewRandomNetwork(60, 180, 1)
+	baseline := finishRun(t, startRun(t, network, 1)).Coverage
+	network.AddPeer(sweeptest.Peer{Hidden: true}, 20*time.Millisecond, 10, 25)
+	coverage := finishRun(t, startRun(t, network, 1)).Coverage
+	assert.Zero(t, coverage.EstimatedHiddenRelays)
+	assert.Greater(t, coverage.ExpectedFalseLinks, 3*baseline.ExpectedFalseLinks)
+}
+
+func TestRelayCountIsEstimatedUpToAHiddenMajority(t *testing.T) {
+	runSeeds(t, 3, func(t *testing.T, seed uint64) {
+		relayCount := []int{30, 150, 225}[seed]
+		result := finishRun(t, startRun(t, newNetworkWithRelays(300, 2400, relayCount, seed), seed))
+		assert.InEpsilon(t, relayCount, result.Coverage.EstimatedHiddenRelays, 0.45)
+	})
 }
