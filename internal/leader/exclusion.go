@@ -22,7 +22,10 @@ func (r *sweepRun) superviseExclusion(now time.Time) bool {
 	if !isSupervisor || test == nil {
 		return false
 	}
-	if reason := supervisor.GetAlarmReason(); reason != "" {
+	if reason := supervisor.GetAlarmReason(); reason != "" && r.record.ReusesChannels() {
+		r.refuseSweep(measurement.NewRefusal(sweep.RefusalExclusion, "%s, although the channel was reused; it may have joined during the sweep", reason), now)
+		return true
+	} else if reason != "" {
 		r.saveAlarm(&measurement.Alarm{At: r.readClusterTime(now), Reason: reason}, now)
 		return true
 	}

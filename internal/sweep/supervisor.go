@@ -20,9 +20,9 @@ type Supervisor struct {
 	*Engine
 	// previous has no links.
 	previous *snapshot.Snapshot
-	// peerEvents holds the roster changes and calibrations, until an alarm.
+	// peerEvents holds the roster changes and calibrations.
 	peerEvents []measurement.Event
-	// canaries is nil if the sweep has reused channels or no canaries.
+	// canaries is nil if the sweep has none.
 	canaries *canaryTask
 }
 
@@ -37,11 +37,15 @@ func NewSupervisor(record measurement.Sweep, previous *snapshot.Snapshot, seed u
 		s.previous = new(*previous)
 		s.previous.Links = nil
 	}
-	if record.Settings.Canaries && !record.Settings.ReusedChannels {
+	s.startCanaries()
+	return s, nil
+}
+
+func (s *Supervisor) startCanaries() {
+	if s.record.Settings.Canaries {
 		s.canaries = &canaryTask{}
 		s.tasks = append(taskList{s.canaries}, s.tasks...)
 	}
-	return s, nil
 }
 
 // Apply is Engine.Apply, and also takes an alarm.
@@ -58,10 +62,11 @@ func (s *Supervisor) Apply(event measurement.Event) {
 	for _, peerEvent := range s.peerEvents {
 		s.Engine.Apply(peerEvent)
 	}
-	s.peerEvents, s.canaries = nil, nil
+	s.startCanaries()
 }
 
 // GetAlarmReason returns the reason of the alarm that the driver must apply before any other step, or "".
+// If the sweep has reused channels already, the driver must refuse it instead.
 func (s *Supervisor) GetAlarmReason() string {
 	if s.canaries == nil {
 		return ""
@@ -70,6 +75,7 @@ func (s *Supervisor) GetAlarmReason() string {
 	switch leak, err := s.canaries.review.GetConfirmedLeak(), s.state.CheckExclusion(); {
 	case leak != nil:
 		return fmt.Sprintf("a hidden peer has twice carried a canary to peer %q, which has no link with its holders", peers[leak.Sink].ID)
+	case s.record.Settings.ReusedChannels: // the engine refuses on the other signs
 	case err != nil:
 		return err.Error()
 	case s.canaries.keeper != nil:

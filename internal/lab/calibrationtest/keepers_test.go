@@ -9,6 +9,7 @@ import (
 
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/measurement"
+	engine "gossipmap/internal/sweep"
 )
 
 const hiddenKeepers = "network.peer_classes=[{share: 1, unreachable_only: true, channel_expiry: 0s}]"
@@ -65,4 +66,10 @@ func TestWindowThatCannotHoldReusedChannelsIsRefusedAtOnce(t *testing.T) {
 	sweep := runSmallNetwork(t, simulator.Options{MapperFlags: []string{"--reused-channels"}, MaxWindow: 5 * time.Minute}).Sweeps[0]
 	require.Equal(t, measurement.RefusalWindow, sweep.ReasonCode)
 	require.Less(t, sweep.DurationSeconds, 10.0)
+}
+
+func TestKeepersThatJoinAfterTheFillsCauseARefusal(t *testing.T) {
+	sweep := runSmallNetwork(t, simulator.Options{MapperFlags: []string{"--reused-channels"}}, hiddenKeepers,
+		"network.unreachable_fraction=0.3", "network.churn.peers_per_hour=1").Sweeps[0]
+	require.Equal(t, engine.RefusalExclusion, sweep.ReasonCode, sweep.Reason)
 }

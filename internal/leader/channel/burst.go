@@ -15,8 +15,8 @@ import (
 
 const (
 	allCanaries measurement.CanaryMask = 1<<measurement.CanaryCount - 1
-	// The versions of each round replace those of the one before at any bump, until the ranks run out.
-	maxRoundCount = 32 / renewalRankShift
+	// The versions of each round replace those of the one before at any bump, and none replaces the blocker of a fill.
+	maxRoundCount = 20 / renewalRankShift
 	// maxBurstDelay is how long a round waits for room for full bursts.
 	maxBurstDelay = 6 * time.Second
 )

@@ -48,6 +48,8 @@ type canaryRecord struct {
 	IsInjecting, HasPassed bool
 	// IsMapComplete is true if the roles were chosen below rareUnknownDegree.
 	IsMapComplete bool
+	// IsReused is true if the channels are reused. They then show only the keepers that have joined since their fill.
+	IsReused bool
 	// LastSeed is the highest channel that any test of the sweep has been offered.
 	LastSeed uint64
 }
@@ -55,8 +57,9 @@ type canaryRecord struct {
 // CanaryTest seeds, renews and injects the canaries of a sweep. The engine chooses their members
 // and judges their leaks.
 type CanaryTest struct {
-	Pool  *Pool
-	Guard *budget.Guard
+	Pool      *Pool
+	Guard     *budget.Guard
+	IsEnabled bool
 
 	record canaryRecord
 	// roles is nil while all peers are members.
@@ -138,6 +141,22 @@ func (t *CanaryTest) AddSeed(seed Relay, channelCount int, releasedAt time.Time)
 		t.record.RelayedUntil = endedAt
 		t.saveRecord()
 	}
+}
+
+// addReusedChannel takes a channel whose second seed is being released, and reports whether the test needs it.
+func (t *CanaryTest) addReusedChannel(id uint64, fill *measurement.Fill, now time.Time) bool {
+	if !t.IsEnabled || t.CountMissingChannels(now) == 0 {
+		return false
+	}
+	if len(t.record.Channels) == 0 {
+		t.record.RefreshedAt = t.Pool.Anchor.Convert(now)
+	}
+	seededUntil := now.Add(timing.MaxSpreadTime)
+	excess := fill.GetLongestExpiry(t.Pool.Anchor.Convert(seededUntil)) - t.Pool.getLongestExpiry()
+	t.record.Channels, t.record.IsReused = append(t.record.Channels, id), true
+	t.record.RelayedUntil = max(t.record.RelayedUntil, t.Pool.readClock(seededUntil)+max(0, excess))
+	t.saveRecord()
+	return true
 }
 
 // getAgePercent returns the time since the canaries were refreshed, in percent of the shortest expiry.

@@ -108,10 +108,12 @@ func (s *Supply) removeChannel(id uint64, now time.Time) {
 	}
 }
 
-// RecordRelease takes every release. That of a second seed moves its channel to the pool.
+// RecordRelease takes every release. That of a second seed moves its channel to the canaries or the pool.
 func (s *Supply) RecordRelease(slot measurement.Slot, plan *measurement.Plan, now time.Time) {
 	if seeded := s.findChannel(slot.Channel); seeded != nil {
-		s.Pool.AddChannel(measurement.Slot{Channel: slot.Channel, ReleaseSequence: 1}, &seeded.Fill, now)
+		if !s.Pool.Canaries.addReusedChannel(slot.Channel, &seeded.Fill, now) {
+			s.Pool.AddChannel(measurement.Slot{Channel: slot.Channel, ReleaseSequence: 1}, &seeded.Fill, now)
+		}
 		s.removeChannel(slot.Channel, now)
 	} else if plan.IsFill {
 		fill := measurement.Fill{SequenceCount: 1 + uint32(len(plan.Layers)), ReleasedAt: s.Pool.Anchor.Convert(now)}

@@ -9,7 +9,7 @@ import (
 
 // GetCanaryTest returns nil if the sweep needs no canaries.
 func (e *Executor) GetCanaryTest() *channel.CanaryTest {
-	if !e.sweep.Settings.Canaries || e.sweep.ReusesChannels() {
+	if !e.sweep.Settings.Canaries {
 		return nil
 	}
 	return &e.pool.Canaries
@@ -26,7 +26,7 @@ func (e *Executor) stepCanaries(now time.Time) {
 	for _, b := range e.batches {
 		if b.state <= batchStaging {
 			nextBatch = min(nextBatch, b.Batch.ID)
-		} else if b.SeedCount > 0 && b.HasSpread && !b.IsVoid {
+		} else if b.SeedCount > 0 && b.HasSpread && !b.IsVoid && !e.sweep.ReusesChannels() {
 			firstOffset := 0
 			if b.IsTruncationTest { // open batches continue its first channel
 				firstOffset = 1
@@ -43,7 +43,8 @@ func (e *Executor) stepCanaries(now time.Time) {
 // whether it has. Like every new channel, they start a link delay after the previous one.
 func (e *Executor) queueCanarySeed(queue []*batch, now time.Time) bool {
 	test, startAt := e.GetCanaryTest(), e.predictRelease(now)
-	if test == nil || test.CountMissingChannels(now) == 0 || startAt.Sub(e.chains.startedAt) < min(e.sweep.Settings.MaxLinkDelay, e.rules.expiry.Shortest/3) ||
+	if test == nil || e.sweep.ReusesChannels() || test.CountMissingChannels(now) == 0 ||
+		startAt.Sub(e.chains.startedAt) < min(e.sweep.Settings.MaxLinkDelay, e.rules.expiry.Shortest/3) ||
 		slices.ContainsFunc(e.batches, func(b *batch) bool { return b.SeedCount > 0 && b.state < batchFinished }) {
 		return false
 	}

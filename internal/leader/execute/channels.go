@@ -16,7 +16,7 @@ import (
 // restoreChannels takes over the saved channels if areUsable, and otherwise discards them.
 func (e *Executor) restoreChannels(config Config, areUsable bool) error {
 	p := e.pool
-	p.Anchor, p.Canaries, p.Supply = &e.anchor, channel.CanaryTest{Pool: p, Guard: &e.guard}, channel.Supply{Pool: p}
+	p.Anchor, p.Canaries, p.Supply = &e.anchor, channel.CanaryTest{Pool: p, Guard: &e.guard, IsEnabled: e.sweep.Settings.Canaries}, channel.Supply{Pool: p}
 	return errors.Join(p.Start(config.State, areUsable, config.PredecessorStoppedAt),
 		p.Canaries.Start(config.State, areUsable, config.PredecessorStoppedAt), p.Supply.Start(config.State, areUsable))
 }

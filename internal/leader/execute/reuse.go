@@ -11,7 +11,6 @@ import (
 // RecordAlarm ends all batches without a result, and continues on reused channels.
 func (e *Executor) RecordAlarm(alarmAt, now time.Time) {
 	e.sweep.AlarmAt = alarmAt
-	e.pool.Canaries.Restart()
 	for _, b := range e.listUnreleased() {
 		e.abandonBatch(b, now)
 	}

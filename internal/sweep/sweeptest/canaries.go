@@ -10,10 +10,10 @@ import (
 // runCanaries does what the leader does for a sweep with canaries. Reused channels need no time.
 func (r *Run) runCanaries() {
 	if reason := r.engine.GetAlarmReason(); reason != "" {
-		r.record.AlarmAt, r.inFlight, r.horizons = r.getTime(), nil, nil
+		r.record.AlarmAt, r.inFlight, r.horizons, r.canaryRoles = r.getTime(), nil, nil, nil
 		r.applyEvent(measurement.Event{Alarm: &measurement.Alarm{At: r.getTime(), Reason: reason}})
 	}
-	if !r.record.Settings.Canaries || r.record.ReusesChannels() || r.Elapsed < gossip.ChannelExpiry {
+	if !r.record.Settings.Canaries || r.Elapsed < gossip.ChannelExpiry {
 		return
 	}
 	canaries := r.engine.TakeCanaryVerdict().Repetitions
@@ -44,7 +44,7 @@ func (r *Run) listLeaks(canary uint8) (leaks []measurement.Leak) {
 		for _, link := range pools[queue[0]].links {
 			peer := slices.Index(r.positions[:len(r.canaryRoles.Sinks)], link.B)
 			isSink := peer >= 0 && r.canaryRoles.Sinks[peer]>>canary&1 != 0
-			if _, hasVersion := sources[link.B]; hasVersion || !isSink && !r.network.Peers[link.B].KeepsChannels {
+			if _, hasVersion := sources[link.B]; hasVersion || !isSink && (!r.network.Peers[link.B].KeepsChannels || r.record.ReusesChannels()) {
 				continue
 			}
 			if sources[link.B], queue = sources[queue[0]], append(queue, link.B); isSink {
