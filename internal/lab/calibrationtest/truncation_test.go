@@ -73,3 +73,14 @@ func TestFloodFrameIsNotRepeatedAfterItMayHaveExpired(t *testing.T) {
 		h.requireTrueRules(t)
 	}
 }
+
+func TestBeaconIsCompletedBeforeTheFramesAfterALeaderChange(t *testing.T) {
+	for seed := range 4 {
+		config := parseScenario(t, fmt.Sprint("seed=", seed+2), "faults=[{at: 1s, action: kill, target: leader, duration: 1s}]",
+			"network={peers: 400, links: 440, topology: {model: small_world}, delay: {slow_link_fraction: 0.3, slow_link_max: 8s}}")
+		result, err := simulator.Run(t.Context(), config, simulator.Options{TimeLimit: 30 * time.Second})
+		require.NoError(t, err)
+		require.Equal(t, config.Network.FloodLimit, result.Network.PeakConnectionRate)
+		requireNoHarm(t, result.Network)
+	}
+}

@@ -32,6 +32,8 @@ type Release struct {
 	ReportedAt time.Time
 	// HasSpread is true while every observable peer has relayed the release.
 	HasSpread bool
+	// AwaitsCalibration is true while further peers will get the release once they are identified.
+	AwaitsCalibration bool
 	// Hits holds the observed replacements, each once.
 	Hits []Hit
 	// LastHitAt is the latest time in Hits.
@@ -139,5 +141,6 @@ func (g *Guard) CanExtendRelease(extended *Release, now time.Time) bool {
 
 // IsSettled reports whether release cannot share a flood window with an event at the given time.
 func (g *Guard) IsSettled(release *Release, at time.Time) bool {
-	return release.HasSpread && at.After(release.GetReserveStart().Add(g.HitReserve+g.Spacing)) && at.After(release.LastHitAt.Add(g.Lateness+g.Spacing))
+	return release.HasSpread && !release.AwaitsCalibration &&
+		at.After(release.GetReserveStart().Add(g.HitReserve+g.Spacing)) && at.After(release.LastHitAt.Add(g.Lateness+g.Spacing))
 }

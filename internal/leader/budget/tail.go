@@ -32,6 +32,8 @@ type Tail struct {
 	// Repeated is the highest lateness that two batches have shown, and Outlier the highest of OutlierBatch.
 	Repeated, Outlier time.Duration
 	OutlierBatch      measurement.BatchID
+	// Highest includes the outliers that have expired.
+	Highest time.Duration
 	// AgedBatchCount batches have reached the horizon, with AgedRoleCount sink roles that were not hit.
 	AgedBatchCount, AgedRoleCount int
 	// UnreachedCount is the most peers that the gossip of one seed did not reach in time.
@@ -45,7 +47,7 @@ func (t *Tail) RecordHit(batch measurement.BatchID, lateness time.Duration, now 
 	if lateness <= t.Repeated {
 		return false
 	}
-	if batch != t.OutlierBatch {
+	if t.Highest = max(t.Highest, lateness); batch != t.OutlierBatch {
 		t.Repeated = min(lateness, t.Outlier)
 	}
 	if lateness > t.GetLateness(now) {
@@ -83,6 +85,9 @@ func (t *Tail) GetHitReserve(settings *measurement.Settings, peerCount int, now 
 func (t *Tail) GetPathReserve(settings *measurement.Settings, peerCount int, now time.Time) time.Duration {
 	isMeasured := t.AgedRoleCount >= peerCount || t.AgedBatchCount >= maxUnmeasuredBatchCount
 	isSmall, lateness := peerCount <= sparseInverse*unseenPeerCount, t.GetLateness(now)
+	if isSmall {
+		lateness = max(lateness, t.Highest)
+	}
 	switch {
 	case settings.Receipts, peerCount > sparseInverse*(t.UnreachedCount+unseenPeerCount):
 		return 0

@@ -96,7 +96,7 @@ func (r *releaser) releaseIfDue(b *batch, now time.Time) {
 	}
 	r.excludeLaggingPeers(b)
 	load, guard := b.measureLoad(len(r.rules.bumps)), r.guard
-	if b.IsTruncationTest && guard.CountOverlap(startAt) == 1 { // a beacon has many origins, so hardly any joiner gets it late
+	if b.IsTruncationTest && r.followsOnlyBeacons() {
 		guard.PathReserve = 0
 	}
 	switch {
@@ -205,8 +205,7 @@ func (r *releaser) chooseOrigins(b *batch) []measurement.PeerIndex {
 // The peer echoes nothing to the prober that has sent it
 // everything, and the owner's credits are taken by the next staging.
 func (r *releaser) injectRelease(b *batch, group *grant.Group, peer measurement.PeerIndex) bool {
-	if b.isSeed() && !r.calibrator.IsIdentified(peer) { // its credits can be those of another entry
-		b.peers[peer].isReleased = b.peers[peer].isQueried
+	if r.awaitsIdentity(b, peer) {
 		return false
 	}
 	if b.SeedCount > 0 {

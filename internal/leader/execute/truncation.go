@@ -64,6 +64,22 @@ func (e *Executor) queueFrame(seedCount int, now time.Time) *batch {
 	return b
 }
 
+// followsOnlyBeacons reports whether each unsettled release is a beacon that all tested peers have
+// confirmed. A beacon has many origins, so hardly any other peer gets it late.
+func (r *releaser) followsOnlyBeacons() bool {
+	return !slices.ContainsFunc(r.batches, func(b *batch) bool {
+		if b.release == nil {
+			return false
+		}
+		for peer := range r.rules.tested.EachSet() {
+			if index := measurement.PeerIndex(peer); !b.hasPeer(index) || !b.peers[index].isStaged {
+				return true
+			}
+		}
+		return b.release.CopiedCount > 1
+	})
+}
+
 // chooseFrameOrigins returns a few tested peers that lack the frame of b and have the credits
 // for it. They are in one region and, if possible, in another than the previous origins.
 func (r *releaser) chooseFrameOrigins(b *batch, now time.Time) []measurement.PeerIndex {
