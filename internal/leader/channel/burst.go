@@ -40,6 +40,8 @@ type canaryBurst struct {
 	waiting []measurement.PeerIndex
 	// openCount counts the writes that have neither ended nor stalled.
 	openCount int
+	// answerCount sources have answered, of which lackingCount lacked the seed of their first canary.
+	answerCount, lackingCount int
 }
 
 func (t *CanaryTest) isRoundDue(at time.Time) bool {
@@ -103,6 +105,7 @@ func (t *CanaryTest) StartBurst(nextBatch measurement.BatchID, startAt, now time
 		payload := t.buildPayload(t.roles.Sources[source]&canaries, func(id uint64, index uint8) gossip.Message {
 			return measurement.NewCanaryVersion(id, t.getFirstNumber()+index, source, t.round.rank)
 		})
+		payload.Query = []gossip.Message{measurement.Slot{Channel: payload.Messages[0].Channel}.NewRelease()}
 		b.payloads[source], b.waiting = payload, append(b.waiting, source)
 	}
 	t.saveRecord()
@@ -186,7 +189,9 @@ func (t *CanaryTest) advanceBurst(b *canaryBurst, now time.Time) {
 	})
 	if b.openCount+len(b.waiting) == 0 {
 		b.release.HasSpread, t.record.IsInjecting = true, false
-		t.saveRecord()
+		if t.saveRecord(); 2*b.lackingCount > b.answerCount { // nothing could leak
+			t.Restart()
+		}
 	}
 }
 
@@ -197,5 +202,7 @@ func (b *canaryBurst) applyResult(result grant.Result) {
 	b.openCount--
 	if b.release.LastEchoAt = clock.GetLater(b.release.LastEchoAt, result.EstimatedAt); result.Status != grant.Answered {
 		b.waiting = append(b.waiting, result.Peer)
+	} else if b.answerCount++; result.Answer.Held == 0 {
+		b.lackingCount++
 	}
 }

@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/timing"
 )
 
 // runBatches returns the batches that it has planned during duration. Each ends after its release.
@@ -107,4 +109,29 @@ func TestLongSweepKeepsExclusiveChannelsWithinThePoolOfAPeer(t *testing.T) {
 		}
 	}
 	require.Less(t, int(heldCount), gossip.MaxHeldMessages*3/4)
+}
+
+func TestCanariesThatHaveExpiredAtTheirSourcesDoNotPass(t *testing.T) {
+	for _, hasExpired := range []bool{false, true} {
+		s := newScript(t)
+		s.config.Sweep.Settings.Canaries = true
+		s.changeLeader()
+		test := s.GetCanaryTest()
+		for !test.NeedsRoles(&measurement.Progress{}, s.now) {
+			s.runBatches(time.Second)
+		}
+		test.SetRoles(&measurement.CanaryRoles{Sources: []measurement.CanaryMask{1, 0}, Sinks: []measurement.CanaryMask{0, 1}})
+		var report measurement.CanaryReport
+		for end := s.now.Add(time.Minute); s.now.Before(end) && !report.IsRoundComplete && !report.IsRestarted; report, _ = test.TakeReport(s.now) {
+			s.GetPlanRequest(true, s.now)
+			s.advanceTime(timing.LeaderTick)
+			for _, update := range slices.Concat(s.updates["p0"], s.updates["p1"]) {
+				if hasExpired {
+					update.Answers[0].Held = 0
+				}
+			}
+		}
+		require.Equal(t, hasExpired, report.IsRestarted)
+		require.Equal(t, !hasExpired, report.IsRoundComplete)
+	}
 }
