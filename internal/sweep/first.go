@@ -38,7 +38,7 @@ func (*discoveryPhase) chooseNext(s *sequencer) phase {
 }
 
 func (*discoveryPhase) listDemand(s *sequencer) demand {
-	needed := demand{requests: s.work.requests, isPerturbed: s.stall.needsPerturbation(), prefersProofs: true}
+	needed := demand{requests: s.work.requests, isPerturbed: s.stall.needsPerturbation(), isDiscovery: true}
 	// Varied origins reveal relays, which matters at once only if no channel will exclude them.
 	needed.hasFixedOrigins = s.record.Settings.ExclusiveChannels
 	if s.work.isInTail() {

@@ -19,6 +19,8 @@ const (
 	churnSampleCount = 400
 	// exposureSampleCount bounds the links that each forecast reads.
 	exposureSampleCount = 30_000
+	// minExposureWeight keeps the links without risk from being left to the very end of a pass.
+	minExposureWeight = 0.1
 	// passDelayShare is the mean time from the instant to a risky link's second proof, as a share of the pass.
 	passDelayShare = 0.5
 )
@@ -114,14 +116,8 @@ func (f *riskForecast) listRefreshes(s *sequencer, isAll bool) (requests []reque
 	return requests
 }
 
-// minExposureWeight keeps the links without risk from being left to the very end of a pass.
-const minExposureWeight = 0.1
-
-// exposureExponent is the strength of the order by risk.
-const exposureExponent = 1.0
-
 func (f *riskForecast) weighExposure(index int) float32 {
-	return float32(minExposureWeight + math.Pow(f.getExposure(index)/max(f.meanExposure, math.SmallestNonzeroFloat32), exposureExponent))
+	return float32(minExposureWeight + f.getExposure(index)/max(f.meanExposure, math.SmallestNonzeroFloat32))
 }
 
 // orderSecondProofs returns the plan.Proof.Weight of each link's second proof. It must be called at

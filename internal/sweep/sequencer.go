@@ -26,8 +26,8 @@ type demand struct {
 	awaitsHorizon bool
 	// isPerturbed asks for a plan that differs from the earlier ones.
 	isPerturbed bool
-	// hasFixedOrigins is Plan.HasFixedOrigins, and prefersProofs is plan.Request.PrefersProofs.
-	hasFixedOrigins, prefersProofs bool
+	// hasFixedOrigins is Plan.HasFixedOrigins, and isDiscovery is plan.Request.IsDiscovery.
+	hasFixedOrigins, isDiscovery bool
 }
 
 // objective determines which proofs the links need. The phases restart when it changes.

@@ -33,7 +33,7 @@ func TestDeadEntriesAndAliasesAreUnknownAndDoNotDegradeTheMap(t *testing.T) {
 	for range 60 {
 		network.AddPeer(sweeptest.Peer{Disconnected: wholeSweep}, 0)
 	}
-	run := startCalibratedRun(t, network, 1)
+	run := startRun(t, network, 1)
 	run.AdvanceUntil(time.Second)
 	run.Events = append(run.Events, measurement.Event{Calibration: &measurement.Calibration{
 		Peers: []measurement.PeerCalibration{{Peer: alias, AliasOf: new(measurement.PeerIndex(7))}},
@@ -68,7 +68,7 @@ func buildSnapshot(t *testing.T, events []measurement.Event) *snapshot.Snapshot 
 
 func TestWhatRestsOnUnconfirmedAbsencesIsUndecided(t *testing.T) {
 	t.Parallel()
-	run := startCalibratedRun(t, sweeptest.NewRandomNetwork(40, 160, 1), 1)
+	run := startRun(t, sweeptest.NewRandomNetwork(40, 160, 1), 1)
 	complete := finishRun(t, run)
 	for _, event := range run.Events {
 		if event.Result != nil {
@@ -83,7 +83,7 @@ func TestHubIsMappedWithRecheckedStarsThatVerify(t *testing.T) {
 	t.Parallel()
 	network := sweeptest.NewRandomNetwork(200, 400, 1)
 	network.AddPeer(sweeptest.Peer{}, 20*time.Millisecond, rand.New(rand.NewPCG(1, 1)).Perm(200)[:180]...)
-	run := startCalibratedRun(t, network, 1)
+	run := startRun(t, network, 1)
 	finishRun(t, run)
 	result := buildSnapshot(t, run.Events)
 
@@ -96,7 +96,7 @@ func TestSlowClosedAndChangedLinksAreUndecided(t *testing.T) {
 	t.Parallel()
 	network := sweeptest.NewRandomNetwork(40, 160, 1)
 	network.Links[0].Delay = 8 * time.Second
-	run := startCalibratedRun(t, network, 1)
+	run := startRun(t, network, 1)
 	advanceToInstant(t, run)
 	network.Links[3].Closed = sweeptest.Interval{Start: run.Elapsed, End: sweeptest.Forever}
 	network.Links[6].Delay += 200 * time.Millisecond
@@ -113,7 +113,7 @@ func TestDelistedPeerThatKeepsRelayingLeavesNoFalseLink(t *testing.T) {
 		network := sweeptest.NewRandomNetwork(30, 60, 1)
 		relay := network.AddPeer(sweeptest.Peer{Delisted: sweeptest.Interval{Start: start, End: sweeptest.Forever}}, 400*time.Millisecond, 20)
 		network.Links = append(network.Links, sweeptest.Link{A: 5, B: relay, Delay: time.Millisecond})
-		assert.InDelta(t, 1, checkMap(t, network, finishRun(t, startCalibratedRun(t, network, 1))), 2.0/60, "delisted at %s", start)
+		assert.InDelta(t, 1, checkMap(t, network, finishRun(t, startRun(t, network, 1))), 2.0/60, "delisted at %s", start)
 	}
 }
 

@@ -57,7 +57,7 @@ func newOrdering(b *batch, pending *backlog, prices *demand, participants []peer
 		discoverySinks:   pairs.NewSet(b.peerCount),
 		queue:            make(sinkQueue, len(participants)),
 	}
-	if pending.isTail && prices.meanValue > 0 && b.PrefersProofs {
+	if pending.isTail && prices.meanValue > 0 && b.IsDiscovery {
 		o.pairPrice = min(o.pairPrice, prices.meanValue/float32(linkValue))
 	}
 	o.draft, o.ranked, o.candidates = newDraft(b, participants), slices.Clone(participants), slices.Clone(participants)

@@ -45,6 +45,8 @@ const (
 	// Layers take between these shares of a batch's capacity. Sink roles get the rest.
 	minLayerShare = 0.55
 	maxLayerShare = 0.8
+	// maxProofLayerShare applies after discovery, when the roles of hubs run out first.
+	maxProofLayerShare = 0.7
 	// A batch has sink roles for sinkShareGrowth times the sinks in a layer of the batch before
 	// it. The first batch of a proof pass has them for timedSinkFactor times an independent set.
 	sinkShareGrowth = 1.8

@@ -49,8 +49,9 @@ type Request struct {
 	Timing *Timing
 	// Discover asks for layers that decide undecided pairs.
 	Discover bool
-	// PrefersProofs keeps the last undecided pairs from displacing the proofs of the highest weight.
-	PrefersProofs bool
+	// IsDiscovery is true while links are still being found. The last undecided pairs then do not
+	// displace the proofs of the highest weight. Later they go first, because they need a horizon.
+	IsDiscovery bool
 	// Proofs holds at most one request for each link. The caller leaves out the
 	// requests that a target of an in-flight plan already serves.
 	Proofs []Proof

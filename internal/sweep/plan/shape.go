@@ -23,6 +23,9 @@ func (r *Request) chooseShape(sinkShare float64) (layerCount int, meanRoleCount 
 		return min(r.Shape.LayerCount, freeCapacity-roleCount), float64(roleCount), roleCount
 	default:
 		share := min(maxLayerShare, max(minLayerShare, 1/(1+ownRoleBatchCount*sinkShare)))
+		if !r.IsDiscovery {
+			share = min(share, maxProofLayerShare)
+		}
 		layerCount = max(1, min(2*r.Shape.LayerCount, int(min(capacity-1, capacity*share+0.5))))
 		meanRoleCount = (capacity - float64(layerCount)) / ownRoleBatchCount
 		return layerCount, meanRoleCount, int(meanRoleCount) + 1
