@@ -19,13 +19,6 @@ import (
 
 var wholeSweep = sweeptest.Interval{End: sweeptest.Forever}
 
-func startCalibratedRun(t *testing.T, network *sweeptest.Network, seed uint64) *sweeptest.Run {
-	t.Helper()
-	run, err := sweeptest.NewRun(network, sweeptest.NewRecord(), nil, seed)
-	require.NoError(t, err)
-	return run
-}
-
 func TestDeadEntriesAndAliasesAreUnknownAndDoNotDegradeTheMap(t *testing.T) {
 	t.Parallel()
 	const peerCount, alias = 40, 40

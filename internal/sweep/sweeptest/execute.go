@@ -10,6 +10,8 @@ import (
 
 const (
 	proberCount = 3
+	// fixedOriginStride selects the origins of a plan with HasFixedOrigins.
+	fixedOriginStride = 4
 	// proberLeg is the one-way delay of every prober connection.
 	proberLeg = 5 * time.Millisecond
 	// injectionDelay is when the peers that gossip did not reach get the release.
@@ -27,7 +29,7 @@ func (r *Run) executeBatch(batch *measurement.Batch) *measurement.Result {
 		}
 		staged = append(staged, position)
 		pools[position].versions = slices.Repeat([]version{{owner: position}}, len(batch.Layers))
-		if slices.Contains(batch.Origins, indexes[position]) {
+		if batch.HasFixedOrigins && index%fixedOriginStride == 0 || !batch.HasFixedOrigins && slices.Contains(batch.Origins, indexes[position]) {
 			origins = append(origins, position)
 		}
 	}
