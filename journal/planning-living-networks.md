@@ -1,0 +1,77 @@
+# Phases and plans for living networks
+
+Figures are simulated, or come from a **model**: the real engine on generated networks, with outcomes from shortest paths, a batch every 1.2 s and no churn.
+It agreed with the simulator on `goerli` (128 and 187 s against 129 and 187 s, for the instant and the end). The budget's reserves, the canaries and the
+timing batches changed during this work, so compare figures only within a row. Runs of one setting vary by about 3%.
+
+| Name | Network |
+|---|---|
+| small living | 4,000 peers, 15% hidden, as many departures a second as `living` |
+| small majority | 5,000 peers, 60% hidden, as many as `hidden-majority` |
+| small mainnet | 3,000 peers and 48,000 links, otherwise likewise |
+
+## Problem
+
+With late renewal alone, `living` took 116 s, `hidden-majority` 152 s and `mainnet` 373 s. `hidden-majority` spent 40 s on refuting 120,000 false
+candidates, one sink role each. `supernodes` spent 38 s on its last 257 pairs and 265 proofs. The engine had 29 fields and 62 methods, and one function chose among all phases.
+
+## Structure
+
+A phase now has two methods, its exit rule and its demand. A sequencer runs the phases, a surveyor finds the remaining work, and tasks use idle time.
+`Engine` has 14 fields and 33 methods, most of which build the snapshot.
+
+The `single-pair` baseline had used 6,979 layers for 1,770 pairs and 200 links, because it served the churn samples before its own pairs. Samples are now optional
+requests, which only the default planner serves.
+
+## Hidden relays
+
+| Change | Network | Before | After |
+|---|---|---|---|
+| The same origins in all discovery batches | small majority | 209, 170 s | 124, 129 s |
+| | small living | 124, 111 s | 110, 114 s |
+| | `living`, candidates at 64 s | 177,000 | 151,000 |
+| Improbable candidates as undecided pairs, with voided proofs deferred (not measured apart) | `hidden-majority`, one seed each | 152 s | 122 s |
+
+Without the deferral, `hidden-majority` repeated 6,500 voided proofs in each batch for 25 s, while a third of its pairs were undecided.
+
+| Tried | Result |
+|---|---|
+| A threshold of 0.25 or 0.8 for a probe of its own, not 0.5 | Within noise. A search in the model stayed at 0.54. |
+| An eighth of the weight for those probes | 8 s faster on small majority, the same on small living. The model preferred the full weight. |
+| Weights from 0.05 to 8 for voided proofs | 227 to 231 s on small mainnet |
+| Deferred stars for all exclusive first proofs | 112 s on `living` either way, in 14% fewer layers |
+
+**We expected the first exclusive pass of `living` to take 13 s.** It takes about 28 s. A third of its probes miss. The sink of such a probe is then
+hit by a slower neighbor, and shows no absence, so the false candidates need a discovery of their own.
+
+## The tail among hubs
+
+Each link among the last pairs needs a hit, so the planner now prices those pairs by their odds of being links, and by the work that is left at their ends.
+
+| Seconds to the instant | Counting pairs | Pricing them |
+|---|---|---|
+| `supernodes`, model, two seeds | 197 | 180 |
+| `supernodes`, simulated | 227, 219, 215 | 205, 204, 199 |
+| `goerli`, simulated | 127, 130, 132, 129 | 125, 127, 126, 125 |
+
+An evolution strategy ran about 1,400 model sweeps over up to 26 constants. Nearly all directions were flat.
+
+| Tried | Result |
+|---|---|
+| Adjacent sinks where a hit is unlikely | Slower. The search raised their penalty tenfold. |
+| A price for the work that a link's ends close | No gain for pairs, and a loss for proofs, so the existing term was deleted |
+| Strict proofs beside the last rechecks | Slower: the rechecks must start their horizon |
+| Strict proofs in place of stars between hubs | Flat |
+| A least gain for each sink role | Flat up to 4% of the peer's best, and 10 s slower on `clustered` at 12% |
+| 8 layers in a batch | `goerli` 256 to 266 s, against 183 to 188 s |
+| 6 layers after the instant, not 7 | `goerli` 53 s, against 59 s. Kept. With 5 layers, 64 s. |
+
+**We expected far more from the tail.** In the core of `supernodes` a layer finds about 8 links, and in its last clique 2. A discovery sink must exclude every
+known neighbor, because it has to show absences too, and no price changes that. A pass over the known links alone takes about 480 layers, or 85 s, so even a sweep that
+knew the map would need about 180 s. The target of 220 s needs another kind of probe.
+
+## Ending a phase
+
+The old rule ended a phase only after 90 s without any new minimum of the remaining work, which a slow trickle always gave. The rule is now a net gain of
+0.09% of the links in 75 s of batches. Progress was a fixed curve of the remaining work, and is now the elapsed time over the estimated total. In a real run of `goerli`
+it showed 13, 31, 45 and 82% at 7, 34, 56 and 83% of the duration.
