@@ -2,6 +2,7 @@ package analysis
 
 import (
 	"context"
+	"runtime"
 	"slices"
 
 	"gossipmap/internal/platform/parallel"
@@ -22,7 +23,9 @@ func ComputeTrend[Reference any](
 		return nil, err
 	}
 	slots := make(chan struct{}, min(options.WorkerCount, maxConcurrentSnapshots))
-	options.WorkerCount /= cap(slots)
+	if options.WorkerCount < runtime.GOMAXPROCS(0) { // otherwise surplus tasks fill the cores that wait for an earlier snapshot
+		options.WorkerCount /= cap(slots)
+	}
 	analyze := func(reference Reference) (analyzedSnapshot, error) {
 		slots <- struct{}{}
 		defer func() { <-slots }()
