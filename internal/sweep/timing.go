@@ -20,10 +20,12 @@ const (
 	maxIdleProofShare = 0.04
 	// minStrictRate is in proofs for each peer and second of the marker window.
 	minStrictRate = 0.8
-	// Noisy timing delays the map until its links have usualSampleCount deferred samples on average.
-	// If their delay.Result.RelativeWidth is then from minMarginalWidth to maxMarginalWidth, each gets extraSampleCount more.
-	usualSampleCount, extraSampleCount = 1.8, 1.0
-	minMarginalWidth, maxMarginalWidth = 0.97, 1.3
+	// Noisy timing delays the map until its links have usualSampleCount deferred samples on average, and
+	// passes of proofs provide up to ampleSampleCount.
+	usualSampleCount, ampleSampleCount, maxSampleCount = 1.8, 2.3, 2.8
+	// A further sample of each link lowers delay.Result.RelativeWidth by about widthPerSample. If that width is
+	// above 1, further samples aim at targetWidth, unless it exceeds maxReachableWidth.
+	widthPerSample, targetWidth, maxReachableWidth = 0.17, 0.96, 1.25
 	// Passes of timing batches can take twice as long on each side of the instant. That multiplies
 	// the expected number of reopened links by less than maxRiskGrowth.
 	maxRiskGrowth = 6
@@ -37,6 +39,8 @@ type timingTask struct {
 	lag     deferred.LagMonitor
 	samples deferred.Tally
 	budget  int
+	// offeredLayerCount is that of the latest slot that the task has declined.
+	offeredLayerCount int
 	// lastDepartureAt is when the directory last dropped a peer, which may still relay.
 	lastDepartureAt time.Time
 	// deadline is zero until the proofs are complete. The map then waits for requiredSampleCount samples for each link.
@@ -74,6 +78,14 @@ func (t *timingTask) applyEvent(e *Engine, event measurement.Event) {
 }
 
 func (t *timingTask) planBatch(e *Engine, slot batchSlot) (measurement.Plan, bool) {
+	planned, isPlanned := t.choosePlan(e, slot)
+	if !isPlanned {
+		t.offeredLayerCount = slot.Shape.LayerCount
+	}
+	return planned, isPlanned
+}
+
+func (t *timingTask) choosePlan(e *Engine, slot batchSlot) (measurement.Plan, bool) {
 	switch {
 	case !canDeferMarkers(e):
 	case slot.idleTime == unlimitedIdleTime:
@@ -101,16 +113,31 @@ func canSlowProofs(e *Engine) bool {
 	return maxRiskGrowth*e.sequencer.forecast.estimateRefreshedRisk(e.sequencer) < e.record.Settings.MaxFalseLinks
 }
 
-// isSlotFree reports whether samples cost less now than later. The last second proofs mostly wait
-// for results, so the samples that the map will need go between them.
+// isSlotFree reports whether samples cost less now than later. The ends of discovery and of the second
+// proofs mostly wait for results, so the samples that the map will need go there.
 func (t *timingTask) isSlotFree(e *Engine, slot batchSlot) bool {
-	if float64(len(slot.proofs)) > maxIdleProofShare*float64(slot.usable.Count()) {
+	switch {
+	case float64(len(slot.proofs)) > maxIdleProofShare*float64(slot.usable.Count()):
 		return false
+	case slot.idleTime > deferred.MinWindow:
+		return true
+	case t.getMeanSampleCount(e) >= usualSampleCount:
+		return false
+	case !e.hasInstant():
+		return t.isPlannerIdle(e)
+	default:
+		return !hasManyUndecidedPairs(e) && (len(slot.proofs) == 0 || canSlowProofs(e))
 	}
-	if !e.hasInstant() {
-		return slot.idleTime > deferred.MinWindow
+}
+
+// isPlannerIdle reports whether the latest ordinary batch in flight has left two layers unused.
+func (t *timingTask) isPlannerIdle(e *Engine) bool {
+	for _, planned := range slices.Backward(e.inFlight) {
+		if !planned.plan.IsTiming() {
+			return e.work.undecidedPairCount <= tailPairRatio*int64(e.work.linkCount) && len(planned.plan.Layers)+2 <= t.offeredLayerCount
+		}
 	}
-	return !hasManyUndecidedPairs(e) && t.getMeanSampleCount(e) < usualSampleCount && (len(slot.proofs) == 0 || canSlowProofs(e))
+	return false
 }
 
 // planSamples plans stars for the links that lack samples.
@@ -126,7 +153,7 @@ func (t *timingTask) planProofs(e *Engine, slot batchSlot) (measurement.Plan, bo
 	if request.Proofs, request.IsStrict = slot.proofs, e.hasInstant(); request.IsStrict {
 		request.Proofs = slices.DeleteFunc(slices.Clone(slot.proofs), func(proof plan.Proof) bool { return !proof.Strict })
 	}
-	hasEnoughSamples := t.getMeanSampleCount(e) > usualSampleCount+extraSampleCount/2
+	hasEnoughSamples := t.getMeanSampleCount(e) > ampleSampleCount
 	if count := len(request.Proofs); hasEnoughSamples || 2*count < len(slot.proofs) || float64(count) < minProofYield*peerCount || !canSlowProofs(e) {
 		return measurement.Plan{}, false
 	}
@@ -168,10 +195,10 @@ func (t *timingTask) isFinished(e *Engine) bool {
 
 // reviewBounds estimates the delays, and either requires more samples or sets isDone.
 func (t *timingTask) reviewBounds(e *Engine) {
-	if proved, err := e.collectProvedMap(); err == nil && proved.delays.RelativeWidth > minMarginalWidth { // BuildSnapshot reports an error
-		t.requiredSampleCount = usualSampleCount
-		if !t.lacksSamples(e) && proved.delays.RelativeWidth < maxMarginalWidth {
-			t.requiredSampleCount += extraSampleCount
+	if proved, err := e.collectProvedMap(); err == nil && proved.delays.RelativeWidth > 1 { // BuildSnapshot reports an error
+		width := proved.delays.RelativeWidth
+		if t.requiredSampleCount = usualSampleCount; !t.lacksSamples(e) && width < maxReachableWidth {
+			t.requiredSampleCount = min(t.getMeanSampleCount(e)+(width-targetWidth)/widthPerSample, maxSampleCount)
 		}
 	}
 	t.isDone = !t.lacksSamples(e)

@@ -14,7 +14,9 @@ const (
 	// Beyond that, a wave and a marker window may lag by these multiples of the jitter, or of minAccuracy
 	// if that is more. Deferring markers costs little, and a longer window delays the map.
 	waveTolerance, windowTolerance = 2, 3
-	minAccuracy                    = 2 * time.Millisecond
+	// Beyond sampleTolerance, a window gives no samples that count.
+	sampleTolerance = 8
+	minAccuracy     = 2 * time.Millisecond
 	// A layer causes about as many frames as a wave. It gets minLayerTime, plus the geometric mean of
 	// layerTimeScale and the lag of waves. That time grows by slowdownFactor after a timing batch that lagged.
 	minLayerTime, maxLayerTime     = 200 * time.Millisecond, 1200 * time.Millisecond
@@ -29,18 +31,18 @@ type LagMonitor struct {
 	layerTime   time.Duration
 }
 
-// AddResult takes the lags of a valid result, and reports whether its deferred markers lagged.
+// AddResult takes the lags of a valid result, and reports whether its deferred markers lagged too much to be samples.
 func (m *LagMonitor) AddResult(result *measurement.Result) (hasLagged bool) {
 	var releaseLags, markerLags []time.Duration
 	for _, observation := range result.Observations {
 		releaseLags, markerLags = append(releaseLags, observation.ReleaseLag.Duration()), append(markerLags, observation.MarkerLag.Duration())
 	}
 	m.releaseLags = append(m.releaseLags, computeMedian(releaseLags))
-	hasLagged = m.isExcessive(computeMedian(markerLags), windowTolerance)
-	if batch := result.Batch; hasLagged {
+	markerLag := computeMedian(markerLags)
+	if batch := result.Batch; m.isExcessive(markerLag, windowTolerance) {
 		m.layerTime = max(m.layerTime, time.Duration(slowdownFactor*float64(batch.MarkerWindow)/float64(max(1, len(batch.Layers)))))
 	}
-	return hasLagged
+	return m.isExcessive(markerLag, sampleTolerance)
 }
 
 // IsWaveLagging reports whether releases usually delay echoes by more than jitter explains.

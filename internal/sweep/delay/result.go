@@ -14,7 +14,7 @@ const (
 	maxHalfWidthPerJitter = 3
 	minAccuracy           = 2
 	// minTrueJitterShare allows for the lag in the measured jitter.
-	minTrueJitterShare = 0.9
+	minTrueJitterShare = 0.85
 	// maxHalfWidthPerDelay limits the ratio of the medians, whatever the jitter and the size of the map.
 	maxHalfWidthPerDelay = 0.5
 	// MinGradedLinkCount exempts small maps from maxHalfWidthPerJitter, whose margins are wider without any lag.
