@@ -61,6 +61,8 @@ func (r *sweepRun) saveAlarm(alarm *measurement.Alarm, now time.Time) {
 	r.saveEvent(measurement.Event{Alarm: alarm}, func(time.Time) {
 		r.runtime.Logger.Warn("a peer keeps channels; measuring again on reused channels", "sweep", r.record.ID, "reason", alarm.Reason)
 	})
+	record := r.record // followers serve the stored record
+	r.startJob(&r.recordJobs, JobStore, func(ctx context.Context) error { return r.runtime.Store.UpdateSweep(ctx, record) }, nil)
 }
 
 // checkPreparationTime returns a refusal if no reused channel can become exclusive within the window.

@@ -44,7 +44,7 @@ func NewSupervisor(record measurement.Sweep, previous *snapshot.Snapshot, seed u
 func (s *Supervisor) startCanaries() {
 	if s.record.Settings.Canaries {
 		s.canaries = &canaryTask{}
-		s.tasks = append(taskList{s.canaries}, s.tasks...)
+		s.tasks = append(s.tasks, s.canaries)
 	}
 }
 
