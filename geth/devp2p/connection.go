@@ -27,6 +27,7 @@ type connection struct {
 	*transport
 	index    *atomic.Pointer[versionIndex]
 	handler  protocol.Handler
+	address  string
 	openedAt time.Time
 	// queries maps the ID of an unanswered request, a uint64, to its *pendingQuery.
 	queries  sync.Map
@@ -51,8 +52,8 @@ type answerPacket struct {
 	Transactions []*types.Transaction
 }
 
-func startConnection(stream *transport, index *atomic.Pointer[versionIndex], handler protocol.Handler) *connection {
-	c := &connection{transport: stream, index: index, handler: handler, openedAt: time.Now(), receiptSlot: semaphore.NewWeighted(1)}
+func startConnection(stream *transport, address string, index *atomic.Pointer[versionIndex], handler protocol.Handler) *connection {
+	c := &connection{transport: stream, address: address, index: index, handler: handler, openedAt: time.Now(), receiptSlot: semaphore.NewWeighted(1)}
 	go func() { handler.HandleClose(c.dispatchMessages()) }()
 	return c
 }
@@ -88,7 +89,7 @@ func (c *connection) dispatchMessages() error {
 			continue // the reader must not block
 		}
 		if err := c.dispatchMessage(message); err != nil {
-			dispatchErr = fmt.Errorf("invalid message with code %#x: %w", message.code, err)
+			dispatchErr = fmt.Errorf("handle the message with code %#x: %w", message.code, err)
 			_ = c.Close()
 		}
 	}
@@ -154,7 +155,11 @@ func (c *connection) reportAnswer(answer answerPacket, receivedAt time.Time) err
 	if !found {
 		return fmt.Errorf("request ID %d matches no query", answer.RequestID)
 	}
-	held := c.overflow.listHeld(query.(*pendingQuery), listHashes(answer.Transactions))
+	held, err := c.overflow.listHeld(query.(*pendingQuery), listHashes(answer.Transactions))
+	if err != nil {
+		c.index.Load().fullPools.Store(c.address, true)
+		return err
+	}
 	c.handler.HandleAnswer(uint32(answer.RequestID), held, protocol.Timestamp{At: receivedAt})
 	return nil
 }

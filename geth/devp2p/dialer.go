@@ -60,6 +60,9 @@ func (d *Dialer) IndexVersions(_ uint64, versions []gossip.Message) error {
 // Dial implements protocol.Dialer. A node accepts one connection for each key. So an alias, and a
 // node that has not noticed the end of an earlier connection, get a temporary key.
 func (d *Dialer) Dial(ctx context.Context, peer gossip.DirectoryEntry, handler protocol.Handler) (protocol.Connection, error) {
+	if _, isFull := d.index.Load().fullPools.Load(peer.Address); isFull {
+		return nil, errPoolFull
+	}
 	opened, err := d.dialWithKey(ctx, peer, d.key, handler)
 	if !errors.Is(err, disconnectError(p2p.DiscAlreadyConnected)) {
 		return opened, err
@@ -89,7 +92,7 @@ func (d *Dialer) dialWithKey(ctx context.Context, peer gossip.DirectoryEntry, ke
 		_ = stream.Close()
 		return nil, fmt.Errorf("handshake with peer %q: %w", peer.ID, err)
 	}
-	return startConnection(stream, &d.index, handler), nil
+	return startConnection(stream, peer.Address, &d.index, handler), nil
 }
 
 // ResolveAddress converts a node record, as in the nodes.json of the devp2p crawler, to an enode URL.

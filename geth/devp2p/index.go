@@ -21,6 +21,8 @@ type versionIndex struct {
 	mutex  sync.Mutex
 	// batches is in order of creation. It is replaced, never modified.
 	batches []*batchIndex
+	// fullPools has the address of each node that is left out of the sweep for errPoolFull.
+	fullPools sync.Map
 }
 
 // batchIndex holds the transactions of one batch.

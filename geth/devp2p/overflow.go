@@ -1,8 +1,10 @@
 package devp2p
 
 import (
+	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -10,8 +12,15 @@ import (
 	"gossipmap/protocol"
 )
 
-// maxSentinelCount bounds the size of an answer to about 7 KiB more.
-const maxSentinelCount = 64
+const (
+	// maxSentinelCount bounds the size of an answer to about 7 KiB more.
+	maxSentinelCount = 64
+	// A node whose pool overflows for longer than maxOverflowTime is left out of the sweep, which
+	// would otherwise repeat its lost probes until no account is left.
+	maxOverflowTime = 20 * time.Second
+)
+
+var errPoolFull = errors.New("the node keeps losing transactions: its pool is full, or releases are mined early")
 
 // overflowDetector finds the batches during which a node's pool was full. Such a pool can refuse a
 // marker and keep its decoy, which would look like an absence.
@@ -24,7 +33,9 @@ type overflowDetector struct {
 	sentinels []common.Hash
 	// hasOverflowed has a key for each channel whose release was in a query.
 	hasOverflowed map[uint64]bool
-	wasSent       map[gossip.Message]bool
+	// firstAt and latestAt are the times of the detected overflows, or zero.
+	firstAt, latestAt time.Time
+	wasSent           map[gossip.Message]bool
 }
 
 // pendingQuery is an unanswered protocol.Request.
@@ -55,7 +66,7 @@ func (d *overflowDetector) newQuery(request protocol.Request, hashes []common.Ha
 
 // listHeld returns whether the node holds each version of query. It denies every version of a
 // batch that had begun before an eviction, or of which the node refused a message.
-func (d *overflowDetector) listHeld(query *pendingQuery, returned []common.Hash) []bool {
+func (d *overflowDetector) listHeld(query *pendingQuery, returned []common.Hash) ([]bool, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	sentinelCount := len(d.sentinels)
@@ -64,7 +75,7 @@ func (d *overflowDetector) listHeld(query *pendingQuery, returned []common.Hash)
 	})
 	if len(d.sentinels) < sentinelCount {
 		for channel := range d.hasOverflowed {
-			d.hasOverflowed[channel] = true
+			d.recordOverflow(channel)
 		}
 	}
 	held := make([]bool, len(query.versions))
@@ -77,15 +88,28 @@ func (d *overflowDetector) listHeld(query *pendingQuery, returned []common.Hash)
 	for index, version := range query.versions {
 		held[index] = held[index] && (isRelease(version) || !d.hasOverflowed[version.Channel])
 	}
-	return held
+	if d.latestAt.Sub(d.firstAt) > maxOverflowTime {
+		return nil, errPoolFull
+	}
+	return held, nil
+}
+
+func (d *overflowDetector) recordOverflow(channel uint64) {
+	if d.hasOverflowed[channel], d.latestAt = true, time.Now(); d.firstAt.IsZero() {
+		d.firstAt = d.latestAt
+	}
 }
 
 // recordBatch looks for a refused message only before the release, after which markers replace versions.
 func (d *overflowDetector) recordBatch(query *pendingQuery, held []bool, releaseIndex int) {
 	release, hash := query.versions[releaseIndex], query.hashes[releaseIndex]
+	if _, found := d.hasOverflowed[release.Channel]; !found {
+		d.hasOverflowed[release.Channel] = false
+	}
 	for index, version := range query.versions {
-		isRefused := query.isWrite && !held[releaseIndex] && !held[index] && d.wasSent[version]
-		d.hasOverflowed[release.Channel] = d.hasOverflowed[release.Channel] || isRefused
+		if query.isWrite && !held[releaseIndex] && !held[index] && d.wasSent[version] {
+			d.recordOverflow(release.Channel)
+		}
 	}
 	if held[releaseIndex] && release.Rank != protocol.DelayableRank && !slices.Contains(d.sentinels, hash) { // a delayable one is too large
 		d.sentinels = append(d.sentinels[max(0, len(d.sentinels)+1-maxSentinelCount):], hash)

@@ -10,6 +10,7 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
+	"gossipmap/protocol"
 )
 
 // A sink that shows its release and its decoy gives an absence.
@@ -38,6 +39,15 @@ func TestSinkThatRefusedMarkerInFullPoolDoesNotShowDecoy(t *testing.T) {
 
 	require.Equal(t, []bool{true, false}, prober.sendRequest(t, nil, batch...))
 	require.Equal(t, []bool{true, true, false}, prober.sendRequest(t, later, later[0], later[1], batch[1]), "a later check with a horizon")
+
+	detector := &prober.Connection.(*connection).overflow
+	detector.firstAt = detector.firstAt.Add(-2 * maxOverflowTime)
+	require.NoError(t, prober.Send(protocol.Request{}))
+	require.ErrorIs(t, receiveValue(t, prober.closed), errPoolFull)
+	_, err := prober.dialer.Dial(t.Context(), gossip.DirectoryEntry{Address: node.GetURL()}, nil)
+	require.ErrorIs(t, err, errPoolFull)
+	require.NoError(t, prober.dialer.ConfigureSweep(nil))
+	connectClient(t, node, prober.dialer)
 }
 
 // A partly stored write would look like an exceeded flood limit, which ends the sweep.

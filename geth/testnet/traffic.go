@@ -3,10 +3,12 @@ package testnet
 import (
 	"context"
 	"crypto/ecdsa"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
+	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/crypto"
 	"golang.org/x/sync/errgroup"
 )
@@ -34,7 +36,8 @@ func (n *Network) RunTraffic(ctx context.Context, senders []*ecdsa.PrivateKey, s
 		random := rand.New(rand.NewPCG(seed, 2))
 		return repeatAction(ctx, time.Second/transfersPerSecond, func() error {
 			index := random.IntN(len(senders))
-			if err := n.nodes[index%len(n.nodes)].Transfer(senders[index], crypto.PubkeyToAddress(senders[0].PublicKey), 1); err != nil {
+			err := n.nodes[index%len(n.nodes)].Transfer(senders[index], crypto.PubkeyToAddress(senders[0].PublicKey), 1)
+			if err != nil && !errors.Is(err, txpool.ErrAlreadyKnown) { // the pool gave the nonce of the previous transfer again
 				return fmt.Errorf("transfer of sender %d: %w", index, err)
 			}
 			return nil
