@@ -138,9 +138,18 @@ func (w *write) handleAnswer(stream *Stream, held []bool, roundTrip time.Duratio
 	}
 	if held[0] {
 		updates.addEvent(control.UpdateReleased, w.batch.id, 0, received.At-stream.getLeg(), w.Peer)
-	} else if stored := packBits(held[1:]) & uint64(w.Layers); stored != 0 && stored != uint64(w.Layers) {
+	} else if stored := packBits(held[1:]) & uint64(w.Layers); stored != 0 && stored != uint64(w.Layers) && !w.mayFollowGap() {
 		w.prober.anomalies.IncompleteWriteCount++
 	}
+}
+
+// mayFollowGap reports whether the peer can have reached its limit of staged messages, because
+// it has relayed none of the recent batches on the channel.
+func (w *write) mayFollowGap() bool {
+	return w.batch.ReleaseSequence > 0 && !slices.ContainsFunc(w.prober.batches, func(earlier *batchRecorder) bool {
+		trace := earlier.traces[w.Peer]
+		return earlier.Channel == w.batch.Channel && earlier.ReleaseSequence+gossip.MaxStagedPerChannel/2 > w.batch.ReleaseSequence && trace != nil && trace.EchoAt != 0
+	})
 }
 
 // handleLoss ends the write only if the peer closed the connection. Otherwise its frame can still arrive.
