@@ -2,7 +2,7 @@ GO ?= go
 VERSION_FLAGS := -ldflags '-X gossipmap/internal/cli.version=$(shell git describe --always --dirty 2>/dev/null)'
 export CGO_ENABLED ?= 0
 
-.PHONY: build demo test test-unit test-cluster lint build-geth check-geth test-geth clean
+.PHONY: build demo test test-unit test-simulated test-cluster lint build-geth check-geth test-geth clean
 
 ## build: write bin/gossipmap and bin/gossiplab
 build:
@@ -12,15 +12,22 @@ build:
 demo: build
 	bin/gossiplab demo --output out/demo
 
+# These packages run in virtual time, so a lack of CPU cannot fail their tests.
+SIMULATED_PACKAGES := /internal/(sweep|verify|lab/(simulator|audittest|budgettest|calibrationtest|findings|careless))
+
 ## test: run all tests
-test: test-unit test-cluster
+test: test-unit
+	$(MAKE) -j2 test-cluster test-simulated
 
 test-unit:
-	$(GO) test $$($(GO) list ./... | grep -v '/harness$$')
+	$(GO) test $$($(GO) list ./... | grep -vE '/harness$$|$(SIMULATED_PACKAGES)')
 	$(GO) test -tags failpoints ./internal/storage/archive
 
-# These tests run alone because they use all cores. They are never cached,
-# because the cache does not track the programs that they build.
+# These tests use the CPU that the clusters leave idle.
+test-simulated:
+	nice -n 19 $(GO) test -timeout=30m $$($(GO) list ./... | grep -E '$(SIMULATED_PACKAGES)')
+
+# These tests are never cached, because the cache does not track the programs that they build.
 test-cluster:
 	$(GO) test -count=1 -timeout=30m ./internal/lab/harness
 
