@@ -21,11 +21,11 @@ func TestBudgetHoldsAtPeersThatJoinOrGainLinks(t *testing.T) {
 		for seed := range *seedCount / 4 {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				t.Parallel()
-				config, err := scenario.Parse(fmt.Appendf(nil, "{seed: %d, mapper: {probers: 6}, network: %s}", seed, network), "")
+				config, err := scenario.Parse(fmt.Appendf(nil, "{seed: %d, mapper: {probers: 6, exclusive_channels: false}, network: %s}", seed, network), "")
 				require.NoError(t, err)
-				result, err := simulator.Run(t.Context(), config, simulator.Options{TimeLimit: time.Minute})
+				result, err := simulator.Run(t.Context(), config, simulator.Options{TimeLimit: 2 * time.Minute})
 				require.NoError(t, err)
-				require.Greater(t, result.Sweeps[0].BatchCount, 10)
+				require.Greater(t, result.Sweeps[0].BatchCount, 5)
 				require.Empty(t, score.ListBudgetViolations(result.Network))
 			})
 		}

@@ -39,7 +39,7 @@ func TestProberReusesOnlyItsOwnCredits(t *testing.T) {
 	ledger, first, second := Ledger{Limit: 10}, newReservation(1, 8), newReservation(1, 2)
 	require.True(t, ledger.Reserve(0, newReservation(3, 1), getTime(0)))
 	require.True(t, ledger.Reserve(0, first, getTime(0)) && ledger.Reserve(0, second, getTime(0)))
-	require.Equal(t, []int{8, 9}, []int{first.Allowance, second.Allowance})
+	require.Equal(t, []int{9, 9}, []int{first.Allowance, second.Allowance})
 
 	first.Confirm(getTime(0))
 	require.True(t, ledger.Reserve(0, newReservation(2, 6), getTime(2)))
@@ -170,8 +170,7 @@ func TestPathReserveNeedsASparseNetworkWithSlowLinks(t *testing.T) {
 		"sparse and slow":      {2400, Tail{Outlier: 4 * time.Second, UnreachedCount: 20}, 8 * time.Second},
 		"sparse and fast":      {2400, Tail{Outlier: time.Second, UnreachedCount: 20}, 0},
 		"small and unmeasured": {100, Tail{}, 10 * time.Second},
-		"small and fast":       {100, Tail{Outlier: time.Second / 2, AgedRoleCount: 100}, 0},
-		"small and slow":       {100, Tail{Outlier: time.Second, AgedRoleCount: 100}, 2 * time.Second},
+		"small and measured":   {100, Tail{Highest: time.Second, AgedRoleCount: 100}, 2 * time.Second},
 	} {
 		require.Equal(t, test.expected, test.tail.GetPathReserve(settings, test.peerCount, getTime(0)), name)
 	}

@@ -90,7 +90,7 @@ func (l *Ledger) Reserve(peer measurement.PeerIndex, r *Reservation, now time.Ti
 	allowance := l.GetAllowance(peer, r.Holder, now)
 	messageCount, highestAllowance := l.sumReservations(peer, r.Holder, now)
 	messageCount += r.MessageCount
-	r.Allowance = min(r.Allowance, allowance, messageCount)
+	r.Allowance = min(r.Allowance, allowance) // not only messageCount: a later write can be sent first
 	if r.Allowance < r.MessageCount || min(messageCount, highestAllowance) > allowance {
 		return false
 	}

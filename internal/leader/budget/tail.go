@@ -19,9 +19,7 @@ const (
 	// leaves unseenPeerCount such peers plausible.
 	sparseInverse   = 150
 	unseenPeerCount = 3
-	// From a tail of overlapLateness, two paths to a peer can differ enough for one overlap of bursts,
-	// and from slowPathLateness for the several that close a link.
-	overlapLateness  = 700 * time.Millisecond
+	// slowPathLateness is the tail from which two paths to a peer can differ by enough bursts to close a link.
 	slowPathLateness = 2 * time.Second
 	// After maxUnmeasuredBatchCount aged batches the tail counts as measured, however few roles they had.
 	maxUnmeasuredBatchCount = 8
@@ -81,7 +79,7 @@ func (t *Tail) GetHitReserve(settings *measurement.Settings, peerCount int, now 
 }
 
 // GetPathReserve returns Guard.PathReserve. It is 0 unless the network is sparse and has slow links. On a
-// small network, whose first minute has idle time, shorter delays count too, and so does an unmeasured tail.
+// small network, whose first minute has idle time, any tail counts, and an unmeasured one is the horizon.
 func (t *Tail) GetPathReserve(settings *measurement.Settings, peerCount int, now time.Time) time.Duration {
 	isMeasured := t.AgedRoleCount >= peerCount || t.AgedBatchCount >= maxUnmeasuredBatchCount
 	isSmall, lateness := peerCount <= sparseInverse*unseenPeerCount, t.GetLateness(now)
@@ -93,7 +91,7 @@ func (t *Tail) GetPathReserve(settings *measurement.Settings, peerCount int, now
 		return 0
 	case isSmall && !isMeasured && settings.MaxLinkDelay >= slowPathLateness:
 		return settings.AbsenceHorizon
-	case lateness >= slowPathLateness, isSmall && lateness >= overlapLateness:
+	case lateness >= slowPathLateness, isSmall:
 		return min(2*lateness, settings.AbsenceHorizon)
 	}
 	return 0

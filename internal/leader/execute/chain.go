@@ -15,7 +15,7 @@ import (
 // A peer that joins while a release spreads gets it from its last neighbors only, and possibly
 // late, but the next release on time. It would relay both bursts in one flood window. It cannot
 // relay a batch that continues an older channel, so new channels start a link delay apart.
-// Under a budget.Guard.PathReserve, overlapping batches are safer apart: a late one would release its successors.
+// Batches that may share a window are safer apart: a late one would release its successors.
 type openChains struct {
 	// tails holds the latest batch of each of at most two channels, the older channel first.
 	tails []*batch
@@ -39,7 +39,7 @@ func (e *Executor) assignOpenSlot(b *batch, now time.Time) (isLast bool) {
 	c.tails = slices.DeleteFunc(c.tails, func(tail *batch) bool { return tail.IsVoid || tail.state == batchFinished && tail.release == nil })
 	isAlone := startAt.Sub(c.usedAt) > e.rules.expiry.Shortest/6 || len(e.batches) > 0 && e.batches[len(e.batches)-1].Batch.Members != nil
 	switch age := startAt.Sub(c.startedAt); {
-	case b.isSeed() || e.sweep.Settings.Receipts || e.guard.PathReserve > 0 || isAlone:
+	case b.isSeed() || e.sweep.Settings.Receipts || pacing.ShouldShareWindows(&e.guard) || isAlone:
 		b.Slot.Channel, c.tails, isLast = e.allocateChannel(), nil, true
 	case len(c.tails) == 0 || len(c.tails) == 1 && age >= interval:
 		b.Slot.Channel = e.allocateChannel()

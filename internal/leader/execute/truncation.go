@@ -11,7 +11,6 @@ import (
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/fleet"
 	"gossipmap/internal/leader/grant"
-	"gossipmap/internal/leader/pacing"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/timing"
 )
@@ -51,7 +50,10 @@ func (e *Executor) queueTruncationTest(now time.Time) {
 
 // queueSeed queues a batch without layers that releases up to seedCount new channels in one frame.
 func (e *Executor) queueSeed(seedCount int, now time.Time) {
-	e.queueFrame(min(seedCount, pacing.GetCopiedLimit(e.rules.budget, e.guard.PathReserve > 0)), now)
+	if e.guard.PathReserve > 0 { // the next one then need not wait
+		seedCount = min(seedCount, e.rules.budget/2)
+	}
+	e.queueFrame(seedCount, now)
 }
 
 func (e *Executor) queueFrame(seedCount int, now time.Time) *batch {

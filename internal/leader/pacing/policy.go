@@ -40,23 +40,17 @@ type Demand struct {
 	Copiers []int
 	// ChainLength is the number of times that a copied decoy can be replaced.
 	ChainLength int
-	// If CanOverlap, a copier can relay two batches in one window. Overlap is budget.Guard.CountOverlap.
-	CanOverlap bool
-	Overlap    int
+	// Overlap is budget.Guard.CountOverlap, and SharesWindows the result of ShouldShareWindows.
+	SharesWindows bool
+	Overlap       int
 	// MaxLayerCount is the number of versions that the probers can stage in a window.
 	MaxLayerCount int
 	// FollowsTimingBatch predicts another timing batch, which has few layers in any case.
 	FollowsTimingBatch bool
 }
 
-// GetCopiedLimit returns the messages that one batch should cause at a copier. If the limit is too
-// low for two batches, each takes all of it and waits for the one before.
-func GetCopiedLimit(limit int, canOverlap bool) int {
-	if canOverlap && limit >= 2*budget.MinLimit {
-		return limit / 2
-	}
-	return limit
-}
+// ShouldShareWindows reports whether batches of half the size are faster than waiting for the path reserve.
+func ShouldShareWindows(guard *budget.Guard) bool { return guard.PathReserve > guard.Spacing }
 
 // ChooseShape sets the largest shape that fits limit, and the sink roles of each peer in it.
 // It returns false if waiting for the backlog to settle gives more layers a second.
@@ -65,9 +59,11 @@ func ChooseShape(limit int, demand Demand, constraints *measurement.Constraints)
 	for _, index := range demand.Copiers {
 		copierBacklog = max(copierBacklog, demand.Backlog[index])
 	}
-	canOverlap := len(demand.Copiers) > 0 && demand.CanOverlap
-	copiedLimit := GetCopiedLimit(limit, canOverlap)
-	if canOverlap && copiedLimit+demand.Overlap > limit {
+	copiedLimit := limit // bounds the burst and the replacements of a copier
+	if len(demand.Copiers) > 0 && demand.SharesWindows && limit >= 2*budget.MinLimit {
+		copiedLimit = limit / 2
+	}
+	if len(demand.Copiers) > 0 && copiedLimit+demand.Overlap > limit {
 		return false
 	}
 	largestCount := min(copiedLimit-1-demand.ChainLength, MaxLayerCount, demand.MaxLayerCount)

@@ -9,8 +9,8 @@ import (
 const (
 	// eventInterval is the shortest time between two events that change no limit.
 	eventInterval = 500 * time.Millisecond
-	// Batches begin when all available peers are tested. After stragglerTimeout without a
-	// result, 1 in stragglerInverse may be untested, and after progressTimeout any number.
+	// Batches begin when all available peers are tested. They wait stragglerTimeout for the last
+	// 1 in stragglerInverse, whom joiners can keep replacing, and progressTimeout without a result for any number.
 	stragglerTimeout = 2 * time.Second
 	stragglerInverse = 200
 	// progressTimeout outlasts a flood cooldown, and the credits of a frame whose fate is unknown.
@@ -23,7 +23,8 @@ type eventBuffer struct {
 	peers  []measurement.PeerCalibration
 	// waitTime is the time since the latest result.
 	waitTime time.Duration
-	readyAt  time.Duration
+	// incompleteAt is the latest time at which more than the stragglers were untested.
+	incompleteAt, readyAt time.Duration
 }
 
 func (c *Calibrator) reportEntry(e *entry) {
@@ -59,7 +60,10 @@ func (c *Calibrator) setLatestEvent(event measurement.Calibration) {
 
 func (c *Calibrator) checkReadiness() bool {
 	counts, waitTime := c.previous, c.events.waitTime
-	isComplete := counts.untestedCount == 0 || waitTime > stragglerTimeout && counts.untestedCount <= counts.availableCount/stragglerInverse
+	if counts.availableCount == 0 || counts.untestedCount > counts.availableCount/stragglerInverse {
+		c.events.incompleteAt = c.now
+	}
+	isComplete := counts.untestedCount == 0 || c.now-c.events.incompleteAt > stragglerTimeout
 	hasJitter := c.jitter.hasEstimate() || len(c.bumpCounts) == 0 // a refusal needs none
 	switch {
 	case counts.availableCount == 0:
