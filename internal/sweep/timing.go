@@ -18,17 +18,14 @@ const (
 	minProofYield, minSampleYield = 0.2, 0.1
 	// A phase with fewer than maxIdleProofShare requests for each peer hardly uses a slot.
 	maxIdleProofShare = 0.04
-	// minStrictRate is in proofs for each peer and second of the marker window.
-	minStrictRate = 0.8
 	// Noisy timing delays the map until its links have usualSampleCount deferred samples on average, and
 	// passes of proofs provide up to ampleSampleCount.
 	usualSampleCount, ampleSampleCount, maxSampleCount = 1.8, 2.3, 2.8
 	// A further sample of each link lowers delay.Result.RelativeWidth by about widthPerSample. If that width is
 	// above 1, further samples aim at targetWidth, unless it exceeds maxReachableWidth.
 	widthPerSample, targetWidth, maxReachableWidth = 0.17, 0.96, 1.25
-	// Passes of timing batches can take twice as long on each side of the instant. That multiplies
-	// the expected number of reopened links by less than maxRiskGrowth.
-	maxRiskGrowth = 6
+	// Passes of timing batches can be slower, which multiplies the expected number of reopened links by up to maxRiskGrowth.
+	maxRiskGrowth = 3
 	// A layer takes one message of the budget in its burst, one in its window, and one in the next burst.
 	messagesPerDeferredLayer = 3
 )
@@ -62,9 +59,8 @@ func (t *timingTask) applyEvent(e *Engine, event measurement.Event) {
 	switch {
 	case event.Calibration != nil:
 		t.budget = cmp.Or(event.Calibration.Budget, t.budget)
-		if jitter := event.Calibration.Jitter; event.Calibration.Ready {
-			e.estimator.AddQuietJitter(jitter)
-			t.lag.Jitter = e.estimator.GetQuietJitter()
+		if event.Calibration.Ready {
+			t.lag.AddJitter(event.Calibration.Jitter)
 		}
 	case event.Roster != nil && len(event.Roster.Left) > 0:
 		t.lastDepartureAt = e.state.GetTime()
@@ -74,6 +70,7 @@ func (t *timingTask) applyEvent(e *Engine, event measurement.Event) {
 		if hasLagged := t.lag.AddResult(event.Result); event.Result.Batch.IsTiming() {
 			t.samples.AddResult(event.Result, hasLagged)
 		}
+		e.estimator.SetMaxJitter(t.lag.GetMaxJitter())
 	}
 }
 
@@ -147,7 +144,7 @@ func (t *timingTask) planSamples(e *Engine, slot batchSlot) (measurement.Plan, b
 }
 
 // planProofs serves requests with stars before the instant. After it a star would need rechecks, so it
-// serves only strict requests, and only while that is faster than an ordinary pass followed by stars.
+// serves only strict requests.
 func (t *timingTask) planProofs(e *Engine, slot batchSlot) (measurement.Plan, bool) {
 	request, peerCount := t.buildRequest(e, slot), float64(slot.usable.Count())
 	if request.Proofs, request.IsStrict = slot.proofs, e.hasInstant(); request.IsStrict {
@@ -158,8 +155,7 @@ func (t *timingTask) planProofs(e *Engine, slot batchSlot) (measurement.Plan, bo
 		return measurement.Plan{}, false
 	}
 	planned, servedCount := deferred.PlanBatch(request)
-	isSlow := request.IsStrict && float64(servedCount) < minStrictRate*peerCount*planned.MarkerWindow.Seconds()
-	return planned, !isSlow && hasYield(&planned, servedCount, slot, minProofYield)
+	return planned, hasYield(&planned, servedCount, slot, minProofYield)
 }
 
 func (t *timingTask) buildRequest(e *Engine, slot batchSlot) *deferred.Request {

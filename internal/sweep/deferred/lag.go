@@ -1,6 +1,7 @@
 package deferred
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -9,6 +10,8 @@ import (
 )
 
 const (
+	// Calibration.Jitter is usually within a factor of jitterTolerance of the truth.
+	jitterTolerance, jitterResolution = 1.3, 100 * time.Microsecond
 	// quartilePerJitter is the upper quartile of a round trip's excess that jitter alone causes.
 	quartilePerJitter = 3.4
 	// Beyond that, a wave and a marker window may lag by these multiples of the jitter, or of minAccuracy
@@ -25,10 +28,34 @@ const (
 
 // LagMonitor tells from the round trips of injections whether the sweep's own load delays echoes.
 type LagMonitor struct {
-	// Jitter is the mean jitter of the network when it is quiet.
-	Jitter      time.Duration
-	releaseLags []time.Duration
-	layerTime   time.Duration
+	// These are values of Calibration.Jitter, or 0 before the first.
+	lowestJitter, latestJitter time.Duration
+	releaseLags                []time.Duration
+	layerTime                  time.Duration
+}
+
+// AddJitter takes a Calibration.Jitter.
+func (m *LagMonitor) AddJitter(jitter time.Duration) {
+	m.latestJitter = max(jitter, jitterResolution)
+	m.lowestJitter = min(cmp.Or(m.lowestJitter, m.latestJitter), m.latestJitter)
+}
+
+// getQuietJitter returns the jitter without load. Load raises the later measurements, and chance can lower an early one.
+func (m *LagMonitor) getQuietJitter() time.Duration {
+	return max(m.lowestJitter, time.Duration(float64(m.latestJitter)/jitterTolerance))
+}
+
+// GetMaxJitter returns the most jitter that the pings allow. Without lag the bound is loose, because
+// the estimator's own measurement is then more precise.
+func (m *LagMonitor) GetMaxJitter() time.Duration {
+	switch {
+	case m.latestJitter == 0:
+		return math.MaxInt64
+	case m.IsWaveLagging():
+		return m.getQuietJitter()
+	default:
+		return time.Duration(float64(m.latestJitter) * jitterTolerance)
+	}
 }
 
 // AddResult takes the lags of a valid result, and reports whether its deferred markers lagged too much to be samples.
@@ -59,7 +86,7 @@ func (m *LagMonitor) GetLayerTime() time.Duration {
 func (m *LagMonitor) getWaveLag() time.Duration { return computeMedian(slices.Clone(m.releaseLags)) }
 
 func (m *LagMonitor) isExcessive(lag time.Duration, tolerance float64) bool {
-	return float64(lag) > quartilePerJitter*float64(m.Jitter)+tolerance*float64(max(minAccuracy, m.Jitter))
+	return float64(lag) > quartilePerJitter*float64(m.getQuietJitter())+tolerance*float64(max(minAccuracy, m.getQuietJitter()))
 }
 
 // computeMedian ignores zeros, returns 0 if nothing else is left, and modifies lags.

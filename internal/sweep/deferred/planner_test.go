@@ -161,12 +161,22 @@ func TestLagIsJudgedAgainstTheJitterAndLengthensTheWindow(t *testing.T) {
 		}
 	}
 	for jitter, expectedLag := range map[time.Duration]bool{2 * time.Millisecond: true, 10 * time.Millisecond: false} {
-		monitor := LagMonitor{Jitter: jitter}
+		var monitor LagMonitor
+		monitor.AddJitter(jitter)
 		assert.False(t, monitor.AddResult(newResult(30_000, 0)))
 		assert.Equal(t, expectedLag, monitor.IsWaveLagging())
 		assert.Equal(t, expectedLag, monitor.AddResult(newResult(30_000, 30_000)))
 		assert.Equal(t, expectedLag, monitor.GetLayerTime() > time.Second/2)
 	}
+}
+
+func TestOneLowMeasurementDoesNotCapTheJitter(t *testing.T) {
+	var monitor LagMonitor
+	monitor.AddJitter(time.Millisecond)
+	monitor.AddJitter(2 * time.Millisecond)
+	assert.Greater(t, monitor.GetMaxJitter(), 2*time.Millisecond)
+	monitor.AddResult(&measurement.Result{Batch: &measurement.Batch{}, Observations: []*measurement.Observation{{ReleaseLag: 30_000}}})
+	assert.InEpsilon(t, 1600*time.Microsecond, monitor.GetMaxJitter(), 0.1)
 }
 
 func BenchmarkPlanBatch(b *testing.B) {

@@ -17,18 +17,8 @@ const (
 	minGapGroupCount, minGapChangeCount = 4, 300
 )
 
-// quietJitterResolution, in ms, is that of Calibration.Jitter.
-const quietJitterResolution = 0.1
-
-// AddQuietJitter takes a Calibration.Jitter. Noise beyond the lowest is the sweep's own lag.
-func (e *Estimator) AddQuietJitter(jitter time.Duration) {
-	e.maxJitter = min(e.maxJitter, max(toMilliseconds(jitter), quietJitterResolution))
-}
-
-// GetQuietJitter returns the lowest value of AddQuietJitter, which must have been called.
-func (e *Estimator) GetQuietJitter() time.Duration {
-	return time.Duration(e.maxJitter * float64(time.Millisecond))
-}
+// SetMaxJitter makes the noise beyond jitter count as the sweep's own lag.
+func (e *Estimator) SetMaxJitter(jitter time.Duration) { e.maxJitter = toMilliseconds(jitter) }
 
 // changeSummary describes a group of absolute differences between consecutive round trips
 // of a connection, or between consecutive echo gaps of a peer.

@@ -55,7 +55,7 @@ func TestGradeOfTheBounds(t *testing.T) {
 		model.batchCount = 30
 		sweep := generateSweep(model, 1)
 		estimator := sweep.buildEstimator()
-		estimator.AddQuietJitter(time.Duration(model.jitter * float64(time.Millisecond)))
+		estimator.SetMaxJitter(time.Duration(model.jitter * float64(time.Millisecond)))
 		result, err := estimator.EstimateLinks(sweep.links, time.Time{})
 		require.NoError(t, err)
 		require.Regexp(t, testCase.expectedReason, strings.Join(result.DegradedReasons, "; "), name)
