@@ -54,7 +54,7 @@ Each link among the last pairs needs a hit, so the planner now prices those pair
 | `supernodes`, simulated | 227, 219, 215 | 205, 204, 199 |
 | `goerli`, simulated | 127, 130, 132, 129 | 125, 127, 126, 125 |
 
-An evolution strategy ran about 1,400 model sweeps over up to 26 constants. Nearly all directions were flat.
+An evolution strategy ran about 1,600 model sweeps over up to 26 constants. Nearly all directions were flat.
 
 | Tried | Result |
 |---|---|
@@ -68,7 +68,7 @@ An evolution strategy ran about 1,400 model sweeps over up to 26 constants. Near
 
 **We expected far more from the tail.** In the core of `supernodes` a layer finds about 8 links, and in its last clique 2. A discovery sink must exclude every
 known neighbor, because it has to show absences too, and no price changes that. A pass over the known links alone takes about 480 layers, or 85 s, so even a sweep that
-knew the map would need about 180 s. The target of 220 s needs another kind of probe.
+knew the map would need about 180 s. We found no plan that reaches the target of 220 s.
 
 ## Ending a phase
 
