@@ -72,14 +72,14 @@ func TestSilentPeerIsUnknownAndIsolatedPeerIsMeasured(t *testing.T) {
 
 func TestSweepWaitsForBrieflyDisconnectedPeers(t *testing.T) {
 	runSeeds(t, 6, func(t *testing.T, seed uint64) {
-		network, start := sweeptest.NewRandomNetwork(60, 240, seed), time.Second+time.Duration(seed)*10*time.Second
+		network, start := sweeptest.NewRandomNetwork(60, 240, seed), time.Duration(seed)*10*time.Second
 		for position := range 10 {
 			network.Peers[position].Disconnected = sweeptest.Interval{Start: start, End: start + 55*time.Second}
 		}
 		result := finishRun(t, startRun(t, network, seed))
 
 		assert.Equal(t, 1.0, checkMap(t, network, result))
-		assert.Zero(t, result.Coverage.EstimatedHiddenRelays)
+		assert.Equal(t, start == 0, result.Coverage.EstimatedHiddenRelays > 0, "an entry is a hidden relay until its first answer")
 	})
 }
 

@@ -91,10 +91,11 @@ func (p *pace) estimateMissedLinks(current *work, isSlow bool) float64 {
 	return latest.undecidedPairCount * min(1, max(meanDensity, linkDensityMargin*(latest.linkCount-oldest.linkCount)/max(1, decidedCount)))
 }
 
-// estimateDiscoverySeconds returns the time until the remaining work falls from pairCount pairs
-// at the start to finalCount, or +Inf without progress. The logarithm of the ratio grows as a power of
+// estimateDiscoverySeconds returns the time until the remaining work is a leftover, or
+// +Inf without progress. The logarithm of its share of all pairs grows as a power of
 // time. Its exponent is measured, and is 1 among hubs and about 4 without them.
-func (p *pace) estimateDiscoverySeconds(pairCount, finalCount float64) float64 {
+func (p *pace) estimateDiscoverySeconds(current *work) float64 {
+	pairCount, finalCount := float64(countPairs(current.awaited.Count())), leftoverShare*float64(current.linkCount)
 	oldest, latest := p.recent[0], p.getLatest()
 	done, left := math.Log((1+pairCount)/(1+latest.remainingCount)), math.Log((1+latest.remainingCount)/(1+finalCount))
 	if left <= 0 {

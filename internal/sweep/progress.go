@@ -64,7 +64,7 @@ func (s *sequencer) estimateSecondsLeft() float64 {
 	if !s.hasInstant() {
 		discoverySeconds := 0.0
 		if _, isDiscovery := s.phase.(*discoveryPhase); isDiscovery {
-			discoverySeconds = s.pace.estimateDiscoverySeconds(float64(countPairs(s.work.awaited.Count())), leftoverShare*float64(s.work.linkCount))
+			discoverySeconds = s.pace.estimateDiscoverySeconds(s.work)
 		}
 		waitSeconds := s.channelWait.Seconds()
 		if s.channelWait > 0 && s.needsExclusiveProofs() {

@@ -139,6 +139,7 @@ func TestRedialedLinksAreEstimatedAndWithheld(t *testing.T) {
 	result := buildSnapshot(t, run.Events)
 
 	require.NotEmpty(t, result.UncertainLinks)
+	assert.Positive(t, checkMap(t, network, result))
 	assert.InDelta(t, 0.0475, result.Coverage.ExpectedFalseLinks, 0.0025, "no more links are withheld than the limit requires")
 	assert.Contains(t, strings.Join(result.Quality.Reasons, "\n"), "closed and reopened around the instant")
 }

@@ -22,6 +22,7 @@ type stallDetector struct {
 	// recent holds the surveys of the last stallTimeout/2, and at least the latest. The gain is the decrease
 	// of their minimum, so work that is done and retracted again and again is none.
 	recent []workSample
+	latest *work
 	// gain is the gain in the last gainTime of useful batches.
 	gain     float64
 	gainTime time.Duration
@@ -42,6 +43,7 @@ func (d *stallDetector) recordWork(measured *pace, current *work, receiptProgres
 	// The return of a missing peer is a gain, because it may have to wait for a new channel.
 	sample.remainingCount += float64(current.missingEndCount - len(current.recheckLinks) - receiptProgress)
 	previous, previousMinimum := sample, sample.remainingCount
+	d.discountDepartures(current)
 	if len(d.recent) > 0 {
 		previous, previousMinimum = d.recent[len(d.recent)-1], d.getMinimum()
 	}
@@ -56,6 +58,16 @@ func (d *stallDetector) recordWork(measured *pace, current *work, receiptProgres
 	if d.gain = max(-maxLossShare*sample.linkCount, d.gain+previousMinimum-d.getMinimum()); d.gain > maxLostShare*sample.linkCount {
 		d.gain, d.gainTime = 0, 0
 	}
+}
+
+// discountDepartures takes the work of peers that have left out of the earlier surveys, so that it is no gain.
+func (d *stallDetector) discountDepartures(current *work) {
+	if d.latest != nil && current.awaited.Count() < d.latest.awaited.Count() {
+		for index := range d.recent {
+			d.recent[index].remainingCount += current.countUnfinished() - d.latest.countUnfinished()
+		}
+	}
+	d.latest = current
 }
 
 func (d *stallDetector) getMinimum() float64 {

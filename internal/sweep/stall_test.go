@@ -1,0 +1,38 @@
+package sweep
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/pairs"
+)
+
+func TestPhaseEndsOnlyWithoutNetGain(t *testing.T) {
+	const peerCount, linkCount, pairCount = 1000, 100_000, 50_000
+	for name, test := range map[string]struct {
+		// getChanges returns the departures and the decided pairs up to a batch.
+		getChanges func(batchIndex int) (departureCount, decidedCount int)
+		isStalled  bool
+	}{
+		"steady progress":      {func(index int) (int, int) { return 0, 5 * index }, false},
+		"one pair in 4 s":      {func(index int) (int, int) { return 0, index / 4 }, true},
+		"repeated retractions": {func(index int) (int, int) { return 0, 500 * (index % 12) }, true},
+		"one large addition":   {func(index int) (int, int) { return 0, 100*index - 30_000*min(1, index/20) }, false},
+		"departures":           {func(index int) (int, int) { return index / 5, 200 * (index / 5) }, true},
+	} {
+		var measured pace
+		detector, isStalled := newStallDetector(0), false
+		for index := range 200 {
+			departureCount, decidedCount := test.getChanges(index)
+			current := &work{awaited: pairs.NewFullSet(peerCount - departureCount), linkCount: linkCount, undecidedPairCount: int64(pairCount - decidedCount)}
+			measured.addBatch(&measurement.Batch{Plan: measurement.Plan{Layers: make([]measurement.Layer, 1)}, ReleasedAt: time.Unix(int64(index), 0)}, false)
+			measured.recordWork(current, index == 0)
+			detector.recordWork(&measured, current, 0)
+			isStalled = isStalled || detector.isStalled()
+		}
+		assert.Equal(t, test.isStalled, isStalled, name)
+	}
+}
