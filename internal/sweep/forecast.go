@@ -17,6 +17,8 @@ const (
 	// churnSampleCount is the number of links that a batch may probe again whatever the risk. A
 	// sweep sees links close in no other way before the instant.
 	churnSampleCount = 400
+	// maxRefreshCount bounds the requests for one batch, and with them its planning time.
+	maxRefreshCount = 150_000
 	// exposureSampleCount bounds the links that each forecast reads.
 	exposureSampleCount = 30_000
 	// minExposureWeight keeps the links without risk from being left to the very end of a pass.
@@ -102,9 +104,9 @@ func (f *riskForecast) isRiskNegligible(s *sequencer) bool {
 // listRefreshes requests another first proof of all links if isAll or if the risk matters, and
 // otherwise of a random sample. A request gains in proportion to the link's exposure.
 func (f *riskForecast) listRefreshes(s *sequencer, isAll bool) (requests []request) {
-	stride, table := 1, s.state.GetTable()
+	stride, table := 1+len(f.links)/maxRefreshCount, s.state.GetTable()
 	if f.isRiskNegligible(s) && !isAll {
-		stride += len(f.links) / churnSampleCount
+		stride = 1 + len(f.links)/churnSampleCount
 	}
 	for index := s.random.IntN(stride); index < len(f.links); index += stride {
 		link := f.links[index]
