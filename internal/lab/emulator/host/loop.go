@@ -9,7 +9,7 @@ import (
 
 const (
 	// minPollTimeout batches writes that are close together, at the cost of this much lag.
-	minPollTimeout = 150 * time.Microsecond
+	minPollTimeout = 500 * time.Microsecond
 	// maxPollTimeout bounds how far an idle host can backdate a prober's frame.
 	maxPollTimeout = 10 * time.Millisecond
 	// maxProcessingTime bounds the time between two polls of an overloaded host.
