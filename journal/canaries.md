@@ -1,0 +1,50 @@
+# Canaries and reused channels
+
+Figures are simulated unless marked real. A keeper is a peer that keeps channels for longer than the measured expiry.
+
+## Problem
+
+Exclusive channels assume that hidden peers expire channels. On `hidden-no-expiry`, with one keeper, 15 of 40 sweeps published false
+links and the others were refused. `TestHiddenRelaysThatKeepChannelsAreMostlyRefused` passed while one of its seeds published five.
+
+## Choosing the members
+
+The table has the share of keepers with a source and a sink among their neighbors, for 16 canaries on 600 peers.
+
+| Members | Mean degree 8; 3, 4, 5 links | Mean degree 17; 3, 4, 5 links | Wrong maps on `hidden-no-expiry` |
+|---|---|---|---|
+| Maximal independent sets of whole neighborhoods | 52, 84, 94% | 18, 43, 70% | 14 of 200 |
+| Independent sinks, and all their non-neighbors as sources | 75, 97, 99.5% | 61, 91, 98% | 18 of 323 |
+| The same with refuted pairs first, and the final review (kept) | | | 8 of 200 |
+
+Sources may be linked, because versions of one rank do not replace each other. Maximizing the covered pairs at distance two raised their share
+from 78 to 87% in an experiment. It costs the cube of the degree for each peer and would save about one wrong map in 400, so we left it out.
+Of the last eight wrong maps, four had a keeper with two links, which no test shorter than 11 minutes can tell from a link, and four had one with three.
+
+A keeper that copies the source passes the retest, and so looks like a new link. A leak is therefore suspect again if its pair fails later.
+
+## Cost
+
+| Version | `observatory`, seed 7 | Cause |
+|---|---|---|
+| Postpone the choice if a linear projection says that the map will be late | 106 s, against 83 s | Discovery starts slowly, so the projection was wrong. It is gone. |
+| Retests as undecided pairs for the planner | 105 s, against 89 s without canaries | The planner left them to the end, and their absences then needed a horizon. |
+| Retests in one layer of their own, and a second group only on sparse networks (kept) | 105, 99 and 102 s on seeds 7 to 9, against 95, 96 and 101 s | The burst takes about 1.8 s. The rest is the reserve for late leaks and a different mix of batches. |
+
+The rows are from different commits. With the kept version, `living` took 126 s against 125 s, and `low-budget` 217 s against 210 s (232 s with both groups).
+Nothing can run earlier: the seeds follow calibration, and must expire first. A keeper relays every canary of a burst, so they cannot share a window with a full batch.
+
+## Reused channels
+
+- **Blockers are the fill.** No marker replaces a blocker, so an ordinary batch without roles fills a channel, with the executor's budget and failover unchanged.
+- **An alarm restarts the measurement.** Keeping the earlier results would have added a third kind of batch to inference, for absences that are 12 minutes old.
+- **One batch for each fill.** We first filled 73 sequences a channel. A keeper that joined in mid-fill kept 50 of them staged, and relayed all at the second seed:
+  843 drops in a stress run. On real processes, a new leader also continued an abandoned fill behind its gap. The short fills need a seed for nearly every batch, and took
+  883 s against 884 s on one seed.
+- **Canaries on reused channels.** A keeper that joins during the wait accepts the second seed. We found no way to exclude it, so it causes a refusal.
+- **Preparing ahead** is an early start of the scheduled sweep. Fills between sweeps would have needed a calibration and a budget without a sweep.
+
+## False alarms
+
+With link churn of 300% an hour on a clustered network, the older sign of three intermittent pairs at one peer fired in 11 of 40 sweeps, and canaries in none.
+That sign now allows for the churn of the other peers, after which 1 of 40 sweeps did not publish within 500 s.
