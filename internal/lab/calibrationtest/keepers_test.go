@@ -73,3 +73,15 @@ func TestKeepersThatJoinAfterTheFillsCauseARefusal(t *testing.T) {
 		"network.unreachable_fraction=0.3", "network.churn.peers_per_hour=1").Sweeps[0]
 	require.Equal(t, engine.RefusalExclusion, sweep.ReasonCode, sweep.Reason)
 }
+
+// The outage lets the first canaries expire at the keepers too.
+func TestKeepersWithAFiniteExpiryAreFoundAfterAnOutage(t *testing.T) {
+	sweep := runSmallNetwork(t, simulator.Options{}, "network.peer_classes=[{share: 1, unreachable_only: true, channel_expiry: 85s}]",
+		"mapper.probers=4", "faults=[{at: 60s, action: pause, target: prober, count: 4, duration: 29s}]").Sweeps[0]
+	requireMapConditions(t, sweep)
+	require.True(t, hasAlarm(sweep))
+}
+
+func TestSinglePeerWithAShortExpiryIsMapped(t *testing.T) {
+	requireMapConditions(t, runSmallNetwork(t, simulator.Options{}, "network.peer_classes=[{share: 0.025, channel_expiry: 25s}]").Sweeps[0])
+}

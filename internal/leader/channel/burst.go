@@ -18,7 +18,9 @@ const (
 	// The versions of each round replace those of the one before at any bump, and none replaces the blocker of a fill.
 	maxRoundCount = 20 / renewalRankShift
 	// maxBurstDelay is how long a round waits for room for full bursts.
-	maxBurstDelay = 6 * time.Second
+	maxBurstDelay = 4 * time.Second
+	// maxRoundDelay is how long after its expiry a canary may be injected.
+	maxRoundDelay = 10 * time.Second
 )
 
 // canaryRound gives each source of its canaries one version.
@@ -44,13 +46,34 @@ type canaryBurst struct {
 	answerCount, lackingCount int
 }
 
-func (t *CanaryTest) isRoundDue(at time.Time) bool {
-	return t.round != nil && t.round.remaining != 0 && t.Pool.Expiry.Longest != 0 && t.Pool.readClock(at) > t.record.RelayedUntil+t.Pool.getLifetime()
+// getDueCanaries returns the remaining canaries of the round that have expired at all ordinary peers but their members.
+func (t *CanaryTest) getDueCanaries(at time.Time) (due measurement.CanaryMask) {
+	if t.round == nil || t.Pool.Expiry.Longest == 0 {
+		return 0
+	}
+	for index, c := range t.record.Channels {
+		if t.Pool.readClock(at) > c.RelayedUntil+t.Pool.getLifetime() {
+			due |= 1 << index
+		}
+	}
+	return due & t.round.remaining
+}
+
+// isRoundLate reports whether a canary has been idle for much longer than the channels of exclusive
+// batches are. It may then have expired at a keeper that relays those. The tolerance grows, so that the test ends.
+func (t *CanaryTest) isRoundLate(now time.Time) bool {
+	maxIdleTime := t.Pool.getLifetime() + time.Duration(1+t.record.LateCount)*maxRoundDelay
+	for index, c := range t.record.Channels {
+		if t.getDueCanaries(now)>>index&1 != 0 && t.Pool.Anchor.Convert(now).Sub(c.RelayedAt) > maxIdleTime {
+			return true
+		}
+	}
+	return false
 }
 
 // ReserveLoad adds to backlog what the bursts before the given batch can leave unsettled at its release.
 func (t *CanaryTest) ReserveLoad(backlog budget.Backlog, batch measurement.BatchID, releaseAt time.Time) {
-	if t.isRoundDue(releaseAt) {
+	if t.getDueCanaries(releaseAt) != 0 {
 		load := t.buildLoad(t.round.remaining)
 		if t.record.IsMapComplete {
 			load = t.buildLoad(limitCanaries(t.round.remaining, measurement.MaxCanaryBurst))
@@ -86,18 +109,24 @@ func mergeLoads(load, earlier *budget.Load) {
 // the release of nextBatch.
 func (t *CanaryTest) StartBurst(nextBatch measurement.BatchID, startAt, now time.Time) {
 	earliest, isKnown := t.Guard.GetBurstTime()
-	if !t.isRoundDue(now) || t.round.firstBatch == 0 || nextBatch < t.round.firstBatch || !isKnown || startAt.Before(earliest) || !t.Pool.Placement.IsStable(now) {
+	due := t.getDueCanaries(now)
+	if due == 0 || t.round.firstBatch == 0 || nextBatch < t.round.firstBatch || !isKnown || startAt.Before(earliest) || !t.Pool.Placement.IsStable(now) {
 		return
 	}
-	canaries := t.selectCanaries(startAt)
+	canaries := t.selectCanaries(due, startAt)
 	// A small burst costs as much time as a full one, so it first waits for stalled credits and late hits to end.
-	isSmall := 2*canaries.Count() <= min(t.round.remaining.Count(), measurement.MaxCanaryBurst, t.Guard.Limit-1)
+	isSmall := 2*canaries.Count() <= min(due.Count(), measurement.MaxCanaryBurst, t.Guard.Limit-1)
 	if canaries == 0 || isSmall && now.Sub(t.round.dueAt) < maxBurstDelay {
 		return
 	}
 	if t.round.remaining &^= canaries; t.round.rank == 0 {
 		t.round.rank = 1 << (t.record.RoundCount * renewalRankShift)
 		t.record.RoundCount++
+	}
+	for index := range t.record.Channels {
+		if canaries>>index&1 != 0 {
+			t.record.Channels[index].RelayedAt = t.Pool.Anchor.Convert(now)
+		}
 	}
 	b := t.addBurst(canaries, startAt)
 	b.release.LastEchoAt, t.record.IsInjecting = startAt.Add(timing.WaveTime), true
@@ -117,8 +146,8 @@ func (t *CanaryTest) getFirstNumber() uint8 {
 	return uint8((t.record.RoundCount - 1) * measurement.CanaryCount)
 }
 
-// selectCanaries returns the next canaries of the round that fit the flood window of every peer.
-func (t *CanaryTest) selectCanaries(startAt time.Time) measurement.CanaryMask {
+// selectCanaries returns the first of due that fit the flood window of every peer.
+func (t *CanaryTest) selectCanaries(due measurement.CanaryMask, startAt time.Time) measurement.CanaryMask {
 	backlog := t.Guard.CountBacklog(len(t.Pool.Placement.Roster.Peers), startAt)
 	fitsBudget := func(canaries measurement.CanaryMask) bool {
 		for peer, sinkMask := range t.roles.Sinks {
@@ -128,7 +157,7 @@ func (t *CanaryTest) selectCanaries(startAt time.Time) measurement.CanaryMask {
 		}
 		return canaries.Count()+backlog[len(backlog)-1] <= t.Guard.Limit
 	}
-	canaries := limitCanaries(t.round.remaining, min(measurement.MaxCanaryBurst, t.Pool.Issuer.GetCommonCapacity(t.Pool.Placement)))
+	canaries := limitCanaries(due, min(measurement.MaxCanaryBurst, t.Pool.Issuer.GetCommonCapacity(t.Pool.Placement)))
 	for canaries != 0 && !fitsBudget(canaries) {
 		canaries = limitCanaries(canaries, canaries.Count()-1)
 	}

@@ -2,7 +2,6 @@ package channel
 
 import (
 	"math/bits"
-	"slices"
 	"time"
 
 	"gossipmap/gossip"
@@ -35,11 +34,17 @@ const (
 	rareUnknownDegree = 0.1
 )
 
+type canaryChannel struct {
+	ID uint64
+	// RelayedUntil follows the last write and the last echo of the seed.
+	RelayedUntil poolTime
+	// RelayedAt is the cluster time of the seed or of the latest burst, from which the channel is idle at a keeper.
+	RelayedAt time.Time
+}
+
 // canaryRecord is the saved part of a CanaryTest, without its roles.
 type canaryRecord struct {
-	Channels []uint64
-	// RelayedUntil follows the last write and the last echo of their seeds.
-	RelayedUntil poolTime
+	Channels []canaryChannel
 	// RefreshedAt is the cluster time of the first seed, or of the start of the latest complete renewal.
 	RefreshedAt  time.Time
 	RenewalCount uint32
@@ -52,6 +57,9 @@ type canaryRecord struct {
 	IsReused bool
 	// LastSeed is the highest channel that any test of the sweep has been offered.
 	LastSeed uint64
+	// IsPostponed is true while the seeds wait for the map. LateCount counts the tests that were injected too late.
+	IsPostponed bool
+	LateCount   int
 }
 
 // CanaryTest seeds, renews and injects the canaries of a sweep. The engine chooses their members
@@ -62,7 +70,7 @@ type CanaryTest struct {
 	IsEnabled bool
 
 	record canaryRecord
-	// roles is nil while all peers are members.
+	// roles is nil until the first renewal.
 	roles *measurement.CanaryRoles
 	// renewal is nil unless one is running.
 	renewal *canaryRenewal
@@ -107,7 +115,7 @@ func (t *CanaryTest) Start(saved map[string][]byte, isUsable bool, now time.Time
 
 // Restart discards the channels, so that the test begins again with new ones.
 func (t *CanaryTest) Restart() {
-	t.record, t.roles, t.renewal, t.round = canaryRecord{LastSeed: t.record.LastSeed}, nil, nil, nil
+	t.record, t.roles, t.renewal, t.round = canaryRecord{LastSeed: t.record.LastSeed, LateCount: t.record.LateCount}, nil, nil, nil
 	t.report = measurement.CanaryReport{IsRestarted: t.record.LastSeed != 0}
 	t.Pool.Issuer.Changes[state.CanaryRolesKey] = nil
 	t.saveRecord()
@@ -118,7 +126,7 @@ func (t *CanaryTest) saveRecord() { t.Pool.Issuer.Changes[state.CanaryKey] = &t.
 // CountMissingChannels returns the number of channels that seeds have yet to provide. Where the
 // budget cannot seed all of them in time, the test has fewer.
 func (t *CanaryTest) CountMissingChannels(now time.Time) int {
-	if t.roles != nil || t.record.RenewalCount > 0 || len(t.record.Channels) > 0 && t.getAgePercent(now) > seedingPercent {
+	if t.roles != nil || t.record.IsPostponed || len(t.record.Channels) > 0 && t.getAgePercent(now) > seedingPercent {
 		return 0
 	}
 	return measurement.CanaryCount - len(t.record.Channels)
@@ -126,20 +134,21 @@ func (t *CanaryTest) CountMissingChannels(now time.Time) int {
 
 // AddSeed takes the consecutive channels of a seed that has spread. It can be called repeatedly.
 func (t *CanaryTest) AddSeed(seed Relay, channelCount int, releasedAt time.Time) {
-	if first := seed.Slot.Channel; first > t.record.LastSeed && t.record.RenewalCount == 0 && t.renewal == nil {
+	if first := seed.Slot.Channel; first > t.record.LastSeed && t.roles == nil {
 		if len(t.record.Channels) == 0 {
 			t.record.RefreshedAt = releasedAt
 		}
 		for offset := range uint64(min(channelCount, measurement.CanaryCount-len(t.record.Channels))) {
-			t.record.Channels = append(t.record.Channels, first+offset)
-			t.record.RelayedUntil = max(t.record.RelayedUntil, t.Pool.readClock(seed.SpreadEndedAt))
+			t.record.Channels = append(t.record.Channels, canaryChannel{first + offset, t.Pool.readClock(seed.SpreadEndedAt), releasedAt})
 		}
 		t.record.LastSeed = first
 		t.saveRecord()
 	}
-	if endedAt := t.Pool.readClock(seed.WritesEndedAt); endedAt > t.record.RelayedUntil && slices.Contains(t.record.Channels, seed.Slot.Channel) {
-		t.record.RelayedUntil = endedAt
-		t.saveRecord()
+	for index, c := range t.record.Channels {
+		if endedAt := t.Pool.readClock(seed.WritesEndedAt); c.ID-seed.Slot.Channel < uint64(channelCount) && endedAt > c.RelayedUntil {
+			t.record.Channels[index].RelayedUntil = endedAt
+			t.saveRecord()
+		}
 	}
 }
 
@@ -153,8 +162,8 @@ func (t *CanaryTest) addReusedChannel(id uint64, fill *measurement.Fill, now tim
 	}
 	seededUntil := now.Add(timing.MaxSpreadTime)
 	excess := fill.GetLongestExpiry(t.Pool.Anchor.Convert(seededUntil)) - t.Pool.getLongestExpiry()
-	t.record.Channels, t.record.IsReused = append(t.record.Channels, id), true
-	t.record.RelayedUntil = max(t.record.RelayedUntil, t.Pool.readClock(seededUntil)+max(0, excess))
+	seededUntil = seededUntil.Add(max(0, excess))
+	t.record.Channels, t.record.IsReused = append(t.record.Channels, canaryChannel{id, t.Pool.readClock(seededUntil), t.Pool.Anchor.Convert(seededUntil)}), true
 	t.saveRecord()
 	return true
 }
@@ -165,20 +174,28 @@ func (t *CanaryTest) getAgePercent(now time.Time) int {
 }
 
 // NeedsRoles reports whether the members must be chosen now. If the map is not complete
-// enough for that, it renews the canaries at all peers instead.
+// enough for that, it discards the canaries, and lets new ones be seeded once the map is further.
+// A renewal at all peers would not do, because it does not refresh them at a keeper.
 func (t *CanaryTest) NeedsRoles(progress *measurement.Progress, now time.Time) bool {
-	if t.roles != nil || t.renewal != nil || len(t.record.Channels) == 0 || t.getAgePercent(now) < renewalPercent {
-		return false
-	}
 	peerCount := float64(t.Pool.Tested.Count())
 	undecidedShare := float64(progress.UndecidedPairs) / (peerCount * peerCount / 2)
 	unknownDegree := 2 * float64(progress.CandidateLinks) / peerCount * undecidedShare / (1 - undecidedShare)
-	if (undecidedShare > maxUndecidedShare || unknownDegree > maxUnknownDegree) && progress.ProvedTwice == 0 && t.record.RenewalCount < maxRenewalCount/2 {
-		t.startRenewal(now)
+	isMapBehind := func(factor float64) bool {
+		return (undecidedShare > factor*maxUndecidedShare || unknownDegree > factor*factor*maxUnknownDegree) && progress.ProvedTwice == 0
 	}
-	t.record.IsMapComplete = unknownDegree < rareUnknownDegree
-	return t.renewal == nil
+	t.record.IsPostponed = t.record.IsPostponed && isMapBehind(2)
+	if t.roles != nil || len(t.record.Channels) == 0 || t.getAgePercent(now) < renewalPercent {
+		return false
+	}
+	if t.record.IsMapComplete = unknownDegree < rareUnknownDegree; isMapBehind(1) {
+		t.Restart()
+		t.record.IsPostponed = true
+	}
+	return !t.record.IsPostponed
 }
+
+// HasPassed reports whether the engine has found no sign of a keeper in the test.
+func (t *CanaryTest) HasPassed() bool { return t.record.HasPassed }
 
 // SetRoles answers NeedsRoles.
 func (t *CanaryTest) SetRoles(roles *measurement.CanaryRoles) {
@@ -188,19 +205,12 @@ func (t *CanaryTest) SetRoles(roles *measurement.CanaryRoles) {
 	}
 }
 
-func (t *CanaryTest) getSeededCanaries() measurement.CanaryMask {
-	return allCanaries >> (measurement.CanaryCount - len(t.record.Channels))
-}
-
 // getActiveCanaries returns the seeded canaries that have members.
 func (t *CanaryTest) getActiveCanaries() (canaries measurement.CanaryMask) {
-	if t.roles == nil {
-		return t.getSeededCanaries()
-	}
 	for _, mask := range t.roles.Sources {
 		canaries |= mask
 	}
-	return canaries & t.getSeededCanaries()
+	return canaries & (allCanaries >> (measurement.CanaryCount - len(t.record.Channels)))
 }
 
 // Step renews the canaries, and follows their bursts.
@@ -210,6 +220,9 @@ func (t *CanaryTest) Step(now time.Time) {
 	case len(t.record.Channels) == 0, t.record.HasPassed:
 	case t.getAgePercent(now) >= 100, t.record.RenewalCount == maxRenewalCount, t.round != nil && t.round.rank == 0 && t.record.RoundCount == maxRoundCount:
 		t.Restart()
+	case t.isRoundLate(now):
+		t.record.LateCount++
+		t.Restart()
 	case t.renewal != nil:
 		t.advanceRenewal(now)
 	case t.roles != nil && t.getAgePercent(now) >= renewalPercent:
@@ -218,20 +231,11 @@ func (t *CanaryTest) Step(now time.Time) {
 }
 
 func (t *CanaryTest) startRenewal(now time.Time) {
-	t.renewal = &canaryRenewal{
-		startedAt: now, canaries: t.getActiveCanaries(),
-		missing: make([]measurement.CanaryMask, t.Pool.Tested.Len()), payloads: map[measurement.CanaryMask]*control.Payload{},
+	t.renewal = &canaryRenewal{startedAt: now, canaries: t.getActiveCanaries(), payloads: map[measurement.CanaryMask]*control.Payload{}}
+	for peer, sinkMask := range t.roles.Sinks {
+		t.renewal.missing = append(t.renewal.missing, t.renewal.canaries&(t.roles.Sources[peer]|sinkMask))
 	}
-	for peer := range t.Pool.Tested.EachSet() {
-		if t.roles == nil {
-			t.renewal.missing[peer] = t.getSeededCanaries()
-		} else if int(peer) < len(t.roles.Sinks) {
-			t.renewal.missing[peer] = t.getSeededCanaries() & (t.roles.Sources[peer] | t.roles.Sinks[peer])
-		}
-	}
-	if t.record.RenewalCount++; t.roles == nil { // a successor does not see these writes end
-		t.record.RelayedUntil = t.Pool.readClock(now) + t.Pool.Expiry.Shortest*(100-renewalPercent)/100
-	}
+	t.record.RenewalCount++
 	t.saveRecord()
 }
 
@@ -252,9 +256,7 @@ func (t *CanaryTest) advanceRenewal(now time.Time) {
 	}
 	isOverdue := elapsedPercent > renewalEndPercent-renewalPercent && 2*missingCount < int(t.Pool.Tested.Count())
 	if isOverdue || r.canaries&^due == 0 && !isBlocked && missingCount <= placement.GetToleratedCount() {
-		if t.renewal, t.record.RefreshedAt = nil, t.Pool.Anchor.Convert(r.startedAt); t.roles == nil {
-			t.record.RelayedUntil = t.Pool.readClock(now) + timing.MaxSendWindow
-		}
+		t.renewal, t.record.RefreshedAt = nil, t.Pool.Anchor.Convert(r.startedAt)
 		t.saveRecord()
 	}
 }
@@ -270,9 +272,9 @@ func (t *CanaryTest) getRenewalPayload(canaries measurement.CanaryMask) *control
 
 func (t *CanaryTest) buildPayload(canaries measurement.CanaryMask, newMessage func(id uint64, index uint8) gossip.Message) *control.Payload {
 	payload := &control.Payload{}
-	for index, id := range t.record.Channels {
+	for index, c := range t.record.Channels {
 		if canaries>>index&1 != 0 {
-			payload.Messages = append(payload.Messages, newMessage(id, uint8(index)))
+			payload.Messages = append(payload.Messages, newMessage(c.ID, uint8(index)))
 		}
 	}
 	return payload

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
+
+	"gossipmap/internal/measurement"
 )
 
 // A member that has vanished may still relay, and voids the proofs near it until the channel has
@@ -97,7 +99,10 @@ func (p *Pool) NeedsChannel(pendingCount int, now time.Time) bool {
 	best, _ := p.ChooseChannel(interval, now)
 	// A renewed channel is used about two intervals later, and for one interval. The turn after that is vacant.
 	hasVacantTurn := p.hasVanishedPeers() && age > 2*interval && p.readClock(now)-p.record.RenewedAt > 4*interval
-	return best == nil || hasVacantTurn || age > p.getLongestExpiry() && !best.Usable.IsSuperSet(p.ListRelaying())
+	isPeerLost := slices.ContainsFunc(p.record.EarlyPeers, func(peer measurement.PeerIndex) bool {
+		return p.Placement.IsAvailable(peer) && !slices.ContainsFunc(p.channels, func(c *Channel) bool { return !c.hasLost(peer) })
+	})
+	return best == nil || hasVacantTurn || isPeerLost || age > p.getLongestExpiry() && !best.Usable.IsSuperSet(p.ListRelaying())
 }
 
 // ReserveChannel records that an open batch that will provide a channel has been planned.

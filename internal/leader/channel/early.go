@@ -1,0 +1,52 @@
+package channel
+
+import (
+	"slices"
+	"time"
+
+	"gossipmap/internal/measurement"
+)
+
+// Calibration polls only a sample of the peers, so a few can have a shorter expiry than
+// Expiry.Shortest. They show by lacking channels at timely renewals, and then get early renewals.
+
+const (
+	// A peer gets early renewals once it has lost minLossCount channels.
+	minLossCount = 2
+	// They come earlyRenewalInverse times as often as the others.
+	earlyRenewalInverse = 4
+)
+
+// recordLoss notes that peer lacked a channel before the shortest expiry. A joiner may never have had it.
+func (p *Pool) recordLoss(peer measurement.PeerIndex) {
+	if p.lossCounts == nil {
+		p.lossCounts = map[measurement.PeerIndex]int{}
+	}
+	if p.lossCounts[peer]++; p.lossCounts[peer] == minLossCount && uint(peer) < p.record.InitialPeerCount && !slices.Contains(p.record.EarlyPeers, peer) {
+		p.record.EarlyPeers = append(p.record.EarlyPeers, peer)
+	}
+}
+
+// startEarlyRenewals serves as many channels as a peer has credits for one second.
+func (p *Pool) startEarlyRenewals(now time.Time) {
+	interval, servedCount := p.Expiry.Shortest/earlyRenewalInverse, 0
+	for _, c := range p.channels {
+		if len(p.record.EarlyPeers) == 0 || servedCount == p.Issuer.Ledger.Limit {
+			return
+		}
+		peers := slices.DeleteFunc(slices.Clone(p.record.EarlyPeers), func(peer measurement.PeerIndex) bool { return !p.Placement.IsAvailable(peer) })
+		// A channel that lacks one of them is served without being counted, so that it displaces no complete one.
+		if !slices.ContainsFunc(peers, c.hasLost) {
+			servedCount++
+		}
+		peers = slices.DeleteFunc(peers, c.hasLost)
+		if len(peers) > 0 && min(p.getAge(c, now), now.Sub(c.earlyRenewalAt)) > interval && c.RenewalCount < maxRenewalCount {
+			p.addRenewal(c, peers, now)
+			c.renewal.isEarly, c.earlyRenewalAt = true, now
+		}
+	}
+}
+
+func (c *Channel) hasLost(peer measurement.PeerIndex) bool {
+	return c.Lacking.Test(uint(peer)) || c.Holders != nil && !c.Holders.Test(uint(peer))
+}
