@@ -108,6 +108,15 @@ func TestHiddenRelaysThatKeepChannelsLeaveNoFalseLink(t *testing.T) {
 	})
 }
 
+func TestPeerChurnAfterAnAlarmCountsAsJoiningKeepers(t *testing.T) {
+	t.Parallel()
+	network := newNetworkWithRelays(40, 160, 4, 1)
+	network.Peers[0].KeepsChannels = true
+	network.Peers[5].Offline = sweeptest.Interval{Start: 20 * time.Second, End: sweeptest.Forever}
+	_, err := startRunWithCanaries(t, network, 1).FinishSweep()
+	require.ErrorContains(t, err, "exceeds max_false_links")
+}
+
 func withCurrentRules(result *snapshot.Snapshot) *snapshot.Snapshot {
 	result.ProofRulesVersion = verify.RulesVersion
 	return result

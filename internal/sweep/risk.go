@@ -38,6 +38,18 @@ func (e *Engine) estimateLateOpenings(proved *provedMap) float64 {
 	return estimateCount(exclusive) * max(0, 1-exclusive.closureRate/estimateChurnRates(&e.state, false).closureRate)
 }
 
+// estimateJoinedKeepers returns the expected number of hidden peers that keep channels and have
+// joined since the fills, which do not exclude them. Once an alarm has shown one, any hidden peer may
+// be such a peer, and they are replaced as often as listed ones. The canaries would have shown several.
+func (e *Engine) estimateJoinedKeepers(relayCount float64) float64 {
+	if e.record.AlarmAt.IsZero() {
+		return 0
+	}
+	roster := e.state.GetRoster()
+	count := max(1, relayCount) * (1 - float64(roster.CountListed())/float64(len(roster.Peers)))
+	return count / (1 + count)
+}
+
 // estimateRisk returns the estimates of proved, or an error if they exceed max_false_links.
 func (e *Engine) estimateRisk(proved *provedMap) (snapshot.Coverage, error) {
 	relayCount := e.state.EstimateRelayCount(e.state.SelectPeers(func(peer measurement.PeerIndex) bool {
@@ -47,6 +59,7 @@ func (e *Engine) estimateRisk(proved *provedMap) (snapshot.Coverage, error) {
 	if e.record.Settings.ExclusiveChannels && !e.state.IsRelayDetected() {
 		relayedCount += e.estimateLateOpenings(proved)
 	}
+	relayedCount += e.estimateJoinedKeepers(relayCount) * minFalseLinksPerRelay
 	if e.isDefenseWaived() || e.isExclusionDoubtful(proved) {
 		// A relay that always copies one neighbor links it to each of the others.
 		relayedCount = relayCount * max(minFalseLinksPerRelay, e.getMeanDegree())

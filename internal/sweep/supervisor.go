@@ -57,7 +57,7 @@ func (s *Supervisor) Apply(event measurement.Event) {
 		return
 	}
 	record := s.record
-	record.Settings.ReusedChannels = true
+	record.Settings.ReusedChannels, record.AlarmAt = true, event.Alarm.At
 	s.Engine, _ = New(record, s.previous, s.random.Uint64()) // NewSupervisor has validated the settings
 	for _, peerEvent := range s.peerEvents {
 		s.Engine.Apply(peerEvent)

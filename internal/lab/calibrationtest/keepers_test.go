@@ -74,10 +74,10 @@ func TestKeepersThatJoinAfterTheFillsCauseARefusal(t *testing.T) {
 	require.Equal(t, engine.RefusalExclusion, sweep.ReasonCode, sweep.Reason)
 }
 
-// The outage lets the first canaries expire at the keepers too.
+// The outage follows the measurement of the expiry, and lets the first canaries expire at the keepers too.
 func TestKeepersWithAFiniteExpiryAreFoundAfterAnOutage(t *testing.T) {
 	sweep := runSmallNetwork(t, simulator.Options{}, "network.peer_classes=[{share: 1, unreachable_only: true, channel_expiry: 85s}]",
-		"mapper.probers=4", "faults=[{at: 60s, action: pause, target: prober, count: 4, duration: 29s}]").Sweeps[0]
+		"mapper.probers=4", "faults=[{at: 65s, action: pause, target: prober, count: 4, duration: 29s}]").Sweeps[0]
 	requireMapConditions(t, sweep)
 	require.True(t, hasAlarm(sweep))
 }
