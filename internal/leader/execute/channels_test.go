@@ -111,16 +111,32 @@ func TestLongSweepKeepsExclusiveChannelsWithinThePoolOfAPeer(t *testing.T) {
 	require.Less(t, int(heldCount), gossip.MaxHeldMessages*3/4)
 }
 
+// startCanaryScript returns a script whose canaries have their roles.
+func startCanaryScript(t *testing.T) (*script, *channel.CanaryTest) {
+	t.Helper()
+	s := newScript(t)
+	s.config.Sweep.Settings.Canaries = true
+	s.changeLeader()
+	test := s.GetCanaryTest()
+	for !test.NeedsRoles(&measurement.Progress{}, s.now) {
+		s.runBatches(time.Second)
+	}
+	test.SetRoles(&measurement.CanaryRoles{Sources: []measurement.CanaryMask{1, 0}, Sinks: []measurement.CanaryMask{0, 1}})
+	return s, test
+}
+
+// Without a plan request no burst starts, so the canaries stay idle at a keeper.
+func TestCanariesThatMayHaveExpiredAtAKeeperAreSeededAgain(t *testing.T) {
+	s, test := startCanaryScript(t)
+	s.advanceTime(25 * time.Second)
+	require.Zero(t, test.CountMissingChannels(s.now))
+	s.advanceTime(15 * time.Second)
+	require.Equal(t, measurement.CanaryCount, test.CountMissingChannels(s.now))
+}
+
 func TestCanariesThatHaveExpiredAtTheirSourcesDoNotPass(t *testing.T) {
 	for _, hasExpired := range []bool{false, true} {
-		s := newScript(t)
-		s.config.Sweep.Settings.Canaries = true
-		s.changeLeader()
-		test := s.GetCanaryTest()
-		for !test.NeedsRoles(&measurement.Progress{}, s.now) {
-			s.runBatches(time.Second)
-		}
-		test.SetRoles(&measurement.CanaryRoles{Sources: []measurement.CanaryMask{1, 0}, Sinks: []measurement.CanaryMask{0, 1}})
+		s, test := startCanaryScript(t)
 		var report measurement.CanaryReport
 		for end := s.now.Add(time.Minute); s.now.Before(end) && !report.IsRoundComplete && !report.IsRestarted; report, _ = test.TakeReport(s.now) {
 			s.GetPlanRequest(true, s.now)
