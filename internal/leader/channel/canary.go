@@ -20,9 +20,9 @@ const (
 	// A renewal starts at renewalPercent. A later one would have a better map, and less time for a leader change.
 	renewalPercent = 72
 	// The canaries follow each other for renewalSpanPercent, so that staging keeps its credits.
-	renewalSpanPercent = 16
+	renewalSpanPercent = 14
 	// After renewalEndPercent, it no longer waits for a few members.
-	renewalEndPercent = 92
+	renewalEndPercent = 97
 )
 
 const (
@@ -241,7 +241,7 @@ func (t *CanaryTest) startRenewal(now time.Time) {
 
 func (t *CanaryTest) advanceRenewal(now time.Time) {
 	r, placement := t.renewal, t.Pool.Placement
-	elapsedPercent := int(100 * now.Sub(r.startedAt) / t.Pool.Expiry.Shortest)
+	elapsedPercent := max(0, t.getAgePercent(now)-renewalPercent) // a new leader catches up at once
 	due, missingCount, isBlocked := ^(allCanaries << (1 + elapsedPercent*r.canaries.Count()/renewalSpanPercent)), 0, false
 	group := t.Pool.Issuer.NewGroup(0, func(grant.Result) {}, now)
 	group.SendWindow = t.Pool.SendWindow
