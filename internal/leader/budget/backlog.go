@@ -1,9 +1,6 @@
 package budget
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 const (
 	// maxExcessProbability bounds the chance that a peer relays hits of more batches in one flood
@@ -40,11 +37,11 @@ func (g *Guard) CountBacklog(peerCount int, startAt time.Time, queued ...Load) B
 	return g.countBacklog(peerCount, maxExcessProbability, startAt, queued)
 }
 
-// RecountCopiers lowers the backlog of copiers if they are few, and all in the roster. Together they then
-// carry the risk that all other peers do. Each is a member that has vanished, and few of those still relay.
+// RecountCopiers lowers the backlog of the copiers of an exclusive batch, if they are few. Together they then carry the
+// risk that all other peers do. Each is a member that has vanished or a peer that may keep channels, and few of those relay.
 func (g *Guard) RecountCopiers(backlog Backlog, copiers []int, startAt time.Time, queued ...Load) {
 	peerCount := len(backlog) - 1
-	if len(copiers) == 0 || len(copiers)*relayingInverse > peerCount || slices.Contains(copiers, peerCount) {
+	if len(copiers) == 0 || len(copiers)*relayingInverse > peerCount {
 		return
 	}
 	lowered := g.countBacklog(peerCount, maxExcessProbability*float64(relayingInverse*peerCount/len(copiers)), startAt, queued)

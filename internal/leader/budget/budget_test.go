@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -113,8 +114,8 @@ func TestGuardCountsMoreOldBatchesAsLateHitsBecomeCommon(t *testing.T) {
 func TestFewCopiersNeedNoReserveForUnseenSlowLinks(t *testing.T) {
 	const peerCount = 5000
 	guard := newGuard(&Release{Load: Load{LayerCount: 1, UnlistedReplacements: 1}, LastEchoAt: getTime(0), HasSpread: true})
-	for copier, expected := range map[int]bool{7: true, peerCount: false} {
-		load := Load{LayerCount: 6, Replacements: make([]uint8, peerCount), Copiers: []int{7, copier}}
+	for copierCount, expected := range map[int]bool{0: false, 2: true, 100: false} {
+		load := Load{LayerCount: 6, Replacements: make([]uint8, peerCount), Copiers: slices.Repeat([]int{7}, copierCount)}
 		load.Replacements[7] = 3
 		require.Equal(t, expected, guard.CanRelease(&load, getTime(3)))
 	}

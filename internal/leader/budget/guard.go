@@ -19,7 +19,7 @@ type Load struct {
 	ExtraReleaseCount int
 	// CopiedCount bounds the messages that a peer relays without being staged. It is 0 if no peer can.
 	CopiedCount int
-	// Copiers holds the indexes of those peers in a Backlog.
+	// Copiers holds the indexes of those peers in a Backlog, if the batch is exclusive.
 	Copiers []int
 }
 

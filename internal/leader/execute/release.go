@@ -205,7 +205,7 @@ func (r *releaser) chooseOrigins(b *batch) []measurement.PeerIndex {
 // The peer echoes nothing to the prober that has sent it
 // everything, and the owner's credits are taken by the next staging.
 func (r *releaser) injectRelease(b *batch, group *grant.Group, peer measurement.PeerIndex) bool {
-	if r.awaitsIdentity(b, peer) {
+	if r.awaitsCalibration(b, peer) {
 		return false
 	}
 	if b.SeedCount > 0 {

@@ -63,7 +63,7 @@ func (t *roleTable) buildLoad(peerCount int, copiers []int) budget.Load {
 	}
 	load := budget.Load{LayerCount: t.layerCount, Replacements: counts[:peerCount], UnlistedReplacements: int(counts[peerCount])}
 	if len(copiers) > 0 {
-		load.CopiedCount, load.Copiers = 1+t.layerCount+t.copiedCount, copiers
+		load.CopiedCount = 1 + t.layerCount + t.copiedCount
 	}
 	return load
 }
@@ -76,7 +76,13 @@ func (b *batch) measureLoad(peerCount int) budget.Load {
 			copiers = append(copiers, int(peer))
 		}
 	}
+	if b.Batch.Members != nil && b.expectedLoad.UnlistedReplacements > 0 { // the plan has allowed for hidden peers that keep channels
+		copiers = append(copiers, peerCount)
+	}
 	load := b.roles.buildLoad(peerCount, copiers)
+	if b.Batch.Members != nil {
+		load.Copiers = copiers
+	}
 	load.ExtraReleaseCount = max(0, b.SeedCount-1)
 	load.CopiedCount += load.ExtraReleaseCount
 	return load

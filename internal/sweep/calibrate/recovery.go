@@ -44,7 +44,7 @@ func (c *Calibrator) recoverFloodFrame(e *entry) {
 		case !answer.IsAnswered:
 			e.nextExchangeAt = c.now + gossip.FloodWindow
 		case isAbsent && canStillArrive:
-			e.frameAbsentAt, e.nextExchangeAt = c.now, c.now+gossip.FloodWindow
+			e.frameAbsentAt, e.floodGeneration, e.nextExchangeAt = c.now, e.identity.claimed, c.now+gossip.FloodWindow
 		case isAbsent:
 			e.openFloodFrameAt = time.Time{}
 		case c.events.latest.Ready: // the frame may have expired, and this peer stays untested
