@@ -72,10 +72,12 @@ func runCluster(t *testing.T, s *scenario.Scenario, launch cluster.Launch) (*Rep
 	return Run(t.Context(), config, launch)
 }
 
+// smallScenario lowers max_link_delay, because a small network otherwise gets its first batch only
+// after 27 s, when most timed faults are over.
 const smallScenario = `
 name: small
 network: {peers: 60, links: 120}
-mapper: {probers: 6}
+mapper: {probers: 6, max_link_delay: 1500ms}
 `
 
 // parseSmallScenario adds faults, a YAML list, to smallScenario.

@@ -18,7 +18,7 @@ import (
 const tinyScenario = `
 name: tiny
 network: {peers: 24, links: 36}
-mapper: {probers: 3}
+mapper: {probers: 3, max_link_delay: 1500ms}
 `
 
 func TestScheduleServesEachSlotOnceAcrossLeaderKills(t *testing.T) {
