@@ -23,7 +23,7 @@ const (
 
 // pace measures how fast a sweep gets on.
 type pace struct {
-	// batchCount leaves out open batches if they cannot do the work.
+	// batchCount leaves out timing batches, and open batches if they cannot do the work.
 	batchCount    int
 	maxLayerCount int
 	// probingTime is the duration of all batches with layers, and layerTime the recent time for each layer with a sink.
@@ -53,7 +53,7 @@ func (p *pace) addBatch(batch *measurement.Batch, needsExclusiveBatch bool) {
 		p.layerTime = cmp.Or(p.layerTime, period/time.Duration(len(batch.Layers)))
 		p.layerTime += (period/time.Duration(len(batch.Layers)) - p.layerTime) / trendBatchCount
 	}
-	if batch.Members != nil || !needsExclusiveBatch {
+	if (batch.Members != nil || !needsExclusiveBatch) && !batch.IsTiming() {
 		p.batchCount++
 	}
 	p.probingTime += period

@@ -48,7 +48,7 @@ func (e *Engine) GetProgress() measurement.Progress {
 		s.fraction = min(max(s.fraction, estimate), estimate+fractionTolerance*(1-estimate))
 	}
 	if s.phase == (publishPhase{}) {
-		progress.Phase, s.fraction = PhasePublish, publishFraction
+		progress.Phase, progress.RemainingSeconds, s.fraction = PhasePublish, 0, publishFraction
 	}
 	progress.Fraction = s.fraction
 	return progress
@@ -78,5 +78,6 @@ func (s *sequencer) estimateSecondsLeft() float64 {
 	if len(s.work.recheckLinks)+s.work.unconfirmedCount > 0 {
 		seconds += s.record.Settings.AbsenceHorizon.Seconds() / 2
 	}
-	return max(seconds+s.channelWait.Seconds(), stallSeconds) + resultDelay.Seconds()
+	// Tasks are likewise expected to take as long again.
+	return max(seconds+s.channelWait.Seconds(), stallSeconds, s.stall.otherTime.Seconds()) + resultDelay.Seconds()
 }

@@ -104,7 +104,7 @@ func (*secondProofPhase) chooseNext(s *sequencer) phase {
 	switch {
 	case s.work.hasManyLateLinks() && s.rejectInstant():
 		return nil
-	case s.stall.isStalled() || s.work.canLeaveOver(s.work.weighUnpublishable(s.stall.isSlow()), s.stall.isBlocked()):
+	case areSecondProofsOver(s):
 		if isLaterInstantSafer(s) && s.rejectInstant() {
 			return nil
 		}
@@ -112,6 +112,10 @@ func (*secondProofPhase) chooseNext(s *sequencer) phase {
 	default:
 		return nil
 	}
+}
+
+func areSecondProofsOver(s *sequencer) bool {
+	return s.stall.isStalled() || s.work.canLeaveOver(s.work.weighUnpublishable(s.stall.isSlow()), s.stall.isBlocked())
 }
 
 // isLaterInstantSafer reports whether the map would withhold links for their risk of having
@@ -135,6 +139,9 @@ type finishPhase struct{}
 func (*finishPhase) chooseNext(s *sequencer) phase {
 	if !s.tasks.isFinished(s.Engine) || s.continueRemeasurement() {
 		return nil
+	}
+	if !areSecondProofsOver(s) { // a retraction has voided proofs meanwhile
+		return &secondProofPhase{}
 	}
 	return publishPhase{}
 }

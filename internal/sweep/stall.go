@@ -23,9 +23,9 @@ type stallDetector struct {
 	// of their minimum, so work that is done and retracted again and again is none.
 	recent []workSample
 	latest *work
-	// gain is the gain in the last gainTime of useful batches.
-	gain     float64
-	gainTime time.Duration
+	// gain is the gain in the last gainTime of useful batches, and otherTime of others.
+	gain                float64
+	gainTime, otherTime time.Duration
 	// batchCount is pace.batchCount at the latest survey, and progressBatchCount at the latest with
 	// any progress since the one before it.
 	batchCount, progressBatchCount int
@@ -54,9 +54,11 @@ func (d *stallDetector) recordWork(measured *pace, current *work, receiptProgres
 	}
 	if measured.batchCount > d.batchCount {
 		d.batchCount, d.gainTime = measured.batchCount, d.gainTime+sample.at-previous.at
+	} else {
+		d.otherTime += sample.at - previous.at
 	}
 	if d.gain = max(-maxLossShare*sample.linkCount, d.gain+previousMinimum-d.getMinimum()); d.gain > maxLostShare*sample.linkCount {
-		d.gain, d.gainTime = 0, 0
+		d.gain, d.gainTime, d.otherTime = 0, 0, 0
 	}
 }
 
