@@ -24,6 +24,9 @@ const (
 	// copiedPeerFactor allows for the different peers that a relay copies before its pairs have
 	// their first verdicts. journal/hidden-peer-estimate.md has the measurements.
 	copiedPeerFactor = 1.35
+	// A false pair shows before most absences do, so all have by the time that completeOpenShare of the pairs are tested.
+	completeOpenShare  = 0.85
+	maxPairSampleCount = 1000
 )
 
 // relaySigns counts the pairs of one peer that suggest an adjacent hidden relay.
@@ -151,8 +154,21 @@ func (s *State) EstimateRelayCount(mapped pairs.Set) float64 {
 			falsePairCount++
 		}
 	}
-	pairsPerRelay := copiedPeerFactor * max(1, degreeSum/float64(mapped.Count())-1)
+	pairsPerRelay := min(1, s.measureOpenShare(slices.Collect(mapped.All()))/completeOpenShare) * copiedPeerFactor * max(1, degreeSum/float64(mapped.Count())-1)
 	return max(falsePairCount/pairsPerRelay, float64(s.SelectPeers(s.WasUnreachable).Count()), 1)
+}
+
+// measureOpenShare samples the share of the pairs of peers that have passed a probe or that an open batch has shown absent.
+// The others were first tested in exclusive batches, where no relay shows.
+func (s *State) measureOpenShare(peers []measurement.PeerIndex) float64 {
+	openLayers := slices.DeleteFunc(slices.Clone(s.layers), func(applied *layer) bool { return applied.batch.isExclusive() })
+	sampleCount, testedCount := min(len(peers)-1, maxPairSampleCount), 0
+	for index := range sampleCount {
+		if a, b := peers[index], peers[(index+len(peers)/3+1)%len(peers)]; areAllAbsent(openLayers, a, b) || s.GetHistory(a, b) != nil {
+			testedCount++
+		}
+	}
+	return float64(1+testedCount) / float64(1+sampleCount)
 }
 
 // SumRefutationSeconds sums the time from the instant to the refutation, over the pairs that had
