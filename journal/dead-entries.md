@@ -36,9 +36,10 @@ One 8-core machine, real processes, one seed a figure. Every map met the conditi
 | Paced dials, with links timed in the wave | 102 | 33 |
 | And deferred markers, the truncation test and canaries | 135, 136 | 1.3-1.4 |
 | And an earlier end of the last phase | 111, 121, 107 | 1.1-1.3 |
+| And later changes to planning and to the emulator, on another such machine | 92.6, 91.8, 94.5 | 1.1-1.3 |
 
-The target of 90 s is missed. The first seed spreads after 5 s, against 1.6 s on a clean network on several machines. The whole lab
+The target of 90 s is missed. The figures below are from the runs before the last row. The first seed spreads after 5 s, against 1.6 s on a clean network on several machines. The whole lab
 shares the cores, so a wave takes 0.2 to 0.4 s instead of 0.15, and that lag makes the sweep add timing batches.
 
-The guess that dials were the whole cost was wrong. The planner still scans rows of 50,000 entries, and takes 0.2 to 0.7 s for a batch.
-The leader uses about 100 CPU-seconds, as for 15,000 live peers. Each saved batch also lists the dead entries as unconfirmed.
+The guess that dials were the whole cost was wrong. The planner scanned rows of 50,000 entries, and took 0.2 to 0.7 s for a batch.
+The leader used about 100 CPU-seconds, as for 15,000 live peers. Each saved batch also lists the dead entries as unconfirmed.
