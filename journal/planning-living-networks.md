@@ -59,7 +59,7 @@ An evolution strategy ran about 1,600 model sweeps over up to 26 constants. Near
 | Tried | Result |
 |---|---|
 | Adjacent sinks where a hit is unlikely | Slower. The search raised their penalty tenfold. |
-| A price for the work that a link's ends close | No gain for pairs, and a loss for proofs, so the existing term was deleted |
+| A price for the work that a link's ends close | No gain for pairs. For proofs the model called the existing term a loss, but deleting it cost 2 to 3% on `supernodes` and in the discovery of `hubs`. Its square root is kept. |
 | Strict proofs beside the last rechecks | Slower: the rechecks must start their horizon |
 | Strict proofs in place of stars between hubs | Flat |
 | A least gain for each sink role | Flat up to 4% of the peer's best, and 10 s slower on `clustered` at 12% |
@@ -75,3 +75,9 @@ knew the map would need about 180 s. We found no plan that reaches the target of
 The old rule ended a phase only after 90 s without any new minimum of the remaining work, which a slow trickle always gave. The rule is now a net gain of
 0.09% of the links in 75 s of batches. Progress was a fixed curve of the remaining work, and is now the elapsed time over the estimated total. In a real run of `goerli`
 it showed 13, 31, 45 and 82% at 7, 34, 56 and 83% of the duration.
+
+That rule had two faults at first. Departures reduce the remaining work, and kept a stuck phase alive for over an hour. Timing batches counted as time without gain, and
+ended the second proofs of an overloaded run with 7 of 1,499 links left.
+
+A timing star in flight used to hold back the strict proof of its link. Leaving it out took `observatory` from 101 to 96 s, with packet queues. Offering the nearly empty batches
+around the instant to the timing task gained nothing on six sweeps and lost 6 s on a seventh, so it was removed.

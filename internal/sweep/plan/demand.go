@@ -41,6 +41,9 @@ type endDemand struct {
 	price float32
 	// bottleneckPrice is added for a strict proof, of which a layer serves only one.
 	bottleneckPrice float32
+	// contention is the price of the peer and its neighbors, relative to the mean. Few
+	// links between two contended peers fit into a layer, so they must start first.
+	contention float32
 }
 
 // newDemand prices requests against a backlog of pairCount pairs.
@@ -57,6 +60,7 @@ func newDemand(b *batch, requests []Proof, pairCount float64) *demand {
 		// The known degree is too low at first, so the assumed rate has a cap.
 		discoveryLayers := math.Log(1+pairCount/peerCount) / min(0.1, d.testedShare)
 		d.priceEnds(totalLoad, sinkCount, discoveryLayers+totalLoad/sinkCount)
+		d.measureContention(b)
 	}
 	d.listOptions(b, proofs)
 	return d
@@ -87,6 +91,24 @@ func (d *demand) priceEnds(totalLoad, sinkCount, remainingLayers float64) {
 	}
 }
 
+func (d *demand) measureContention(b *batch) {
+	var sum, count float32
+	for peer := range d.ends {
+		end := &d.ends[peer]
+		if end.load == 0 {
+			continue
+		}
+		end.contention = end.price
+		for _, neighbor := range b.getNeighbors(peerIndex(peer)) {
+			end.contention += d.ends[neighbor].price
+		}
+		sum, count = sum+end.contention, count+1
+	}
+	for peer := range d.ends {
+		d.ends[peer].contention *= count / sum
+	}
+}
+
 func (d *demand) listOptions(b *batch, proofs []Proof) {
 	d.options = make([][]option, b.peerCount)
 	storage := make([]option, len(b.neighbors))
@@ -96,7 +118,7 @@ func (d *demand) listOptions(b *batch, proofs []Proof) {
 	maxWeight := float32(1)
 	for _, proof := range proofs {
 		source, sink := &d.ends[proof.Source], &d.ends[proof.Sink]
-		value := source.price + sink.price
+		value := (source.price + sink.price) * float32(math.Sqrt(float64(min(source.contention, sink.contention))))
 		if proof.Strict {
 			value += source.bottleneckPrice + sink.bottleneckPrice
 		}
