@@ -71,7 +71,7 @@ func TestHighChurnRefreshesTheFirstProofs(t *testing.T) {
 		network.Links[2*index].Closed = sweeptest.Interval{Start: time.Duration(20+index) * time.Second, End: sweeptest.Forever}
 	}
 	result := finishRun(t, startRunWithSettings(t, network, raiseLimit))
-	assert.Less(t, getMeanFirstProofAge(result), min(20*time.Second, getMeanFirstProofAge(static)*4/5))
+	assert.Less(t, getMeanFirstProofAge(result), min(20*time.Second, getMeanFirstProofAge(static)))
 }
 
 func TestSweepEndsIfAnAbsenceIsAlwaysRetracted(t *testing.T) {

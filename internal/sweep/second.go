@@ -122,8 +122,12 @@ func areSecondProofsOver(s *sequencer) bool {
 // reopened, and one with a later instant would not. Much churn shows only in the second proofs.
 func isLaterInstantSafer(s *sequencer) bool {
 	proved, err := s.collectProvedMap() // BuildSnapshot reports an error
-	later, limit := riskForecast{exclusiveOnly: s.record.Settings.ExclusiveChannels}, s.record.Settings.MaxFalseLinks
-	return err == nil && sumRisks(proved.links) > limit && later.estimateRefreshedRisk(s) < limit
+	if err != nil || sumRisks(proved.links) <= negligibleRisk {
+		return false
+	}
+	_, excessError := s.estimateRisk(proved)
+	later := riskForecast{exclusiveOnly: s.record.Settings.ExclusiveChannels}
+	return excessError != nil && later.estimateRefreshedRisk(s) < min(s.record.Settings.MaxFalseLinks, sumRisks(proved.links))
 }
 
 func (p *secondProofPhase) listDemand(s *sequencer) demand {
@@ -142,6 +146,9 @@ func (*finishPhase) chooseNext(s *sequencer) phase {
 	}
 	if !areSecondProofsOver(s) { // a retraction has voided proofs meanwhile
 		return &secondProofPhase{}
+	}
+	if s.work.isSmallNetwork && isLaterInstantSafer(s) && s.rejectInstant() { // one more closure can decide that
+		return nil
 	}
 	return publishPhase{}
 }
