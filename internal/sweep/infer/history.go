@@ -28,6 +28,8 @@ type History struct {
 	current run
 	// failedRuns holds the earlier runs that had a pass.
 	failedRuns []failedRun
+	// erraticSince is the first exclusive batch whose trial exceeded maxFailedRunCount, or nil.
+	erraticSince *batch
 	// absenceCount is the number of absence verdicts since the latest trial.
 	absenceCount int32
 	// status and isConfirmed cache GetProofStatus and IsConfirmed at State.generation statusGeneration.
@@ -95,6 +97,9 @@ func (h *History) GetReversedProbe() measurement.Probe {
 
 // spansBatch reports whether one of the runs suggests a link during the given batch.
 func (h *History) spansBatch(during *batch) bool {
+	if h.erraticSince != nil && h.erraticSince.number <= during.number {
+		return true
+	}
 	return h.IsOpen() && h.current.hasStartedBy(during) || slices.ContainsFunc(h.failedRuns, func(failed failedRun) bool {
 		return failed.hasStartedBy(during) && during.number < failed.refutedBy.number
 	})
@@ -103,6 +108,9 @@ func (h *History) spansBatch(during *batch) bool {
 // addTrial appends added. hasVerdict is true if the pair has been shown absent.
 func (h *History) addTrial(added trial, hasVerdict bool) {
 	if len(h.failedRuns) >= maxFailedRunCount && (!added.layer.batch.isExclusive() || h.failedRuns[len(h.failedRuns)-1].hasExclusivePass()) {
+		if h.erraticSince == nil && added.layer.batch.isExclusive() {
+			h.erraticSince = added.layer.batch
+		}
 		return
 	}
 	if !h.IsOpen() {

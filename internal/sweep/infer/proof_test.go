@@ -227,3 +227,14 @@ func TestEvidenceTimeStaysBetweenReleaseAndCheck(t *testing.T) {
 		ObservationID: "0-2-p1", BatchID: 2, Prober: "p1", ReleasedAt: start + 10e6, ObservedAt: start + 14e6, Source: "1", Kind: snapshot.ProofStrict,
 	}, f.BuildEvidence(citations[1]))
 }
+
+func TestPairThatKeepsPassingAndFailingSupportsNoStar(t *testing.T) {
+	f := newFixture(t, 3)
+	for range 2 {
+		f.passProbe(1, 2, makeExclusive())
+		f.showAbsent(1, 2)
+	}
+	f.passProbe(1, 2, makeExclusive())
+	f.runLayer(peers{0}, peers{1, 2}, holders{1: 0, 2: 0})
+	assert.Equal(t, infer.Unproved, f.getStatus(0, 1))
+}
