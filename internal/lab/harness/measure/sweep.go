@@ -106,7 +106,7 @@ func (s *Session) startSweep(ctx context.Context) (started measurement.Sweep, er
 
 func (s *Session) followSweep(ctx context.Context, result *SweepResult, options SweepOptions) error {
 	id, answeredAt, advancedAt := result.Record.ID, time.Now(), time.Now()
-	progressAt, outage := time.Now(), time.Duration(0)
+	progressAt, outage, reusesChannels := time.Now(), time.Duration(0), false
 	readSweep := func(ctx context.Context, c coordinator) (status.Sweep, error) {
 		return s.newReader(c).readSweep(ctx, id)
 	}
@@ -117,6 +117,7 @@ func (s *Session) followSweep(ctx context.Context, result *SweepResult, options 
 			}
 			progressAt = time.Now()
 		}
+		reusesChannels = reusesChannels || sweep.ReusesChannels() // a new leader can answer before it has replayed the alarm
 		switch {
 		case isNotFound(err):
 			return fmt.Errorf("the record of sweep %d was lost: %w", id, err)
@@ -135,7 +136,7 @@ func (s *Session) followSweep(ctx context.Context, result *SweepResult, options 
 				Phase: sweep.Progress.Phase, Fraction: sweep.Progress.Fraction, IsIdle: isIdle(sweep), OutageSeconds: outage.Seconds(),
 			})
 			outage = 0
-		case sweep.ReusesChannels() && time.Since(advancedAt) < measurement.IgnoreDuration+2*stallTimeout+options.ExtraTimeout:
+		case reusesChannels && time.Since(advancedAt) < measurement.IgnoreDuration+2*stallTimeout+options.ExtraTimeout:
 		case time.Since(advancedAt) > stallTimeout+options.ExtraTimeout:
 			return fmt.Errorf("%w: batch_count has been %d for %v", ErrStalled, result.Record.BatchCount, time.Since(advancedAt).Round(time.Second))
 		}
