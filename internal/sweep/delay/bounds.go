@@ -34,6 +34,11 @@ const (
 	upperMarginPerBacklog = 0.5
 )
 
+// Where even marker windows lag more than they jitter, each star builds a queue in which its own
+// echoes wait. All samples of a link share that error, so the residuals do not show it. Nor do
+// they show the error of legs whose every round trip has lagged.
+const sharedMarginPerLag, sharedMarginPerLegBias = 1.5, 4
+
 // boundsCalculator converts the samples of a link to a delay with bounds.
 type boundsCalculator struct {
 	*offsetFit
@@ -112,6 +117,10 @@ func (c boundsCalculator) combineSamples(link *linkSamples, samples []*sample) (
 	}
 	// No equation determines the rate error that all clocks share.
 	offsetMargin = math.Hypot(offsetMarginPerDeviation*c.computeOffsetDeviation(samples), minMargin+clockRateDeviation*estimate)
+	if samples[0].class == deferredClass {
+		excessLag := noise.computeLagMargin(minLevel) - marginPerJitter*max(c.jitter, minAccuracy)
+		offsetMargin = math.Hypot(offsetMargin, sharedMarginPerLag*max(0, excessLag)+sharedMarginPerLegBias*max(0, c.model.meanLegBias-c.jitter/2))
+	}
 	// In a small map, the residuals can understate the lag by chance.
 	jitterError := min(jitterErrorPerLagMargin*noise.computeLagMargin(minLevel)+(c.sizeFactor-1)*c.jitter, c.jitter)
 	return interval{

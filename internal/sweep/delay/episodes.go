@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// A period has about pairsPerPeriod pairs, each of which has four echoes.
-	pairsPerPeriod                 = 128
+	// A period has at least pairsPerPeriod pairs, each of which has four echoes.
+	pairsPerPeriod                 = 32
 	minPeriodCount, maxPeriodCount = 16, 1024
 	// The noise of a period is the upper quartile of its residuals, because one lagging machine affects only some.
 	periodNoiseFraction = 0.75
@@ -49,7 +49,7 @@ func (e *episodeFinder) getLevel(periods [2]int) float32 {
 // findEpisodes sets sample.episodeLevel in all deferred samples, and lowers the jitter to what the quiet periods allow.
 func (f *offsetFit) findEpisodes() {
 	var pairs []samplePair
-	for pair := range f.iteratePairs(f.links, 1+len(f.links)/(2*pairsPerPeriod*maxPeriodCount)) {
+	for pair := range f.iteratePairs(f.links, 1+len(f.links)/(8*pairsPerPeriod*maxPeriodCount)) {
 		if pair.getKind() == deferredKind {
 			pairs = append(pairs, pair)
 		}

@@ -36,6 +36,8 @@ type Estimator struct {
 	// batches is in release order, and batchIndexes holds indexes into it.
 	batches      []*batchReadings
 	batchIndexes map[measurement.BatchID]int32
+	// plannedHits holds deferred probes under the lower of their ends.
+	plannedHits [][]plannedHit
 	// roundTripChanges has one element for each batch that repeated a round trip.
 	roundTripChanges []changeSummary
 	// maxJitter is the most jitter that the quiet moments of the sweep allow.
@@ -67,7 +69,9 @@ func (e *Estimator) AddResult(result *measurement.Result) {
 	for _, observation := range result.Observations {
 		builder.addObservation(observation)
 	}
-	builder.appendHits()
+	if builder.appendHits(); result.Batch.IsTiming() {
+		e.recordPlannedHits(result.Batch, builder.batch)
+	}
 	if changes := builder.roundTripChanges; len(changes) > 0 {
 		e.roundTripChanges = append(e.roundTripChanges, summarizeChanges(changes))
 	}

@@ -107,6 +107,23 @@ func TestDetourThroughAHiddenRelayDoesNotSetTheDelay(t *testing.T) {
 	assert.Greater(t, delay.Upper, sweep.delays[slowest])
 }
 
+func TestEpisodesOfLagWidenOnlyTheirOwnSamples(t *testing.T) {
+	model := newTimingModel()
+	sweep := generateSweep(model, 1)
+	for _, result := range sweep.results[model.batchCount-model.timingBatchCount:] {
+		for _, observation := range result.Observations {
+			for index, hit := range observation.Hits {
+				if hit.At < 1000*(markerStart+markerWindow/3) {
+					observation.Hits[index].At += measurement.Microseconds(sweep.random.IntN(40_000))
+				}
+			}
+		}
+	}
+	measured := sweep.measureAccuracy(sweep.estimateDelays(t))
+	assert.GreaterOrEqual(t, measured.coverage, 0.95)
+	assert.Less(t, measured.medianHalfWidth, 6.0)
+}
+
 func TestFewDeferredSamplesKeepTheCoverage(t *testing.T) {
 	for _, timingBatchCount := range []int{1, 10, 11} {
 		model := newTimingModel()

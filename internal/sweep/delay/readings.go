@@ -49,7 +49,10 @@ func newHitKey(sink, source measurement.PeerIndex, layer int) hitKey {
 	return hitKey(sink)<<36 | hitKey(source)<<8 | hitKey(layer)
 }
 
-func (k hitKey) getSource() int32 { return int32(k >> 8 & (1<<28 - 1)) }
+func (k hitKey) getSink() int32    { return int32(k >> 36) }
+func (k hitKey) getLayer() int     { return int(uint8(k)) }
+func (k hitKey) getMarker() hitKey { return k & (1<<36 - 1) }
+func (k hitKey) getSource() int32  { return int32(k >> 8 & (1<<28 - 1)) }
 
 // batchReadings holds the echoes of one batch.
 type batchReadings struct {
@@ -71,7 +74,7 @@ func (b *batchReadings) getPeer(echoIndex int32) int32 {
 	if echoIndex < b.peerCount {
 		return echoIndex
 	}
-	return int32(b.hitKeys[echoIndex-b.peerCount] >> 36)
+	return b.hitKeys[echoIndex-b.peerCount].getSink()
 }
 
 // findPairedEcho returns an echo of peer with two exact readings. It takes a hit in a timing

@@ -1,6 +1,7 @@
 package delay
 
 import (
+	"cmp"
 	"slices"
 
 	"gossipmap/internal/platform/parallel"
@@ -54,7 +55,7 @@ func (e *Estimator) collectSamples(links [][]Transit) []linkSamples {
 	collected := make([]linkSamples, len(links))
 	parallel.ProcessRanges(len(links), linksPerTask, func(start, end int) {
 		for index := start; index < end; index++ {
-			collected[index] = e.findLinkSamples(links[index])
+			collected[index] = e.findLinkSamples(e.addPlannedHits(links[index]))
 		}
 	})
 	mergeRareClass(collected)
@@ -69,7 +70,7 @@ func (e *Estimator) findLinkSamples(transits []Transit) linkSamples {
 			link.peers = [2]int32{int32(transit.Source), int32(transit.Sink)}
 		}
 	}
-	slices.SortStableFunc(link.samples, func(a, b sample) int { return int(a.class) - int(b.class) })
+	slices.SortStableFunc(link.samples, func(a, b sample) int { return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.batch, b.batch)) })
 	return link
 }
 
