@@ -23,7 +23,7 @@ const (
 	usualSampleCount, ampleSampleCount, maxSampleCount = 1.8, 2.3, 2.8
 	// A further sample of each link lowers delay.Result.RelativeWidth by about widthPerSample. If that width is
 	// above 1, further samples aim at targetWidth, unless it exceeds maxReachableWidth.
-	widthPerSample, targetWidth, maxReachableWidth = 0.17, 0.96, 1.25
+	widthPerSample, targetWidth, maxReachableWidth = 0.17, 0.96, 1.5
 	// Passes of timing batches can be slower, which multiplies the expected number of reopened links by up to maxRiskGrowth.
 	maxRiskGrowth = 3
 	// A layer takes one message of the budget in its burst, one in its window, and one in the next burst.
@@ -122,8 +122,9 @@ func (t *timingTask) isSlotFree(e *Engine, slot batchSlot) bool {
 		return false
 	case !e.hasInstant():
 		return t.isPlannerIdle(e)
-	default:
-		return !hasManyUndecidedPairs(e) && (len(slot.proofs) == 0 || canSlowProofs(e))
+	default: // requested proofs get at least every other slot, or their phase could end as stalled
+		followsOrdinaryBatch := len(e.inFlight) > 0 && !e.inFlight[len(e.inFlight)-1].plan.IsTiming()
+		return !hasManyUndecidedPairs(e) && (e.work.unfinishedCount == 0 || followsOrdinaryBatch && canSlowProofs(e))
 	}
 }
 

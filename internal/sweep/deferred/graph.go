@@ -12,6 +12,8 @@ const (
 	peersPerTask = 1024
 	// maxDelay, in ms, excludes the links whose hits would fall into the next wave.
 	maxDelay = 600
+	// A probe usually fails because a wave has understated its link's delay. Each failure adds delayAllowance, in ms.
+	delayAllowance = 100
 )
 
 // demand is the priority of probing a link: the number of samples that it lacks, or demandProof.
@@ -21,9 +23,10 @@ const demandProof demand = maxSampleCount + 1
 
 // arc is a candidate link as one of its ends sees it. Its demand is for a probe from that end.
 type arc struct {
-	neighbor      peerIndex
-	delay, weight float32
-	demand        demand
+	neighbor peerIndex
+	// The link can be slower than delay by allowance.
+	delay, allowance, weight float32
+	demand                   demand
 	// canProve is false once an ordinary batch, which can show the link absent, is the better probe.
 	canProve bool
 }
@@ -65,7 +68,11 @@ func listArcs(request *Request, peer peerIndex) []arc {
 	arcs := make([]arc, len(neighbors))
 	for index, neighbor := range neighbors {
 		tally, delay := request.Samples.links[newLinkKey(peer, neighbor)], request.EstimateDelay(measurement.Probe{Source: neighbor, Sink: peer})
-		arcs[index] = arc{neighbor: neighbor, delay: delay, weight: 1, canProve: tally.failureCount == 0 && delay <= maxDelay}
+		allowance := delayAllowance * float32(tally.failureCount)
+		if tally.sampleCount > 0 {
+			delay, allowance = float32(tally.delay), 0
+		}
+		arcs[index] = arc{neighbor: neighbor, delay: delay, allowance: allowance, weight: 1, canProve: tally.failureCount == 0 && delay <= maxDelay}
 		if tally.failureCount < maxFailureCount && delay <= maxDelay && !request.IsStrict {
 			arcs[index].demand = demand(maxSampleCount - tally.sampleCount)
 		}

@@ -17,11 +17,12 @@ const (
 	// Beyond that, a wave and a marker window may lag by these multiples of the jitter, or of minAccuracy
 	// if that is more. Deferring markers costs little, and a longer window delays the map.
 	waveTolerance, windowTolerance = 2, 3
-	// Beyond sampleTolerance, a window gives no samples that count.
-	sampleTolerance = 8
-	minAccuracy     = 2 * time.Millisecond
+	// Within quietTolerance a window was longer than needed. Beyond sampleTolerance its samples are repeated.
+	quietTolerance, sampleTolerance = 1, 8
+	minAccuracy                     = 2 * time.Millisecond
 	// A layer causes about as many frames as a wave. It gets minLayerTime, plus the geometric mean of
-	// layerTimeScale and the lag of waves. That time grows by slowdownFactor after a timing batch that lagged.
+	// layerTimeScale and the lag of waves. That time grows by slowdownFactor after a timing batch that lagged,
+	// and returns after a quiet one.
 	minLayerTime, maxLayerTime     = 200 * time.Millisecond, 1200 * time.Millisecond
 	layerTimeScale, slowdownFactor = 1200 * time.Millisecond, 1.3
 )
@@ -58,7 +59,7 @@ func (m *LagMonitor) GetMaxJitter() time.Duration {
 	}
 }
 
-// AddResult takes the lags of a valid result, and reports whether its deferred markers lagged too much to be samples.
+// AddResult takes the lags of a valid result, and reports whether its deferred markers lagged so much that a longer window should repeat them.
 func (m *LagMonitor) AddResult(result *measurement.Result) (hasLagged bool) {
 	var releaseLags, markerLags []time.Duration
 	for _, observation := range result.Observations {
@@ -66,10 +67,14 @@ func (m *LagMonitor) AddResult(result *measurement.Result) (hasLagged bool) {
 	}
 	m.releaseLags = append(m.releaseLags, computeMedian(releaseLags))
 	markerLag := computeMedian(markerLags)
-	if batch := result.Batch; m.isExcessive(markerLag, windowTolerance) {
-		m.layerTime = max(m.layerTime, time.Duration(slowdownFactor*float64(batch.MarkerWindow)/float64(max(1, len(batch.Layers)))))
+	// A batch with few layers has MinWindow, which says nothing about the time that a layer needs.
+	layerTime := min(result.Batch.MarkerWindow/time.Duration(max(1, len(result.Batch.Layers))), m.GetLayerTime())
+	if m.isExcessive(markerLag, windowTolerance) {
+		m.layerTime = max(m.layerTime, time.Duration(slowdownFactor*float64(layerTime)))
+	} else if markerLag > 0 && !m.isExcessive(markerLag, quietTolerance) {
+		m.layerTime = min(m.layerTime, time.Duration(float64(layerTime)/slowdownFactor))
 	}
-	return m.isExcessive(markerLag, sampleTolerance)
+	return m.isExcessive(markerLag, sampleTolerance) && layerTime < maxLayerTime
 }
 
 // IsWaveLagging reports whether releases usually delay echoes by more than jitter explains.

@@ -22,9 +22,9 @@ const (
 type member struct {
 	// source is noSource for a blocker.
 	source peerIndex
-	// depth is the time from the injection of the marker to its arrival, in ms.
-	depth float32
-	level uint8
+	// The marker arrives from depth to depth+allowance after its injection, in ms.
+	depth, allowance float32
+	level            uint8
 }
 
 // layerBuilder builds layers of vertex-disjoint stars whose sinks are not adjacent.
@@ -103,7 +103,7 @@ func (b *layerBuilder) extendStar(source peerIndex, candidates []arc) {
 	}
 	levels := newLevelSet(b.members[source].level)
 	if b.members[source].source == noSource {
-		levels = b.restrictLevels(allLevels, source, source, 0)
+		levels = b.restrictLevels(allLevels, source, arc{neighbor: source})
 	}
 	for _, outgoing := range b.graph.arcs[source] {
 		if b.members[outgoing.neighbor].source == source {
@@ -115,7 +115,7 @@ func (b *layerBuilder) extendStar(source peerIndex, candidates []arc) {
 		if b.adjacentStars[candidate.neighbor] == source || b.isStrict && len(sinks) > 0 {
 			continue
 		}
-		if remaining := b.restrictLevels(levels, source, candidate.neighbor, candidate.delay); remaining != (levelSet{}) {
+		if remaining := b.restrictLevels(levels, source, candidate); remaining != (levelSet{}) {
 			levels, sinks = remaining, append(sinks, candidate)
 			b.markNeighbors(candidate.neighbor, source)
 		}
@@ -126,18 +126,19 @@ func (b *layerBuilder) extendStar(source peerIndex, candidates []arc) {
 	level := levels.drawLevel(b.random)
 	b.members[source] = member{source: source, level: level}
 	for _, sink := range sinks {
-		b.members[sink.neighbor] = member{source, sink.delay, level}
+		b.members[sink.neighbor] = member{source, sink.delay, sink.allowance, level}
 		b.graph.recordProbe(source, sink.neighbor)
 	}
 }
 
-// restrictLevels returns those of levels at which peer, at depth in the star of source, neither
+// restrictLevels returns those of levels at which the end of added, in the star of source, neither
 // overtakes the marker of a neighbor in another star nor is overtaken by it.
-func (b *layerBuilder) restrictLevels(levels levelSet, source, peer peerIndex, depth float32) levelSet {
-	for _, outgoing := range b.graph.arcs[peer] {
+func (b *layerBuilder) restrictLevels(levels levelSet, source peerIndex, added arc) levelSet {
+	for _, outgoing := range b.graph.arcs[added.neighbor] {
 		if other := b.members[outgoing.neighbor]; other.source != noSource && other.source != source {
-			lead, slack := other.depth-depth, outgoing.delay-overtakeMargin
-			levels.removeRange(int(other.level)-int(max(0, -lead-slack)/b.levelTime), int(other.level)+int(max(0, lead-slack)/b.levelTime))
+			lead, slack := other.depth-added.delay, outgoing.delay-overtakeMargin
+			below, above := max(0, added.allowance-lead-slack), max(0, other.allowance+lead-slack)
+			levels.removeRange(int(other.level)-int(below/b.levelTime), int(other.level)+int(above/b.levelTime))
 		}
 	}
 	return levels

@@ -142,10 +142,10 @@ func TestSourcesAndSinksKeepTheLimitsOfSinkRoles(t *testing.T) {
 	assert.Zero(t, roleCounts[3]+roleCounts[7])
 }
 
-func TestFailedProbeIsRepeatedOnceAndOnlyForASample(t *testing.T) {
+func TestFailedProbeIsRepeatedTwiceAndOnlyForASample(t *testing.T) {
 	request, links := newRequest(100, 5, 1)
 	request.Proofs, request.MaxLayerCount = links, 1
-	for _, expected := range []struct{ servedCount, layerCount int }{{5, 1}, {0, 1}, {0, 0}} {
+	for _, expected := range []struct{ servedCount, layerCount int }{{5, 1}, {0, 1}, {0, 1}, {0, 0}} {
 		planned, servedCount := PlanBatch(request)
 		require.Equal(t, expected.servedCount, servedCount)
 		require.Len(t, planned.Layers, expected.layerCount)
@@ -165,8 +165,12 @@ func TestLagIsJudgedAgainstTheJitterAndLengthensTheWindow(t *testing.T) {
 		monitor.AddJitter(jitter)
 		assert.False(t, monitor.AddResult(newResult(30_000, 0)))
 		assert.Equal(t, expectedLag, monitor.IsWaveLagging())
+		initial := monitor.GetLayerTime()
 		assert.Equal(t, expectedLag, monitor.AddResult(newResult(30_000, 30_000)))
-		assert.Equal(t, expectedLag, monitor.GetLayerTime() > time.Second/2)
+		assert.Equal(t, expectedLag, monitor.GetLayerTime() > initial)
+		assert.Less(t, monitor.GetLayerTime(), initial*3/2)
+		monitor.AddResult(newResult(30_000, 7000))
+		assert.Equal(t, initial, monitor.GetLayerTime())
 	}
 }
 
