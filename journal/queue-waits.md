@@ -1,5 +1,8 @@
 # Subtracting queue waits
 
+**Removed.** The correction fitted only the emulator, which queues an echo after its path delay. It gained nothing on a queue before the path, and took the
+coverage to 80-93% on queues at probers. [Deferred markers](deferred-markers.md) replace it. `queue-waits.patch` restores it on commit 9351fb2.
+
 ## Problem
 
 With [kernel timestamps](echo-timing.md), the median delay error of `observatory` was still 40-48 ms on 8 cores and 2.6-12 ms on 32.
