@@ -1,7 +1,12 @@
 // Package snapshot defines the published map.
 package snapshot
 
-import "gossipmap/internal/measurement"
+import (
+	"fmt"
+	"slices"
+
+	"gossipmap/internal/measurement"
+)
 
 // FormatVersion is the version of the snapshot document.
 const FormatVersion = 1
@@ -85,6 +90,12 @@ type Quality struct {
 	Reasons []string `json:"reasons"`
 	// Weakens lists, once each, the results that Reasons affect. It is empty in maps of earlier releases.
 	Weakens []ResultKind `json:"weakens,omitempty"`
+}
+
+// AddReason degrades q for a formatted reason that weakens the given results.
+func (q *Quality) AddReason(weakened []ResultKind, format string, arguments ...any) {
+	q.Grade, q.Reasons = GradeDegraded, append(q.Reasons, fmt.Sprintf(format, arguments...))
+	q.Weakens = slices.Compact(slices.Sorted(slices.Values(append(q.Weakens, weakened...))))
 }
 
 // ResultKind is a group of results that a weakness of a map can affect.

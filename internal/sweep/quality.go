@@ -2,8 +2,6 @@ package sweep
 
 import (
 	"cmp"
-	"fmt"
-	"slices"
 
 	"gossipmap/internal/measurement"
 	"gossipmap/snapshot"
@@ -29,22 +27,16 @@ var (
 	impreciseDelays = []snapshot.ResultKind{snapshot.ResultDelays}
 )
 
-// degradeQuality adds a reason to quality.
-func degradeQuality(quality *snapshot.Quality, weakened []snapshot.ResultKind, format string, arguments ...any) {
-	quality.Grade, quality.Reasons = snapshot.GradeDegraded, append(quality.Reasons, fmt.Sprintf(format, arguments...))
-	quality.Weakens = slices.Compact(slices.Sorted(slices.Values(append(quality.Weakens, weakened...))))
-}
-
 // gradeDirectory also records in result what the directory's reader has left out.
 func (e *Engine) gradeDirectory(result *snapshot.Snapshot, quality *snapshot.Quality) {
 	roster := e.state.GetRoster()
 	summary := cmp.Or(roster.Summary, new(measurement.DirectorySummary))
 	result.Coverage.SkippedEntryCount, result.Coverage.OptOutCount = summary.SkippedCount, summary.OptOutCount
 	if entryCount := summary.SkippedCount + roster.CountListed(); float64(summary.SkippedCount) > maxSkippedEntryShare*float64(entryCount) {
-		degradeQuality(quality, missingPeers, "%d of the %d directory entries are invalid and were skipped", summary.SkippedCount, entryCount)
+		quality.AddReason(missingPeers, "%d of the %d directory entries are invalid and were skipped", summary.SkippedCount, entryCount)
 	}
 	if count, baseline := result.CountMappedPeers(), summary.BaselinePeerCount; float64(count) < minBaselinePeerShare*float64(baseline) {
-		degradeQuality(quality, missingPeers, "the directory gave %d mapped peers, against %d in the previous map with a complete directory", count, baseline)
+		quality.AddReason(missingPeers, "the directory gave %d mapped peers, against %d in the previous map with a complete directory", count, baseline)
 	}
 }
 
@@ -56,24 +48,24 @@ func (e *Engine) gradeSnapshot(result *snapshot.Snapshot, proved *provedMap) sna
 		return e.isListedPeer(peer) && result.Peers[peer].UndecidedByDefault
 	})
 	if float64(unknownCount) > maxUnknownPeerShare*float64(peerCount) {
-		degradeQuality(&quality, missingPeers, "%d of the %d listed peers that answered are unknown or undecided by default", unknownCount, peerCount)
+		quality.AddReason(missingPeers, "%d of the %d listed peers that answered are unknown or undecided by default", unknownCount, peerCount)
 	}
 	if count := proved.candidateCount - len(result.Links); float64(count) > maxUnprovedLinkShare*float64(proved.candidateCount) {
-		degradeQuality(&quality, missingLinks, "%d of the %d candidate links are undecided", count, proved.candidateCount)
+		quality.AddReason(missingLinks, "%d of the %d candidate links are undecided", count, proved.candidateCount)
 	}
 	e.gradeDirectory(result, &quality)
 	for _, reason := range proved.delayReasons {
-		degradeQuality(&quality, impreciseDelays, "%s", reason)
+		quality.AddReason(impreciseDelays, "%s", reason)
 	}
 	if count := len(e.receipts.ListFailedPeers()); count > 0 {
-		degradeQuality(&quality, missingLinks, "%d peers failed the receipt test, so their links are undecided", count)
+		quality.AddReason(missingLinks, "%d peers failed the receipt test, so their links are undecided", count)
 	}
 	if e.isExclusionDoubtful(proved) {
-		degradeQuality(&quality, falseLinks,
+		quality.AddReason(falseLinks,
 			"pairs that had failed passed again in exclusive batches: peers redial, or a hidden relay keeps channels longer than measured")
 	}
 	if e.isDefenseWaived() {
-		degradeQuality(&quality, falseLinks, "the defense against hidden relays was waived, so a path through one can appear as a link")
+		quality.AddReason(falseLinks, "the defense against hidden relays was waived, so a path through one can appear as a link")
 	}
 	return quality
 }

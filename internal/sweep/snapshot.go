@@ -53,7 +53,7 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 	result.Quality = e.gradeSnapshot(result, proved)
 	if len(uncertain) > 0 {
 		result.UncertainLinks = e.buildLinks(uncertain, result.Peers)
-		degradeQuality(&result.Quality, missingLinks,
+		result.Quality.AddReason(missingLinks,
 			"%d proved links may have closed and reopened around the instant, and are in uncertain_links to keep within max_false_links (%g)",
 			len(uncertain), e.record.Settings.MaxFalseLinks)
 	}

@@ -26,8 +26,7 @@ func (v *Verifier) Approve(draft *snapshot.Snapshot) error {
 	if 2*rejectedCount > len(rejections) {
 		return wrapMismatch(fmt.Errorf("%d of %d links are rejected, first %w", rejectedCount, len(rejections), firstRejection))
 	}
-	draft.Quality.Grade = snapshot.GradeDegraded
-	draft.Quality.Reasons = append(draft.Quality.Reasons, fmt.Sprintf("verification rejected %d links, which are undecided; first %v", rejectedCount, firstRejection))
+	draft.Quality.AddReason([]snapshot.ResultKind{snapshot.ResultConnectivity}, "verification rejected %d links, which are undecided; first %v", rejectedCount, firstRejection)
 	return nil
 }
 
