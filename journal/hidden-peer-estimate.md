@@ -24,7 +24,10 @@ so the pairs that pass before their first absence are proportional to the relays
 factor larger than 1. At 1,000 peers it was 1.0 to 1.45 from 5 to 750 hidden peers, cold and warm, and we fixed it at 1.35. The last row above is from other networks.
 A term for paths through two relays made the estimate 40% low at 75% hidden peers: such paths rarely become candidates.
 
-The factor is empirical. In the engine's test model, whose releases start in one region, it ranges from 0.8 to 1.8.
+A later planner left half of the pairs to exclusive batches at 75% hidden peers, and the estimate fell to 510-784. It is now divided by the share of the pairs that open
+batches have tested, relative to 85%. That also took `hidden-majority` from 8,963 to 11,960 of 12,000.
+
+Both constants are empirical. In the engine's test model, whose releases start in one region, the factor ranges from 0.8 to 1.8.
 
 ## First proofs through undetected relays
 

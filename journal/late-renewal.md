@@ -36,3 +36,6 @@ channel refreshes it at that member, so this lasted until the channel was replac
   tripped the circuit breaker in 1.5% of the sweeps of a stress campaign.
 - `TestVanishedPeerStaysAMemberUntilItsChannelHasRested` required membership 35 s after a disconnection, which a late renewal rightly ends.
   Its replacement requires membership in every second of a whole expiry after a batch.
+- Calibration polls 256 peers, and needs two to lower the shortest expiry. The former renewal at a third of the expiry had covered the others. With late renewal, 12 of 111 maps of
+  an audit lost all links of a few peers. Those peers now show at a timely renewal and get early ones. Lowering the expiry for all peers would have ended the rotation for the sake of one.
+- We stopped renewing members that turned out to be silent. They lost the channel unnoticed and tripped the circuit breaker in 5 of 300 stress runs.
