@@ -16,8 +16,8 @@ demo: build
 SIMULATED_PACKAGES := /internal/(sweep|verify|lab/(simulator|audittest|budgettest|calibrationtest|findings|careless))
 
 ## test: run all tests
-test: test-unit
-	$(MAKE) -j2 test-cluster test-simulated
+test:
+	$(MAKE) -j2 test-cluster test-simulated test-unit
 
 test-unit:
 	$(GO) test $$($(GO) list ./... | grep -vE '/harness$$|$(SIMULATED_PACKAGES)')

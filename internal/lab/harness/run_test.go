@@ -105,14 +105,16 @@ func TestEachCheckerDetectsItsPlantedBug(t *testing.T) {
 	for failpoint, test := range map[string]struct {
 		faults   string
 		expected error
+		// flags end a sweep that its bug has slowed, long after the last fault.
+		flags []string
 	}{
-		"no-fsync":          {repeatedCrashes, history.ErrLostObservation},
-		"stale-read":        {isolatedFollower, history.ErrInconsistentSnapshot},
-		"no-credit-reserve": {listShortPartitions(), history.ErrBudgetExceeded},
-		"one-probe":         {`[]`, history.ErrInvalidEvidence},
+		"no-fsync":          {repeatedCrashes, history.ErrLostObservation, nil},
+		"stale-read":        {isolatedFollower, history.ErrInconsistentSnapshot, nil},
+		"no-credit-reserve": {listShortPartitions(), history.ErrBudgetExceeded, []string{"--max-window=90s"}},
+		"one-probe":         {`[]`, history.ErrInvalidEvidence, nil},
 	} {
 		t.Run(failpoint, func(t *testing.T) {
-			_, err := runCluster(t, parseSmallScenario(t, test.faults), cluster.Launch{Failpoints: []string{failpoint}})
+			_, err := runCluster(t, parseSmallScenario(t, test.faults), cluster.Launch{Failpoints: []string{failpoint}, CoordinatorFlags: test.flags})
 			require.ErrorIs(t, err, test.expected)
 		})
 	}
