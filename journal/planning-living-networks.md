@@ -81,3 +81,24 @@ ended the second proofs of an overloaded run with 7 of 1,499 links left.
 
 A timing star in flight used to hold back the strict proof of its link. Leaving it out took `observatory` from 101 to 96 s, with packet queues. Offering the nearly empty batches
 around the instant to the timing task gained nothing on six sweeps and lost 6 s on a seventh, so it was removed.
+
+## Results
+
+One run for each figure. All met the map conditions. Simulations include the model of packet queues, and so timing batches. The whole lab of a real run shares one 8-core machine,
+which 15,000 peers overload. Real runs are from the last steps of this work, not all from its end.
+
+| Scenario | Target | Simulated | Real processes |
+|---|---|---|---|
+| `living` | 120 s | 131 s; earlier 112 s without queues | 276 s, overloaded |
+| `observatory` | 86 s | 95 s | 173 s, overloaded |
+| `hidden-majority` | 130 s | 145 s | 185 s, overloaded |
+| `hubs` | 245 s | 275 s; 215 s without queues | 509 s, overloaded |
+| `mainnet` | 330 s | 490 s | |
+| `clustered` | 140 s | 153, 159 s without queues | 149, 156 s |
+| `supernodes` | 220 s | 283 s without queues | 324, 331 s |
+| `long-tail` | 225 s | 247 s | 280, 237 s |
+| `goerli` | 175 s | 177 s without queues | 187, 180, 179 s |
+| `low-budget` | 225 s | 231 s | 237 s |
+
+Networks with hubs lost more to other changes than the planner gained. With the old tail, the instant of `goerli` moved from 109 to 128 s while the reserve for late hits, the truncation test and the
+canaries were added. Timing batches added about 15 s to `hubs`, and 40 to 50 s to `mainnet`.

@@ -64,5 +64,14 @@ links of a lattice have the same return rate, and a pass takes 17 s.
 
 ## What remains
 
-A lattice with at most 10% rewired links and 30% link churn an hour stays above 0.05 after a whole refresh. Seven such maps withheld 8 to 56% of their links.
+    gossiplab campaign --simulated --generator living --seed 2000 --seeds 200 --parallel 8 --output out/living
+
+| Seeds | Published | All map conditions | False links / stated |
+|---|---|---|---|
+| 72, early in this work | 72 | 65 | 2 / 0.53 |
+| 1000 to 1199, later | 200 | 188 | 0 / 1.20 |
+| 2000 to 2199, final | 200 | 188 | 2 / 1.18 |
+
+The target was 190. In the truth, both false links of the last row closed before the instant and reopened after it, within 5 ms of their old delays. Their maps stated 0.002 and 0.021.
+The other ten maps are small worlds with 15 or 30% link churn an hour. They were above 0.05, and withheld 2 to 73% of their links.
 Credit for the delay test would publish them whole, but a real pair of hosts reconnects with its old delay, so we take none.

@@ -88,12 +88,7 @@ func (s *State) isProbablyDirect(held *marker, index int) bool {
 // HasExclusiveTrial reports whether one end has taken the other's marker in an exclusive batch
 // since the latest absence verdict. That guides planning, and need not be a proof.
 func (h *History) HasExclusiveTrial() bool {
-	for index := len(h.current.trials) - 1; index >= 0; index-- {
-		if h.current.trials[index].layer.batch.isExclusive() {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(h.current.trials, func(tested trial) bool { return tested.layer.batch.isExclusive() })
 }
 
 // HasExpectedPass reports whether AppendExpectedProofs would return a proof of link if no peer had
