@@ -12,6 +12,9 @@ import (
 // chain of bumps, the cap on sink roles already leaves room for it.
 func (e *Executor) adjustExclusiveCopiers(demand *pacing.Demand, queue []*batch, startAt time.Time) {
 	if test := e.GetCanaryTest(); test != nil && !test.HasPassed() && !e.sweep.ReusesChannels() && demand.ChainLength == 1 {
+		if len(demand.Copiers) == 0 { // a keeper whose path changes too is not worth half of the budget
+			demand.Overlap, demand.SharesWindows = 0, false
+		}
 		demand.Copiers = append(demand.Copiers, len(demand.Backlog)-1)
 	}
 	e.guard.RecountCopiers(demand.Backlog, demand.Copiers, startAt, listExpectedLoads(queue)...)

@@ -76,12 +76,11 @@ func (b *batch) measureLoad(peerCount int) budget.Load {
 			copiers = append(copiers, int(peer))
 		}
 	}
-	if b.Batch.Members != nil && b.expectedLoad.UnlistedReplacements > 0 { // the plan has allowed for hidden peers that keep channels
-		copiers = append(copiers, peerCount)
-	}
 	load := b.roles.buildLoad(peerCount, copiers)
 	if b.Batch.Members != nil {
-		load.Copiers = copiers
+		if load.Copiers = copiers; b.expectedLoad.UnlistedReplacements > 0 { // the plan has allowed for hidden peers that keep channels
+			load.UnlistedReplacements, load.Copiers = b.roles.copiedCount, append(copiers, peerCount)
+		}
 	}
 	load.ExtraReleaseCount = max(0, b.SeedCount-1)
 	load.CopiedCount += load.ExtraReleaseCount
