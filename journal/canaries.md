@@ -55,9 +55,11 @@ That sweep had a false alarm from the same sign.
 - **A late canary tests nothing.** We had thought only of keepers without any expiry. After an outage, or after a renewal at all peers for a late map, the canaries had
   idled for longer than the channels of the proofs, and had expired at keepers that relayed those: 17 of 69 maps with keepers of 65 to 120 s were wrong. Late canaries are now
   seeded again. That has a price: in one real run of `faults`, an outage from 65 to 80 s delayed the map from 126 to 157 s. Spare canaries from later seeds would shorten that, and are not built.
+- **Seeding again could go on forever.** At budgets of 3 to 7 the seeds took every release, so the map never became ready: 57 of 621 random sweeps did not end. The engine now gets every
+  other release, and the third seeds wait for the map.
 - **Joining keepers.** The six or so reused canaries missed some, and five maps had 2 to 11 false links. They now count in `expected_false_links`, and all ten of the audit's networks with keepers and churn are refused.
 
 ## Real processes
 
 With leader kills at 52, 73, 200 and 830 s and a pause at 600 s, seed 5000 of `hidden-no-expiry` met all map conditions after 920 s on an 8-core machine. On the same commit, the canaries
-missed the keeper of seed 5001, which has four links, and its map had 3 false links.
+missed the keeper of seed 5001, which has four links, and its map had 3 false links. On a later commit that seed met all conditions after 899 s.

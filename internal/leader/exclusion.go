@@ -10,7 +10,7 @@ import (
 )
 
 // superviseExclusion passes the canary test between the executor and the engine, and saves an
-// alarm. The engine must be idle. It reports whether it has started a job or refused the sweep.
+// alarm. The engine must be idle. It reports whether the engine's next step must wait.
 func (r *sweepRun) superviseExclusion(now time.Time) bool {
 	if refusal := r.checkPreparationTime(now); refusal != nil {
 		r.refuseSweep(refusal, now)
@@ -40,6 +40,7 @@ func (r *sweepRun) superviseExclusion(now time.Time) bool {
 	}
 	if verdict := supervisor.TakeCanaryVerdict(); test.ApplyVerdict(verdict) {
 		r.runtime.Logger.Info("canaries reviewed", "passed", verdict.HasPassed, "repetition_count", verdict.Repetitions.Count())
+		return true // the engine must first learn whether the test starts again
 	}
 	if !test.NeedsRoles(r.view.progress, now) {
 		return false

@@ -85,3 +85,7 @@ func TestKeepersWithAFiniteExpiryAreFoundAfterAnOutage(t *testing.T) {
 func TestSinglePeerWithAShortExpiryIsMapped(t *testing.T) {
 	requireMapConditions(t, runSmallNetwork(t, simulator.Options{}, "network.peer_classes=[{share: 0.025, channel_expiry: 25s}]").Sweeps[0])
 }
+
+func TestCanarySeedsDoNotStarveASweepWithALowBudgetAndAShortExpiry(t *testing.T) {
+	requireMapConditions(t, runSmallNetwork(t, simulator.Options{}, "network.flood_limit=3", "network.channel_expiry=20s", "network.delay.jitter=30ms").Sweeps[0])
+}

@@ -32,6 +32,8 @@ const (
 	maxUnknownDegree  = 10
 	// Below rareUnknownDegree, hardly any sink has two unknown links, let alone two slow ones.
 	rareUnknownDegree = 0.1
+	// Where the budget seeds few canaries, the test is repeated until minCanaryCount have passed.
+	minCanaryCount = 6
 )
 
 type canaryChannel struct {
@@ -58,8 +60,10 @@ type canaryRecord struct {
 	// LastSeed is the highest channel that any test of the sweep has been offered.
 	LastSeed uint64
 	// IsPostponed is true while the seeds wait for the map. LateCount counts the tests that were injected too late.
-	IsPostponed bool
-	LateCount   int
+	IsPostponed               bool
+	LateCount, PostponedCount int
+	// PassedCount counts the canaries of earlier tests that had too few.
+	PassedCount int
 }
 
 // CanaryTest seeds, renews and injects the canaries of a sweep. The engine chooses their members
@@ -115,7 +119,9 @@ func (t *CanaryTest) Start(saved map[string][]byte, isUsable bool, now time.Time
 
 // Restart discards the channels, so that the test begins again with new ones.
 func (t *CanaryTest) Restart() {
-	t.record, t.roles, t.renewal, t.round = canaryRecord{LastSeed: t.record.LastSeed, LateCount: t.record.LateCount}, nil, nil, nil
+	r := &t.record
+	*r = canaryRecord{LastSeed: r.LastSeed, LateCount: r.LateCount, PostponedCount: r.PostponedCount, PassedCount: r.PassedCount}
+	t.roles, t.renewal, t.round = nil, nil, nil
 	t.report = measurement.CanaryReport{IsRestarted: t.record.LastSeed != 0}
 	t.Pool.Issuer.Changes[state.CanaryRolesKey] = nil
 	t.saveRecord()
@@ -183,13 +189,14 @@ func (t *CanaryTest) NeedsRoles(progress *measurement.Progress, now time.Time) b
 	isMapBehind := func(factor float64) bool {
 		return (undecidedShare > factor*maxUndecidedShare || unknownDegree > factor*factor*maxUnknownDegree) && progress.ProvedTwice == 0
 	}
-	t.record.IsPostponed = t.record.IsPostponed && isMapBehind(2)
+	// The second seeds come a little before the map is ready, and the third only once it is.
+	t.record.IsPostponed = t.record.IsPostponed && (isMapBehind(2) || t.record.PostponedCount > 1 && isMapBehind(1))
 	if t.roles != nil || len(t.record.Channels) == 0 || t.getAgePercent(now) < renewalPercent {
 		return false
 	}
 	if t.record.IsMapComplete = unknownDegree < rareUnknownDegree; isMapBehind(1) {
 		t.Restart()
-		t.record.IsPostponed = true
+		t.record.IsPostponed, t.record.PostponedCount = true, t.record.PostponedCount+1
 	}
 	return !t.record.IsPostponed
 }
@@ -327,6 +334,11 @@ func (t *CanaryTest) TakeReport(now time.Time) (measurement.CanaryReport, bool) 
 func (t *CanaryTest) ApplyVerdict(verdict measurement.CanaryVerdict) bool {
 	if t.roles == nil || verdict == (measurement.CanaryVerdict{HasPassed: t.record.HasPassed}) {
 		return false
+	}
+	if count := t.record.PassedCount + len(t.record.Channels); verdict.HasPassed && count < minCanaryCount {
+		t.record.PassedCount = count
+		t.Restart()
+		return true
 	}
 	if t.record.HasPassed = verdict.HasPassed; verdict.Repetitions != 0 {
 		t.round = &canaryRound{remaining: verdict.Repetitions, isRepetition: true}

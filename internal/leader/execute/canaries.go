@@ -48,6 +48,9 @@ func (e *Executor) queueCanarySeed(queue []*batch, now time.Time) bool {
 		slices.ContainsFunc(e.batches, func(b *batch) bool { return b.SeedCount > 0 && b.state < batchFinished }) {
 		return false
 	}
+	if count := len(e.batches); count > 0 && e.batches[count-1].SeedCount > 0 { // the engine gets at least every other release
+		return false
+	}
 	count := min(test.CountMissingChannels(now), e.rules.budget-slices.Max(e.predictBacklog(queue, len(e.rules.bumps), startAt)))
 	if count > 0 {
 		e.queueSeed(count, now)
