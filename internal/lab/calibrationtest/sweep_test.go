@@ -44,17 +44,18 @@ func requireMapConditions(t *testing.T, sweep *simulator.Sweep) {
 
 func TestIrregularNetworksMeetTheMapConditions(t *testing.T) {
 	for name, overrides := range map[string][]string{
-		"bump of 11%":      {"network.replace_bump_percent=11"},
-		"bump of 5%":       {"network.replace_bump_percent=5"},
-		"bump of 4%":       {"network.replace_bump_percent=4"},
-		"flood limit of 6": {"network.flood_limit=6"},
-		"peer classes":     {mixedClasses, "network.unreachable_fraction=0.1"},
-		"short expiry":     {"network.channel_expiry=20s", "network.unreachable_fraction=0.1"},
-		"jitter of 50 ms":  {"network.delay.jitter=50ms"},
-		"slow links":       {"network.delay.slow_link_fraction=0.05", "network.delay.slow_link_max=8s"},
-		"aliases":          {"network.directory.alias_fraction=0.2"},
-		"delisted relays":  {"network.churn.delisted_per_hour=2"},
-		"dead entries":     {"network.directory.dead_fraction=0.6"},
+		"bump of 11%":              {"network.replace_bump_percent=11"},
+		"bump of 5%":               {"network.replace_bump_percent=5"},
+		"bump of 4%":               {"network.replace_bump_percent=4"},
+		"flood limit of 6":         {"network.flood_limit=6"},
+		"limit of 3, short expiry": {"network.flood_limit=3", "network.channel_expiry=20s", "network.peers=40", "network.links=80"},
+		"peer classes":             {mixedClasses, "network.unreachable_fraction=0.1"},
+		"short expiry":             {"network.channel_expiry=20s", "network.unreachable_fraction=0.1"},
+		"jitter of 50 ms":          {"network.delay.jitter=50ms"},
+		"slow links":               {"network.delay.slow_link_fraction=0.05", "network.delay.slow_link_max=8s"},
+		"aliases":                  {"network.directory.alias_fraction=0.2"},
+		"delisted relays":          {"network.churn.delisted_per_hour=2"},
+		"dead entries":             {"network.directory.dead_fraction=0.6"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -9,7 +9,6 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"gossipmap/internal/control"
-	"gossipmap/internal/leader/budget"
 	"gossipmap/internal/leader/fleet"
 	"gossipmap/internal/leader/grant"
 	"gossipmap/internal/measurement"
@@ -22,8 +21,6 @@ const (
 	frameOriginInverse = 300
 	// maxFrameStartCount limits the sets of origins that get a frame while it reaches few peers.
 	maxFrameStartCount = 4
-	// seedPauseFactor path reserves separate two series of seeds.
-	seedPauseFactor = 6
 )
 
 // frameSpread follows the latest released frame of several releases.
@@ -49,12 +46,6 @@ func (e *Executor) queueTruncationTest(now time.Time) {
 		b.IsTruncationTest = true
 		e.chains.startChain(b, startAt)
 	}
-}
-
-// mustPostponeSeeds reports whether a new series of seeds would starve the batches, which at a low
-// budget wait for the path reserve after each seed.
-func (e *Executor) mustPostponeSeeds(now time.Time) bool {
-	return e.rules.budget < 2*budget.MinLimit && now.Sub(e.releaser.frame.startedAt) < seedPauseFactor*e.guard.PathReserve
 }
 
 // queueSeed queues a batch without layers that releases up to seedCount new channels in one frame.
