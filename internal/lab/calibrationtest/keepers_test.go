@@ -87,5 +87,9 @@ func TestSinglePeerWithAShortExpiryIsMapped(t *testing.T) {
 }
 
 func TestCanarySeedsDoNotStarveASweepWithALowBudgetAndAShortExpiry(t *testing.T) {
-	requireMapConditions(t, runSmallNetwork(t, simulator.Options{}, "network.flood_limit=3", "network.channel_expiry=20s", "network.delay.jitter=30ms").Sweeps[0])
+	result := runSmallNetwork(t, simulator.Options{}, "seed=891040", "network.links=120", "network.unreachable_fraction=0", "mapper.probers=10",
+		"network.flood_limit=4", "network.channel_expiry=20s", "network.topology={model: power_law, max_degree: 20, exponent: 2.1}",
+		"network.delay={spread: 0.4, jitter: 2ms, slow_link_fraction: 0.15, slow_link_max: 1s}", "faults=[{at: 28s, action: kill, target: prober, duration: 3s}]")
+	requireMapConditions(t, result.Sweeps[0])
+	require.Less(t, result.Sweeps[0].DurationSeconds, 600.0)
 }
