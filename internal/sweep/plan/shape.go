@@ -7,6 +7,10 @@ const (
 	ownRoleBatchCount = 2
 	// copiedRoleBatchCount replaces it if unstaged peers copy roles, because their hits are not seen.
 	copiedRoleBatchCount = 3
+	// minRoleShare is the share of the useful sink roles below which a batch gives up a layer.
+	minRoleShare = 0.75
+	// A copied exclusive batch trades a layer for a role if the others can hold minRoleGain times the sinks.
+	minRoleGain = 1.3
 )
 
 // chooseShape returns the number of layers, and the mean number of sink roles of a peer that
@@ -20,6 +24,9 @@ func (r *Request) chooseShape(sinkShare float64) (layerCount int, meanRoleCount 
 		return r.Shape.LayerCount, float64(r.Shape.SinkRoleLimit), r.Shape.SinkRoleLimit
 	case !r.IsExclusive || float64(freeCapacity) < capacity: // the busiest peer's roles count for all
 		roleCount := min(freeCapacity/2, max(1, int(capacity*sinkShare/(1+copiedRoleBatchCount*sinkShare))))
+		if r.IsExclusive && float64(freeCapacity-roleCount-1)*sinkShare > minRoleGain*float64(roleCount) {
+			roleCount++
+		}
 		return min(r.Shape.LayerCount, freeCapacity-roleCount), float64(roleCount), roleCount
 	default:
 		share := min(maxLayerShare, max(minLayerShare, 1/(1+ownRoleBatchCount*sinkShare)))
@@ -35,9 +42,19 @@ func (r *Request) chooseShape(sinkShare float64) (layerCount int, meanRoleCount 
 // assignSinkRoles sets layerCount, sinkRoles and freeRoleCount.
 func (b *batch) assignSinkRoles(sinkShare float64) {
 	layerCount, meanRoleCount, maxRoleCount := b.chooseShape(sinkShare)
-	if b.layerCount = min(layerCount, b.Shape.LayerCount); b.SinkRoleCap > 0 {
+	if b.SinkRoleCap > 0 {
 		maxRoleCount = min(maxRoleCount, b.SinkRoleCap)
 	}
+	b.applyShape(layerCount, meanRoleCount, maxRoleCount)
+	// The backlog can leave most peers without a role. One layer fewer gives each of them one.
+	usefulCount := min(meanRoleCount, float64(layerCount-1)*sinkShare) * float64(b.usable.Count())
+	if b.SinkRoleLimits != nil && float64(b.freeRoleCount) < minRoleShare*usefulCount {
+		b.applyShape(layerCount-1, meanRoleCount, maxRoleCount)
+	}
+}
+
+func (b *batch) applyShape(layerCount int, meanRoleCount float64, maxRoleCount int) {
+	b.layerCount, b.freeRoleCount = min(layerCount, b.Shape.LayerCount), 0
 	for peer := range b.usable.All() {
 		if b.SinkRoleLimits == nil {
 			b.sinkRoles[peer] = maxRoleCount
