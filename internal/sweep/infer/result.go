@@ -20,8 +20,7 @@ func (s *State) applyResult(result *measurement.Result) error {
 	s.tracker.ApplyResponses(record, responses)
 	s.addUnseenPeers()
 	if peer, found := s.tracker.FindRelayingNonMember(record, responses); found && s.exclusionError == nil {
-		s.exclusionError = fmt.Errorf("peer %q relayed batch %d on a channel that should have expired there; "+
-			"if peers do not expire channels, set exclusive_channels to false, which waives the defense against hidden relays", s.GetRoster().Peers[peer].ID, record.ID)
+		s.exclusionError = fmt.Errorf("peer %q relayed batch %d on a channel that should have expired there", s.GetRoster().Peers[peer].ID, record.ID)
 	}
 	applied := s.addBatch(result)
 	present, replaceable := s.tracker.SelectPresentPeers(record, &s.table), s.SelectPeers(s.CanShowAbsence)
