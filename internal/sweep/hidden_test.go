@@ -173,7 +173,7 @@ func TestNetworkWithoutChannelExpiryIsRefused(t *testing.T) {
 	network := sweeptest.NewRandomNetwork(50, 150, 1)
 	network.KeepsChannels = true
 	_, err := startRun(t, network, 1).FinishSweep()
-	require.ErrorContains(t, err, "set exclusive_channels to false")
+	require.ErrorContains(t, err, "on a channel that should have expired there")
 }
 
 func TestRelaysWithoutExclusiveChannelsAreRefusedUnlessTheLimitIsRaised(t *testing.T) {

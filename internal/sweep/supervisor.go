@@ -164,5 +164,6 @@ func (t *canaryTask) planBatch(e *Engine, slot batchSlot) (measurement.Plan, boo
 
 func (t *canaryTask) isFinished(e *Engine) bool {
 	t.review.DropSuspects(e.state.GetTime().Add(-leakTimeout))
+	t.updateReview(e)
 	return t.review.HasPassed()
 }

@@ -16,6 +16,14 @@ type Evidence interface {
 	FindAbsenceSince(a, b measurement.PeerIndex, since time.Time) (isAbsent, isConfirmed bool)
 }
 
+const (
+	// A round is inconclusive if most of its leaks, and at least minUnjudgedCount, could not be judged, or
+	// if one at a sink that has leaked before could not.
+	minUnjudgedCount = 3
+	// After maxInconclusiveCount such rounds, the next one's leaks count as confirmed.
+	maxInconclusiveCount = 2
+)
+
 // version identifies what one source got on one canary.
 type version struct {
 	source measurement.PeerIndex
@@ -51,6 +59,9 @@ type Review struct {
 	// unobserved lists the members that may have relayed in the round without an echo.
 	unobserved []measurement.PeerIndex
 	confirmed  *measurement.Leak
+	// unjudged holds those of the round's leakCount leaks that were dropped for lack of probes.
+	unjudged                     []measurement.Leak
+	leakCount, inconclusiveCount int
 }
 
 // AddReport takes what the executor has seen.
@@ -67,6 +78,7 @@ func (r *Review) AddReport(report measurement.CanaryReport) {
 	for _, leak := range report.Leaks {
 		if r.addHolder(leak) {
 			r.suspects = append(r.suspects, &suspect{Leak: leak, reportedAt: report.At})
+			r.leakCount++
 		}
 	}
 	if report.IsRoundComplete {
@@ -97,6 +109,7 @@ func (r *Review) Update(evidence Evidence, usable pairs.Set) (repetitions measur
 		holders := r.holders[version{s.Source, s.Canary}]
 		switch s.untested = nil; {
 		case slices.ContainsFunc(holders, isUnusable):
+			r.unjudged = append(r.unjudged, s.Leak)
 			return true
 		case hasPair(evidence, s.Sink, holders, pairs.Candidate):
 			if s.isRetested {
@@ -105,6 +118,7 @@ func (r *Review) Update(evidence Evidence, usable pairs.Set) (repetitions measur
 			return true
 		case hasPair(evidence, s.Sink, holders, pairs.Undecided), !s.checkRetest(evidence, holders), !r.isRoundComplete:
 		case r.hasUnobservedCarrier(evidence, s.Sink, holders):
+			r.unjudged = append(r.unjudged, s.Leak)
 			return true
 		default:
 			unexplained = append(unexplained, s.Leak)
@@ -114,13 +128,33 @@ func (r *Review) Update(evidence Evidence, usable pairs.Set) (repetitions measur
 	if index := slices.IndexFunc(unexplained, r.isRepeated); index >= 0 {
 		r.confirmed = &unexplained[index]
 	}
+	if r.isRoundComplete && len(r.suspects) == 0 && r.confirmed == nil && r.isInconclusive() {
+		return r.repeatRound()
+	}
 	if len(unexplained) == 0 || r.confirmed != nil || slices.ContainsFunc(r.suspects, func(s *suspect) bool { return r.isRepeated(s.Leak) }) {
 		return 0
 	}
 	for _, s := range r.suspects {
 		repetitions |= 1 << s.Canary
 	}
-	*r = Review{repeated: append(r.repeated, unexplained...)}
+	*r = Review{repeated: append(r.repeated, unexplained...), inconclusiveCount: r.inconclusiveCount}
+	return repetitions
+}
+
+func (r *Review) isInconclusive() bool {
+	return len(r.unjudged) >= minUnjudgedCount && 2*len(r.unjudged) > r.leakCount || slices.ContainsFunc(r.unjudged, r.isRepeated)
+}
+
+// repeatRound returns the canaries of the unjudged leaks.
+func (r *Review) repeatRound() (repetitions measurement.CanaryMask) {
+	if r.inconclusiveCount == maxInconclusiveCount {
+		r.confirmed = &r.unjudged[0]
+		return 0
+	}
+	for _, leak := range r.unjudged {
+		repetitions |= 1 << leak.Canary
+	}
+	*r = Review{repeated: r.repeated, inconclusiveCount: r.inconclusiveCount + 1}
 	return repetitions
 }
 
@@ -176,12 +210,17 @@ func (r *Review) hasUnobservedCarrier(evidence Evidence, sink measurement.PeerIn
 
 // DropSuspects gives up the leaks whose pairs the sweep cannot decide.
 func (r *Review) DropSuspects(reportedBefore time.Time) {
-	r.suspects = slices.DeleteFunc(r.suspects, func(s *suspect) bool { return s.reportedAt.Before(reportedBefore) })
+	r.suspects = slices.DeleteFunc(r.suspects, func(s *suspect) bool {
+		if s.reportedAt.Before(reportedBefore) {
+			r.unjudged = append(r.unjudged, s.Leak)
+		}
+		return s.reportedAt.Before(reportedBefore)
+	})
 }
 
 // HasPassed reports whether all canaries were injected and every leak is explained.
 func (r *Review) HasPassed() bool {
-	return r.isRoundComplete && len(r.suspects) == 0 && r.confirmed == nil
+	return r.isRoundComplete && len(r.suspects) == 0 && r.confirmed == nil && !r.isInconclusive()
 }
 
 // GetConfirmedLeak returns a leak that only a hidden peer explains, or nil.

@@ -84,3 +84,17 @@ func TestPairThatPassesItsRetestAndThenFailsIsSuspectAgain(t *testing.T) {
 	require.True(t, review.HasPassed())
 	require.NotZero(t, review.Update(fixedEvidence{}, allPeers))
 }
+
+func TestRepetitionWhoseLeaksCannotBeJudgedIsNoPass(t *testing.T) {
+	var review Review
+	review.AddReport(newRound())
+	require.NotZero(t, review.Update(fixedEvidence{}, allPeers))
+	for range maxInconclusiveCount {
+		review.AddReport(newRound())
+		require.NotZero(t, review.Update(fixedEvidence{}, nil))
+		require.False(t, review.HasPassed())
+	}
+	review.AddReport(newRound())
+	review.Update(fixedEvidence{}, nil)
+	require.NotNil(t, review.GetConfirmedLeak())
+}
