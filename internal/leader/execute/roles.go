@@ -79,7 +79,7 @@ func (b *batch) measureLoad(peerCount int) budget.Load {
 	load := b.roles.buildLoad(peerCount, copiers)
 	if b.Batch.Members != nil {
 		if load.Copiers = copiers; b.expectedLoad.UnlistedReplacements > 0 { // the plan has allowed for hidden peers that keep channels
-			load.UnlistedReplacements, load.Copiers = b.roles.copiedCount, append(copiers, peerCount)
+			load.UnlistedReplacements, load.Copiers = b.roles.copiedCount, slices.Concat(copiers, []int{peerCount})
 		}
 	}
 	load.ExtraReleaseCount = max(0, b.SeedCount-1)
