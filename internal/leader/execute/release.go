@@ -66,8 +66,9 @@ const (
 type clockTest struct {
 	batch             measurement.BatchID
 	epoch, retryCount int
-	isComplete        bool
-	// earliness is the most by which an echo has preceded the start of its release, from the test on.
+	// isComplete is set once a later release has spread too: one release can miss a prober's error.
+	hasSpread, isComplete bool
+	// earliness is the most by which an echo has preceded the start of its release, since the latest retry.
 	earliness time.Duration
 }
 
@@ -192,7 +193,7 @@ func (r *releaser) chooseOrigins(b *batch) []measurement.PeerIndex {
 		return nil
 	case b.isSeed():
 	case test.epoch != r.fleet.PathEpoch:
-		*test = clockTest{batch: b.Batch.ID, epoch: r.fleet.PathEpoch}
+		*test = clockTest{batch: b.Batch.ID, epoch: r.fleet.PathEpoch, earliness: test.earliness}
 		return b.waiting
 	case test.earliness > toleratedClockError && test.retryCount < maxClockRetryCount && b.Batch.ID > test.batch+2<<test.retryCount:
 		test.batch, test.retryCount = b.Batch.ID, test.retryCount+1
