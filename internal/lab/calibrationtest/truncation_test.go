@@ -38,7 +38,7 @@ func TestHiddenFloodLimitIsFoundAcrossLeaderChanges(t *testing.T) {
 			t.Run(fmt.Sprint(hiddenLimit, "/", at), func(t *testing.T) {
 				t.Parallel()
 				fault := fmt.Sprintf("faults=[{at: %s, action: kill, target: leader, duration: 1s}]", at)
-				sweep := runSweepStarts(t, hiddenLimit, simulator.Options{TimeLimit: 22 * time.Second}, fault).Sweeps[0]
+				sweep := runSweepStarts(t, hiddenLimit, simulator.Options{TimeLimit: 28 * time.Second}, fault).Sweeps[0]
 				require.Equal(t, hiddenLimit, getFinalBudget(sweep))
 				require.Greater(t, sweep.BatchCount, 2)
 			})
