@@ -126,6 +126,15 @@ func TestRefusalsHaveCodes(t *testing.T) {
 	require.Equal(t, measurement.RefusalTooFewProbers, reply.ReasonCode)
 }
 
+func TestPauseOfTheLeaderDoesNotCountAsAShortage(t *testing.T) {
+	s := startScriptedSweep(t)
+	s.now = s.now.Add(timing.CapacityTimeout + 10*time.Second)
+	s.advanceTime(time.Second)
+	require.Empty(t, s.getLatestSweep().ReasonCode)
+	s.advanceTime(timing.CapacityTimeout)
+	require.Equal(t, measurement.RefusalUnreachable, s.getLatestSweep().ReasonCode)
+}
+
 func TestLeaderKeepsVotedTimeAfterLosingItsProbers(t *testing.T) {
 	s := newScript(t)
 	s.wallOffset = time.Hour

@@ -57,9 +57,11 @@ func (r *sweepRun) checkLimits(now time.Time) *measurement.RefusalError {
 		refusal = measurement.NewRefusal(measurement.RefusalUnreachable,
 			"no prober has reached any of the %d listed peers for %s; dial errors: %v", r.peerCount, timing.CapacityTimeout, r.listDialErrors())
 	}
+	// After a pause of the leader, no prober counts as working until its next heartbeat.
+	r.shortageTime, r.checkedAt = r.shortageTime+min(now.Sub(r.checkedAt), timing.Lease), now
 	if refusal == nil {
-		r.sufficientAt = now
-	} else if now.Sub(r.sufficientAt) > timing.CapacityTimeout {
+		r.shortageTime = 0
+	} else if r.shortageTime > timing.CapacityTimeout {
 		return refusal
 	}
 	elapsed := r.readClusterTime(now).Sub(r.record.StartedAt)

@@ -165,7 +165,7 @@ func (r *sweepRun) awaitProbers(now time.Time) {
 		return
 	}
 	r.addObservations(r.observations...)
-	r.anchor, r.sufficientAt, r.executorConfig, r.observations = r.executor.GetAnchor(), now, execute.Config{}, nil
+	r.anchor, r.checkedAt, r.executorConfig, r.observations = r.executor.GetAnchor(), now, execute.Config{}, nil
 	r.directory.read = r.runtime.OpenDirectory()
 	r.enterState(sweepMeasuring, now)
 }

@@ -51,8 +51,9 @@ type sweepRun struct {
 
 	directory directoryPoller
 	roster    measurement.Roster
-	// sufficientAt is when the sweep last had enough probers and a reachable peer.
-	sufficientAt time.Time
+	// shortageTime is how long the sweep had lacked probers or a reachable peer at checkedAt.
+	shortageTime time.Duration
+	checkedAt    time.Time
 }
 
 // enterState is the only transition function of sweepState.
