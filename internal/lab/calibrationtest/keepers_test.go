@@ -68,10 +68,15 @@ func TestWindowThatCannotHoldReusedChannelsIsRefusedAtOnce(t *testing.T) {
 	require.Less(t, sweep.DurationSeconds, 10.0)
 }
 
+// With these seeds the first test has too few canaries and passes. Its verdict must not count for the next test.
 func TestKeepersThatJoinAfterTheFillsCauseARefusal(t *testing.T) {
-	sweep := runSmallNetwork(t, simulator.Options{MapperFlags: []string{"--reused-channels"}}, hiddenKeepers,
-		"network.unreachable_fraction=0.3", "network.churn.peers_per_hour=1").Sweeps[0]
-	require.Equal(t, engine.RefusalExclusion, sweep.ReasonCode, sweep.Reason)
+	for _, seed := range []string{"seed=104", "seed=114"} {
+		t.Run(seed, func(t *testing.T) {
+			sweep := runSmallNetwork(t, simulator.Options{MapperFlags: []string{"--reused-channels"}}, hiddenKeepers, seed,
+				"network.unreachable_fraction=0.3", "network.churn.peers_per_hour=1").Sweeps[0]
+			require.Equal(t, engine.RefusalExclusion, sweep.ReasonCode, sweep.Reason)
+		})
+	}
 }
 
 // The outage follows the measurement of the expiry, and lets the first canaries expire at the keepers too.

@@ -170,6 +170,7 @@ func (t *CanaryTest) addReusedChannel(id uint64, fill *measurement.Fill, now tim
 	excess := fill.GetLongestExpiry(t.Pool.Anchor.Convert(seededUntil)) - t.Pool.getLongestExpiry()
 	seededUntil = seededUntil.Add(max(0, excess))
 	t.record.Channels, t.record.IsReused = append(t.record.Channels, canaryChannel{id, t.Pool.readClock(seededUntil), t.Pool.Anchor.Convert(seededUntil)}), true
+	t.record.LastSeed = max(t.record.LastSeed, id)
 	t.saveRecord()
 	return true
 }
