@@ -1,13 +1,13 @@
 # Map times of living networks, against their targets
 
-[Performance](../docs/performance.md) has the method and every run. Only `living` on 32 cores meets its time on all three seeds.
+[Performance](../docs/performance.md) has the method and every run. No scenario meets its time on all three seeds; `living` on 32 cores and `low-budget` meet it on two.
 No sweep was refused or stalled. The delay targets are mostly met, and timing batches are part of the missed times.
 
 | Scenario | Hardware | Commit | Target, s | Seconds | Where the time goes |
 |---|---|---|---|---|---|
-| `living` | 32 cores | see below | 120 | 112-116 | Met |
-| `living` | 19 machines | c78f45d | 120 | 121-130 | 21-29 s after the instant, against 15-18 s on 32 cores |
-| `observatory` | 32 cores | see below | 86 | 97-102 | 33-39 s after the instant, against 19 s at 2190ad8 |
+| `living` | 32 cores | see below | 120 | 130, 113, 112 | The slow run took 31 s after the instant, at a lag of 18 ms; the others 15 s, at 6 ms |
+| `living` | 19 machines | c78f45d | 120 | 121-130 | 21-29 s after the instant |
+| `observatory` | 32 cores | see below | 86 | 97-98 | 33-34 s after the instant, against 19 s at 2190ad8 |
 | `observatory` | 19 machines | c78f45d | 86 | 90-98 | Deferred second proofs have 3 layers a batch |
 | `hidden-majority` | 19 machines | 61efa0d | 130 | 149-161 | First proofs end at 123-144 s |
 | `hubs` | 19 machines | 61efa0d | 245 | 266-291 | About 1,180 layers; 985 in a simulation without queues |
@@ -34,7 +34,10 @@ The two commits ran alternately on one 32-core machine for each seed.
 | 7102 | c78f45d | 82.1 | 97.7 | 199.5, `degraded` | 112.5 |
 | 7103 | 8be1586 | 82.2 | 97.0 | 212.2, with 36 flood drops | 112.4 |
 
-For `living` the leader's CPU time fell from 480-1,328 s to 100 s, within the target of 200 s.
+Seed 7101 ran again at de11941, and the performance page has those times: 97.1 s for `observatory` and 130.1 s for `living`.
+The instant of `living` came at 98 s both times, and its half-width fell from 5.4 to 3.8 ms. That points to added timing batches rather than the clock margin.
+
+For `living` the leader's CPU time fell from 480-1,328 s to 98-122 s, within the target of 200 s.
 
 **`observatory` became 15 s slower on 32 cores.** Its delay error stays at 1.0 ms, now without the [queue correction](queue-waits.md).
 The probable cause is that mild lag leads to ordinary second proofs followed by timing batches for samples. A run of 9b8312b with a lag
@@ -46,7 +49,7 @@ f3e1da1 took 559, 572 and 568 s for `goerli` on the same 8-core machines and see
 
 | Target | Result |
 |---|---|
-| Faults cost at most 1.3 times | Missed. `faults` took 1.64 (d6a0e8e) and 1.77 times (9b8312b) on 32 cores, one seed each. In the second, the proofs ended at 126 s and the [canaries](canaries.md), seeded again after an outage, at 155 s |
+| Faults cost at most 1.3 times | Missed. `faults` took 1.64 (d6a0e8e) and 1.77 times (9b8312b) on 32 cores, one seed each. In the second, the proofs ended at 126 s and the [canaries](canaries.md), seeded again after an outage, at 155 s. On the network of `living` the faults cost 1.42 (d6a0e8e) and 1.47 times (8be1586). At de11941 the benchmark's timeout stopped that sweep after 205 s, with 99.6% of its links proved twice; the cause was not determined |
 | Error of 2 ms, half-width of 6 ms and `good`, for `living` and `observatory` | Met on 32 cores. On 19 machines one `living` map of three had 6.22 ms, and was still graded `good` |
 | Error of 4 ms on 8 cores, under faults, and for `dense` and `large` | Met |
 | 450 CPU-seconds for `observatory` on 32 cores | Missed: 803-826, against 716-725 at 2190ad8. The emulator alone uses 400 |
