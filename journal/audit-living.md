@@ -79,9 +79,17 @@ Those had no false absence, disconnect, false alarm or endless sweep.
 | Keepers and churn together are refused, after about 15 minutes | 363 runs | Yes |
 | A hidden peer's lower limit gives drops outside the allowance. In the cases examined, slow links spread a test frame, or the test missed the peer. | 7 runs. Two earlier runs closed a link. | Yes |
 | Recall is below 99.9%. The large losses are withheld links, in `degraded` maps. | 19 runs; one `good` map had 96%. One real map withheld 46%. | Withholding only |
-| Delay bounds cover under 95% | 28 runs, all with at most 18 links | No |
+| Delay bounds cover under 95% | 28 runs, all with at most 18 links | Yes |
 | Faults during the flood tests leave a budget of 3 | One earlier sweep of 480 peers took 1,623 s | Yes |
 | The verifier rejected a link that inference accepted | Once in 12,703 maps, at 8c19c19. The cause was not found. | No |
+
+[audit-living/](audit-living/) has scenarios of these faults for `gossiplab simulate`. A run is not exactly repeatable, and any change of timing can move a fault to another seed.
+
+| Fault | Scenarios |
+|---|---|
+| False links through keepers | `finite-1010017`, `finite-1010828`, `rules-1110544`; `reuse-1010274` with `--reused-channels` |
+| Drops | `keep-950036`, `low-1110116`, `rules-950112` |
+| Refusal; reopened link; low recall; budget of 3; the verifier's rejection | `keep-950304`; `mix-2190086`; `mix-1020327`; `mix-820228`; `finite-870097` |
 
 The docs state three more faults, which this audit did not test: parallel slow paths can leave a false link on go-ethereum; a copier's path
 that shortens, a sudden rise of jitter or an unseen clock asymmetry can cause drops; and an unresolved alias can exceed the budget.
