@@ -4,12 +4,17 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"gossipmap/internal/measurement"
 )
 
 const (
 	// A phase is stalled after stallTimeout of probing in which its remaining work has fallen by at
 	// most maxLostShare of the links. That is longer than a missing peer takes to become unreachable.
 	stallTimeout = 75 * time.Second
+	// exclusionTimeout replaces it while one vanished peer stays a member of the exclusive batches. It voids
+	// the proofs near it until a channel has expired there, which can take several expiries.
+	exclusionTimeout = 6 * time.Minute
 	// Added work offsets the gain, by up to maxLossShare of the links. The ups and downs that churn
 	// causes are then no gain, but work on a large addition is.
 	maxLossShare = 0.02
@@ -26,6 +31,10 @@ type stallDetector struct {
 	// gain is the gain in the last gainTime of useful batches, and otherTime of others.
 	gain                float64
 	gainTime, otherTime time.Duration
+	// vanishedMembers holds the peers that have been in work.vanishedMembers ever since gainTime was
+	// stallTimeout/3. exclusionWait is the time for which it has not been empty since then.
+	vanishedMembers []measurement.PeerIndex
+	exclusionWait   time.Duration
 	// batchCount is pace.batchCount at the latest survey, and progressBatchCount at the latest with
 	// any progress since the one before it.
 	batchCount, progressBatchCount int
@@ -60,6 +69,18 @@ func (d *stallDetector) recordWork(measured *pace, current *work, receiptProgres
 	if d.gain = max(-maxLossShare*sample.linkCount, d.gain+previousMinimum-d.getMinimum()); d.gain > maxLostShare*sample.linkCount {
 		d.gain, d.gainTime, d.otherTime = 0, 0, 0
 	}
+	d.updateExclusionWait(current.vanishedMembers)
+}
+
+func (d *stallDetector) updateExclusionWait(vanishedMembers []measurement.PeerIndex) {
+	if d.gainTime <= stallTimeout/3 {
+		d.vanishedMembers, d.exclusionWait = slices.Clone(vanishedMembers), 0
+		return
+	}
+	d.vanishedMembers = slices.DeleteFunc(d.vanishedMembers, func(peer measurement.PeerIndex) bool { return !slices.Contains(vanishedMembers, peer) })
+	if len(d.vanishedMembers) > 0 {
+		d.exclusionWait = d.gainTime - stallTimeout/3
+	}
 }
 
 // discountDepartures takes the work of peers that have left out of the earlier surveys, so that it is no gain.
@@ -76,7 +97,9 @@ func (d *stallDetector) getMinimum() float64 {
 	return slices.MinFunc(d.recent, func(a, b workSample) int { return cmp.Compare(a.remainingCount, b.remainingCount) }).remainingCount
 }
 
-func (d *stallDetector) isStalled() bool { return d.gainTime >= stallTimeout }
+func (d *stallDetector) isStalled() bool {
+	return d.gainTime >= min(stallTimeout+d.exclusionWait, exclusionTimeout)
+}
 
 // isSlow reports whether even the batches that were planned after the latest gain have had none.
 func (d *stallDetector) isSlow() bool { return d.gainTime > 2*resultDelay }

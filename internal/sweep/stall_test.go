@@ -49,3 +49,27 @@ func TestTimingBatchesDoNotEndAPhase(t *testing.T) {
 	assert.False(t, detector.isStalled())
 	assert.False(t, detector.isBlocked())
 }
+
+func TestPhaseWaitsForTheExclusionOfAVanishedMember(t *testing.T) {
+	for name, test := range map[string]struct {
+		listMembers     func(second int) []measurement.PeerIndex
+		expectedSeconds int
+	}{
+		"none": {func(int) []measurement.PeerIndex { return nil }, 75},
+		"a new one every 10 s": {func(second int) []measurement.PeerIndex {
+			return []measurement.PeerIndex{measurement.PeerIndex(second / 10)}
+		}, 75},
+		"excluded after 190 s": {func(second int) []measurement.PeerIndex { return make([]measurement.PeerIndex, 1-min(1, second/190)) }, 240},
+		"never excluded":       {func(int) []measurement.PeerIndex { return []measurement.PeerIndex{7} }, 360},
+	} {
+		var measured pace
+		detector, second := newStallDetector(0), 0
+		for ; !detector.isStalled() && second < 1000; second++ {
+			current := &work{linkCount: 170, linkWork: linkWork{unfinishedCount: 6}, vanishedMembers: test.listMembers(second)}
+			measured.addBatch(&measurement.Batch{Plan: measurement.Plan{Layers: make([]measurement.Layer, 1)}, ReleasedAt: time.Unix(int64(second), 0)}, false)
+			measured.recordWork(current, second == 0)
+			detector.recordWork(&measured, current, 0)
+		}
+		assert.InDelta(t, test.expectedSeconds, second, 5, name)
+	}
+}

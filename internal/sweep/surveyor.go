@@ -131,12 +131,23 @@ func (v *surveyor) surveyWork(s *sequencer, isNewObjective bool) *work {
 	return &work{
 		linkWork:             survey.linkWork,
 		awaited:              survey.awaited,
+		vanishedMembers:      listVanishedMembers(state),
 		undecidedPairCount:   table.CountUndecidedWithin(survey.awaited),
 		unconfirmedPairCount: state.CountUnconfirmedPairs(),
 		missingEndCount:      missingEndCount,
 		isSmallNetwork:       state.IsChurnRare(),
 		linkCount:            table.GetCandidateCount(),
 	}
+}
+
+func listVanishedMembers(state *infer.State) []measurement.PeerIndex {
+	if state.GetExclusiveBatchCount() == 0 {
+		return nil
+	}
+	return slices.Collect(state.SelectPeers(func(peer measurement.PeerIndex) bool {
+		condition := state.GetCondition(peer)
+		return (condition == carrier.Departed || condition == carrier.Unreachable) && state.IsPeer(peer) && state.IsMember(peer)
+	}).All())
 }
 
 // surveyPendingLinks surveys on all cores, and drops the links that are finished.

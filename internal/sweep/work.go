@@ -39,6 +39,8 @@ type request struct {
 type work struct {
 	linkWork
 	awaited pairs.Set
+	// vanishedMembers lists the members of the latest exclusive batch that no prober reaches.
+	vanishedMembers []measurement.PeerIndex
 	// undecidedPairCount covers the awaited peers.
 	undecidedPairCount int64
 	// unconfirmedPairCount bounds the absences that await their horizon.
