@@ -99,7 +99,9 @@ func (h *host) runFor(duration time.Duration) error {
 	return nil
 }
 
-func (h *host) IsAvailable(peer measurement.PeerIndex) bool { return h.connections[peer] != nil }
+func (h *host) IsAvailable(peer measurement.PeerIndex) bool {
+	return h.connections[peer] != nil && h.config.Roster.Listed[peer]
+}
 
 func (h *host) IsConnecting() bool { return h.network.GetTime() < time.Second }
 

@@ -176,3 +176,9 @@ func TestPathReserveNeedsASparseNetworkWithSlowLinks(t *testing.T) {
 		require.Equal(t, test.expected, test.tail.GetPathReserve(settings, test.peerCount, getTime(0)), name)
 	}
 }
+
+func TestLedgerGrantsNothingToABlockedPeer(t *testing.T) {
+	ledger := Ledger{Limit: 10, IsBlocked: func(peer measurement.PeerIndex) bool { return peer == 1 }}
+	require.True(t, ledger.Reserve(0, newReservation(1, 2), getTime(0)))
+	require.False(t, ledger.Reserve(1, newReservation(1, 2), getTime(0)))
+}

@@ -51,8 +51,10 @@ func (r *Reservation) countInUse(now time.Time) int {
 // prober. A prober holds as many as its writes have messages, or as the highest allowance
 // of those writes, whichever is less.
 type Ledger struct {
-	Limit    int
-	accounts [][]*Reservation
+	Limit int
+	// IsBlocked, unless nil, reports whether a peer must get no message.
+	IsBlocked func(measurement.PeerIndex) bool
+	accounts  [][]*Reservation
 	// peakUse was reached at peakAt.
 	peakUse int
 	peakAt  time.Time
@@ -91,7 +93,7 @@ func (l *Ledger) Reserve(peer measurement.PeerIndex, r *Reservation, now time.Ti
 	messageCount, highestAllowance := l.sumReservations(peer, r.Holder, now)
 	messageCount += r.MessageCount
 	r.Allowance = min(r.Allowance, allowance) // not only messageCount: a later write can be sent first
-	if r.Allowance < r.MessageCount || min(messageCount, highestAllowance) > allowance {
+	if r.Allowance < r.MessageCount || min(messageCount, highestAllowance) > allowance || l.IsBlocked != nil && l.IsBlocked(peer) {
 		return false
 	}
 	l.accounts[peer] = append(l.accounts[peer], r)

@@ -67,10 +67,11 @@ type entry struct {
 	openFloodFrameAt time.Time
 	// floodGeneration is that of the claim that preceded the frame.
 	floodGeneration int
-	// frameAbsentAt, unless 0, is when a stalled frame had certainly not arrived.
-	frameAbsentAt time.Duration
-	bump          bumpSearch
-	expiry        entryExpiry
+	// frameAbsentAt is when the frame had certainly not arrived. The next query for it is due at nextRecoveryAt.
+	frameAbsentAt, nextRecoveryAt time.Duration
+
+	bump   bumpSearch
+	expiry entryExpiry
 }
 
 // census counts the available entries in one step.
@@ -81,8 +82,9 @@ type census struct {
 	// The fields below include unavailable entries. An unprotected peer is tested, and cannot get its claim.
 	hasUnprotectedPeer bool
 	openFloodFrameAt   time.Time
-	// openFrames is State.OpenFrames.
+	// openFrames and framesAbsentAt are those of State.
 	openFrames     []byte
+	framesAbsentAt time.Duration
 	longestHeldAge time.Duration
 }
 
@@ -156,7 +158,7 @@ func (c *Calibrator) Step(now time.Time) (*measurement.Calibration, *measurement
 		}
 		c.previous, c.current = c.current, census{}
 		c.stepJitter()
-		c.state.FloodIntentAt, c.state.OpenFrames = c.previous.openFloodFrameAt, string(c.previous.openFrames)
+		c.state.FloodIntentAt, c.state.OpenFrames, c.state.FramesAbsentAt = c.previous.openFloodFrameAt, string(c.previous.openFrames), c.previous.framesAbsentAt
 		c.updateExpiry()
 		event = c.takeEvent()
 	}
@@ -182,12 +184,16 @@ func (c *Calibrator) stepEntry(e *entry) {
 		if e.stage < stageTested && e.identity.failureCount == 0 {
 			c.current.untestedCount++
 		}
-		switch e.stage {
-		case stageIdentity:
+		switch {
+		case e.stage < stageBump && !e.openFloodFrameAt.IsZero() && c.now >= e.nextRecoveryAt:
+			c.recoverFloodFrame(e)
+		case e.stage == stageIdentity:
 			c.stepIdentity(e)
-		case stageFlood:
+		case e.stage == stageFlood:
 			c.stepFlood(e)
-		case stageBump:
+		case e.identity.mayBeAlias:
+			c.checkReturnedEntry(e)
+		case e.stage == stageBump:
 			if !c.hasUnattributedMessages() {
 				c.rewriteIdentity(e)
 				c.stepBump(e)
@@ -198,8 +204,9 @@ func (c *Calibrator) stepEntry(e *entry) {
 			c.rewriteIdentity(e)
 			c.stepExpiry(e)
 		}
-	} else if (e.stage == stageBump || e.stage == stageTested) && c.config.Roster.Listed[e.Peer] && e.identity.stored != c.state.Generation {
-		c.current.hasUnprotectedPeer = true
+	} else if (e.stage == stageBump || e.stage == stageTested) && e.identity.stored != c.state.Generation {
+		isListed := c.config.Roster.Listed[e.Peer]
+		c.current.hasUnprotectedPeer, e.identity.mayBeAlias = c.current.hasUnprotectedPeer || isListed, e.identity.mayBeAlias || !isListed
 	}
 	if e.stage == stageIdentity {
 		c.countUnattributedCredits(e)

@@ -60,7 +60,6 @@ func (c *Calibrator) stepFlood(e *entry) {
 	case e.identity.claimed != c.state.Generation:
 		e.stage = stageIdentity
 	case !e.openFloodFrameAt.IsZero():
-		c.recoverFloodFrame(e)
 	case c.GetBudget() < c.config.MinBudget:
 		c.refuseSweep(RefusalFloodLimit, "a peer accepted only %d messages in one second, and a sweep needs %d", c.GetBudget(), c.config.MinBudget)
 	case c.hasUnattributedMessages(), !c.host.HasSentBeacon(), c.getTime().Before(c.state.CooldownUntil):
@@ -115,7 +114,7 @@ func (c *Calibrator) sendFloodFrame(e *entry) {
 	}
 	c.flood.sentCount++
 	c.flood.openCount++
-	e.openFloodFrameAt, e.floodGeneration, c.state.FloodSentAt = c.getTime(), c.state.Generation, c.getTime()
+	e.openFloodFrameAt, e.frameAbsentAt, e.floodGeneration, c.state.FloodSentAt = c.getTime(), c.now, c.state.Generation, c.getTime()
 }
 
 func (c *Calibrator) recordFloodResult(e *entry, held uint64, frameLength int) {
@@ -126,8 +125,9 @@ func (c *Calibrator) recordFloodResult(e *entry, held uint64, frameLength int) {
 		e.nextExchangeAt = c.now + floodCooldown
 		return
 	}
-	c.flood.resultCount++
-	e.stage, e.Rules.FloodLimit = stageBump, acceptedCount
+	if c.flood.resultCount++; e.stage == stageFlood { // an entry that is not identified yet gets a frame within its limit later
+		e.stage, e.Rules.FloodLimit = stageBump, acceptedCount
+	}
 	if acceptedCount < frameLength {
 		c.state.LowestLimit, c.state.DropAt = min(acceptedCount, c.GetBudget()), c.getTime()
 	}

@@ -46,6 +46,8 @@ type entryIdentity struct {
 	claimed, rejected, stored int
 	failureCount              int
 	hasUnknownClaim           bool
+	// mayBeAlias is true if another entry can have claimed the peer while this one was unlisted.
+	mayBeAlias bool
 	// candidates are the possible owners of the claim that have not been queried.
 	candidates []measurement.PeerIndex
 	// unclaimedIn is the state in which a lookup found no bucket key.
@@ -208,19 +210,34 @@ func (c *Calibrator) rewriteIdentity(e *entry) {
 		if answer.isHeld(0) {
 			e.identity.stored = generation
 		} else if answer.IsAnswered {
-			c.checkLostClaim(e, generation)
+			c.checkForeignClaim(e, func() { e.identity.stored = generation }) // otherwise the peer stores nothing
 		}
 	})
 }
 
-// checkLostClaim distinguishes a peer that stores nothing from one that a second entry has
-// claimed while e was unavailable. Batches may have staged that peer under both entries.
-func (c *Calibrator) checkLostClaim(e *entry, generation int) {
+// MayBeAlias reports whether peer must get no message, because another entry may be using its budget.
+func (c *Calibrator) MayBeAlias(peer measurement.PeerIndex) bool {
+	return int(peer) < len(c.entries) && c.entries[peer].identity.mayBeAlias
+}
+
+// checkReturnedEntry looks for the keys of another entry, once all others have stored them.
+func (c *Calibrator) checkReturnedEntry(e *entry) {
+	if !c.isGenerationValid() {
+		c.startGeneration()
+	}
+	if c.previous.missingIdentityCount == 0 && c.canSend(e) {
+		c.checkForeignClaim(e, func() { e.identity.mayBeAlias = false })
+	}
+}
+
+// checkForeignClaim refuses the sweep if a second entry has claimed the peer of e while e was
+// unavailable. Batches may have staged that peer under both entries.
+func (c *Calibrator) checkForeignClaim(e *entry, handleUnclaimed func()) {
 	c.sendExchange(e, nil, c.identity.buckets, func(answer Answer) {
 		if answer.Held != 0 {
 			c.refuseSweep(RefusalAlias, "peer %q was tested under a second id while this one was unreachable", c.getID(e.Peer))
 		} else if answer.IsAnswered {
-			e.identity.stored = generation
+			handleUnclaimed()
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package calibrate
 
 import (
+	"cmp"
 	"encoding/binary"
 	"strings"
 	"time"
@@ -18,6 +19,7 @@ type openFrame struct {
 
 func (c *Calibrator) countOpenFrame(e *entry) {
 	c.current.openFloodFrameAt = clock.GetLater(c.current.openFloodFrameAt, e.openFloodFrameAt)
+	c.current.framesAbsentAt = min(e.frameAbsentAt, cmp.Or(c.current.framesAbsentAt, e.frameAbsentAt))
 	c.current.openFrames = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(c.current.openFrames, uint32(e.Peer)), uint32(e.floodGeneration))
 }
 
@@ -26,25 +28,27 @@ func (c *Calibrator) restoreOpenFrames() {
 	var frame openFrame
 	for reader := strings.NewReader(c.state.OpenFrames); binary.Read(reader, binary.BigEndian, &frame) == nil; {
 		e := c.entries[frame.Peer]
-		e.openFloodFrameAt, e.floodGeneration = c.state.FloodIntentAt, int(frame.Generation)
+		e.openFloodFrameAt, e.frameAbsentAt, e.floodGeneration = c.state.FloodIntentAt, c.state.FramesAbsentAt, int(frame.Generation)
 	}
 }
 
 // recoverFloodFrame learns the result of a frame without a second one. The budget only falls, so
 // the frame had at least the length of the query. A frame cannot expire before the claim that preceded it.
 func (c *Calibrator) recoverFloodFrame(e *entry) {
-	frameLength, canStillArrive := c.GetBudget(), c.host.CountUsedCredits(e.Peer) >= c.GetBudget()
+	if !c.canSend(e) {
+		return
+	}
+	frameLength, canStillArrive, queriedAt := c.GetBudget(), c.host.CountUsedCredits(e.Peer) >= c.GetBudget(), c.now
 	query := append(c.newFloodFrame(), c.newGenerationMessage(e.floodGeneration, claimKey, int(e.Peer)))
 	c.sendExchange(e, nil, query, func(answer Answer) {
 		held := answer.Held &^ (1 << frameLength)
-		isAbsent := answer.isHeld(frameLength) || e.frameAbsentAt > 0 && c.now-e.frameAbsentAt < minExpiry
-		switch {
+		isAbsent := answer.isHeld(frameLength) || c.now-e.frameAbsentAt < max(minExpiry, c.state.SurvivedAge)
+		switch e.nextRecoveryAt = c.now + gossip.FloodWindow; {
 		case held != 0:
 			c.recordFloodResult(e, held, frameLength)
 		case !answer.IsAnswered:
-			e.nextExchangeAt = c.now + gossip.FloodWindow
 		case isAbsent && canStillArrive:
-			e.frameAbsentAt, e.floodGeneration, e.nextExchangeAt = c.now, e.identity.claimed, c.now+gossip.FloodWindow
+			e.frameAbsentAt, e.floodGeneration = queriedAt, max(e.floodGeneration, e.identity.claimed)
 		case isAbsent:
 			e.openFloodFrameAt = time.Time{}
 		case c.events.latest.Ready: // the frame may have expired, and this peer stays untested

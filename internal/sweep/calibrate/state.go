@@ -20,6 +20,8 @@ type State struct {
 	FloodSentAt, FloodIntentAt time.Time
 	// OpenFrames holds an openFrame, in big-endian order, for each flood frame without a result.
 	OpenFrames string
+	// FramesAbsentAt is a time, from the sweep's start, at which none of those frames had arrived.
+	FramesAbsentAt time.Duration
 	// SurvivedAge is an idle time after which all sentinels of the expiry test held their channel.
 	SurvivedAge time.Duration
 	// CooldownUntil delays flood frames, because those of an earlier sweep have unknown results.
