@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/lab/simulator"
+	"gossipmap/internal/leader/budget"
 	"gossipmap/internal/sweep/calibrate"
 )
 
@@ -82,5 +83,32 @@ func TestBeaconIsCompletedBeforeTheFramesAfterALeaderChange(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, config.Network.FloodLimit, result.Network.PeakConnectionRate)
 		requireNoHarm(t, result.Network)
+	}
+}
+
+func TestGapFramesFindHiddenFloodLimitsThatTheTruncationFramesMiss(t *testing.T) {
+	t.Parallel()
+	const hiddenLimit, runCount = 8, 24
+	runCounts := map[int]int{}
+	for seed := range runCount {
+		config := parseScenario(t, fmt.Sprint("seed=", seed), "network.peers=40", "network.links=200", "network.unreachable_fraction=0.25",
+			fmt.Sprintf("network.peer_classes=[{share: 0.1, unreachable_only: true, flood_limit: %d}]", hiddenLimit))
+		result, err := simulator.Run(t.Context(), config, simulator.Options{TimeLimit: 27 * time.Second})
+		require.NoError(t, err)
+		requireNoHarm(t, result.Network)
+		require.Equal(t, 1, result.Network.ExemptSecondCount, "only the first frame exceeds the limit of the one such peer")
+		runCounts[getFinalBudget(result.Sweeps[0])]++
+	}
+	require.Greater(t, runCounts[budget.MinLimit], (runCount-runCounts[hiddenLimit])/3, runCounts)
+}
+
+func TestJoinersDoNotTruncateGapFrames(t *testing.T) {
+	t.Parallel()
+	for seed := range 4 {
+		config := parseScenario(t, fmt.Sprint("seed=", seed), "network.links=600", "network.unreachable_fraction=0.5", "network.churn.peers_per_hour=10")
+		result, err := simulator.Run(t.Context(), config, simulator.Options{TimeLimit: 32 * time.Second})
+		require.NoError(t, err)
+		require.Positive(t, result.Sweeps[0].BatchCount)
+		require.Equal(t, config.Network.FloodLimit, getFinalBudget(result.Sweeps[0]))
 	}
 }

@@ -8,8 +8,14 @@ import (
 	"gossipmap/internal/leader/budget"
 )
 
-// stressStream separates the draws of GenerateStressScenario from those of GenerateIrregularScenario.
-const stressStream = 0x737472657373
+const (
+	// stressStream separates the draws of GenerateStressScenario from those of GenerateIrregularScenario.
+	stressStream = 0x737472657373
+	// One network in largeNetworkInverse is largeNetworkFactor times as large. Most of those exceed
+	// the size up to which the mapper keeps its reserves for small networks.
+	largeNetworkInverse = 16
+	largeNetworkFactor  = 8
+)
 
 // GenerateStressScenario adds to GenerateIrregularScenario what strains the message budget: links of
 // up to 8 s, heavy churn, many hidden peers, their own flood limits, and long outages.
@@ -26,11 +32,13 @@ func GenerateStressScenario(seed uint64) *scenario.Scenario {
 	for index := range s.Faults {
 		s.Faults[index].Duration *= time.Duration(chooseValue(g.Rand, 1, 1, 1, 3, 10))
 	}
-	// The truncation test can miss a rare limit, and slow links spread its two frames over more than two seconds.
-	if network.UnreachableFraction > 0.5 && network.Delay.SlowLinkMax < time.Second && len(network.PeerClasses) <= 1 {
+	if network.UnreachableFraction > 0.5 && len(network.PeerClasses) <= 1 {
 		network.PeerClasses = append(network.PeerClasses, scenario.PeerClass{
 			Share: 0.5, UnreachableOnly: true, FloodLimit: new(g.drawInteger(budget.MinLimit, network.FloodLimit)),
 		})
+	}
+	if g.IntN(largeNetworkInverse) == 0 {
+		network.Peers, network.Links = network.Peers*largeNetworkFactor, network.Links*largeNetworkFactor
 	}
 	return s
 }

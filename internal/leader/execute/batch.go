@@ -36,8 +36,11 @@ type batchRecord struct {
 	Slot  measurement.Slot
 	// SeedCount, unless 0, makes the release one frame with the releases of that many consecutive channels.
 	SeedCount int `cbor:",omitempty"`
-	// IsTruncationTest is true if that frame is as long as the budget at its release.
+	// GapChannel, unless 0, is that of one more release at the end of the frame.
+	GapChannel uint64 `cbor:",omitempty"`
+	// IsTruncationTest is true if a short echo of the frame lowers the budget, and IsContinued if later releases use its first channel.
 	IsTruncationTest bool `cbor:",omitempty"`
+	IsContinued      bool `cbor:",omitempty"`
 	// Unstaged lists the peers that had not confirmed staging at the release, or the
 	// previous release on the channel. The release is never injected at them.
 	Unstaged  []measurement.PeerIndex

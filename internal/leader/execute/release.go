@@ -91,7 +91,7 @@ func (r *releaser) releaseIfDue(b *batch, now time.Time) {
 	if !isKnown || startAt.Before(earliest) || now.Before(r.nextGuardAt) || b.channel != nil && r.pool.GetWait(b.channel, now) > 0 {
 		return
 	}
-	if b.SeedCount = r.getFrameLength(b); b.SeedCount > 0 && len(r.chooseFrameOrigins(b, now)) == 0 {
+	if r.fitFrame(b); b.SeedCount > 0 && len(r.chooseFrameOrigins(b, now)) == 0 {
 		r.nextGuardAt = now.Add(backlogInterval)
 		return
 	}
@@ -147,7 +147,9 @@ func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time
 	}
 	if b.SeedCount > 0 {
 		r.frame = frameSpread{region: r.frame.region}
-		r.startFrame(b, now)
+		if r.startFrame(b, now); b.GapChannel != 0 {
+			r.recordGapRelease(b)
+		}
 	} else if !b.isSeed() {
 		r.recordRoles(b)
 	}

@@ -47,6 +47,7 @@ type sweepRecord struct {
 	LastHorizonBatch measurement.BatchID
 	BatchCount       int
 	Cost             uint64
+	GapTest          gapTest
 }
 
 // Config holds what an executor starts from.
@@ -88,6 +89,7 @@ func New(config Config, now time.Time) (*Executor, error) {
 	e.hasSeed = e.rules.isReady || e.record.BatchCount > 0
 	err := e.calibration.startCalibrator(config, now)
 	e.calibrator, e.releaser.calibrator = e.calibration.calibrator, e.calibration.calibrator
+	e.issuer.Ledger.IsBlocked = e.calibrator.MayBeAlias
 	return e, err
 }
 

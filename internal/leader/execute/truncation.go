@@ -9,6 +9,7 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"gossipmap/internal/control"
+	"gossipmap/internal/leader/budget"
 	"gossipmap/internal/leader/fleet"
 	"gossipmap/internal/leader/grant"
 	"gossipmap/internal/measurement"
@@ -33,19 +34,31 @@ type frameSpread struct {
 	echoed     bitset.BitSet
 }
 
-// needsTruncationTest reports whether a frame of the test is neither released nor queued.
+// needsTruncationTest reports whether a frame of the test must be queued or released before the next batch is planned.
 func (e *Executor) needsTruncationTest() bool {
 	queued := slices.DeleteFunc(e.listUnreleased(), func(b *batch) bool { return !b.IsTruncationTest })
-	return e.calibrator.CountMissingFrames() > len(queued)
+	return e.calibrator.CountMissingFrames() > len(queued) || e.needsGapFrame()
 }
 
 func (e *Executor) queueTruncationTest(now time.Time) {
-	if e.calibrator.CanReleaseFrame() && !e.needsSeed() && e.needsTruncationTest() && len(e.listUnreleased()) == 0 {
-		startAt := e.predictRelease(now)
-		b := e.queueFrame(e.rules.budget, now)
-		b.IsTruncationTest = true
+	if !e.calibrator.CanReleaseFrame() || e.needsSeed() || !e.needsTruncationTest() || len(e.listUnreleased()) > 0 {
+		return
+	}
+	var b *batch
+	switch missingCount, startAt := e.calibrator.CountMissingFrames(), e.predictRelease(now); {
+	case missingCount == 0:
+		b = e.queueGapFrame(now)
+	case missingCount > 1 && e.hasTimeForGapFrames():
+		b = e.queueFrame(e.rules.budget-1, now)
+		b.GapChannel = e.allocateChannel()
+	case e.needsGapFrame(): // gap frames need not wait for the path reserve of this one
+		e.queueFrame(e.rules.budget-gapFrameLength, now).IsTruncationTest = true
+		return
+	default:
+		b = e.queueFrame(e.rules.budget, now)
 		e.chains.startChain(b, startAt)
 	}
+	b.IsTruncationTest, b.IsContinued = true, true
 }
 
 // queueSeed queues a batch without layers that releases up to seedCount new channels in one frame.
@@ -102,12 +115,27 @@ func (r *releaser) chooseFrameOrigins(b *batch, now time.Time) []measurement.Pee
 			origins = peers
 		}
 	}
-	rand.New(rand.NewPCG(b.Slot.Channel, uint64(r.frame.startCount))).Shuffle(len(origins), func(i, j int) { origins[i], origins[j] = origins[j], origins[i] })
+	rand.New(rand.NewPCG(b.Slot.Channel+uint64(b.Slot.ReleaseSequence), uint64(r.frame.startCount))).Shuffle(len(origins), func(i, j int) { origins[i], origins[j] = origins[j], origins[i] })
 	return origins[:min(len(origins), 1+int(r.rules.tested.Count())/frameOriginInverse)]
 }
 
-// getFrameLength is below b.SeedCount if the budget has fallen since the release.
-func (r *releaser) getFrameLength(b *batch) int { return min(b.SeedCount, r.rules.budget) }
+// countReleases returns the number of messages in the frame of b, or 0 if b is no such frame.
+func (b *batch) countReleases() int {
+	if b.GapChannel != 0 {
+		return b.SeedCount + 1
+	}
+	return b.SeedCount
+}
+
+// getFrameLength is below b.countReleases if the budget has fallen since the release.
+func (r *releaser) getFrameLength(b *batch) int { return min(b.countReleases(), r.rules.budget) }
+
+// fitFrame shortens the unreleased frame of b to the budget.
+func (r *releaser) fitFrame(b *batch) {
+	if b.countReleases() > r.rules.budget {
+		b.SeedCount, b.GapChannel = r.rules.budget, 0
+	}
+}
 
 // newReleaseGroup returns a group for injectRelease.
 func (r *releaser) newReleaseGroup(b *batch, now time.Time) *grant.Group {
@@ -157,7 +185,11 @@ func (r *releaser) injectFrame(b *batch, group *grant.Group, peer measurement.Pe
 	if payload := r.frame.payload; payload == nil || payload.Messages[0] != b.Slot.NewRelease() || len(payload.Messages) != length {
 		r.frame.payload = &control.Payload{}
 		for offset := range uint64(length) {
-			r.frame.payload.Messages = append(r.frame.payload.Messages, measurement.Slot{Channel: b.Slot.Channel + offset}.NewRelease())
+			slot := measurement.Slot{Channel: b.Slot.Channel + offset, ReleaseSequence: b.Slot.ReleaseSequence}
+			if int(offset) == b.SeedCount {
+				slot.Channel = b.GapChannel
+			}
+			r.frame.payload.Messages = append(r.frame.payload.Messages, slot.NewRelease())
 		}
 	}
 	write := control.Write{Peer: peer, Release: true, FrameSize: length, Allowance: r.guard.Limit}
@@ -178,9 +210,13 @@ func (r *releaser) recordSeedEchoes(b *batch, update fleet.Update) {
 			r.frame.echoed.Set(uint(peer))
 		}
 	}
-	if update.EchoLength > 0 && update.EchoLength < r.getFrameLength(b) {
-		r.logger.Warn("a hidden peer has a lower flood limit; lowering the budget", "sweep", r.sweep.ID, "budget", update.EchoLength)
-		r.calibrator.RecordTruncation(update.EchoLength)
+	limit := update.EchoLength
+	if b.isGapFrame() { // it does not show by how much the limit is lower
+		limit = budget.MinLimit
+	}
+	if update.EchoLength > 0 && update.EchoLength < r.getFrameLength(b) && limit < r.rules.budget {
+		r.logger.Warn("a hidden peer has a lower flood limit; lowering the budget", "sweep", r.sweep.ID, "budget", limit)
+		r.calibrator.RecordTruncation(limit)
 		r.rules.budget = r.calibrator.GetBudget()
 	}
 }
