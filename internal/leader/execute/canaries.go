@@ -28,7 +28,7 @@ func (e *Executor) stepCanaries(now time.Time) {
 			nextBatch = min(nextBatch, b.Batch.ID)
 		} else if b.SeedCount > 0 && b.HasSpread && !b.IsVoid && !e.sweep.ReusesChannels() {
 			firstOffset := 0
-			if b.IsTruncationTest { // open batches continue its first channel
+			if b.IsContinued {
 				firstOffset = 1
 			}
 			seed := b.describeRelay()
