@@ -24,6 +24,8 @@ type batchSlot struct {
 	// proofs holds the phase's requests, less the Targets in flight. It is nil while the layers
 	// are needed for undecided pairs. A task that serves them as fast as the planner delays nothing.
 	proofs []plan.Proof
+	// planPhase returns the plan that runs if all tasks decline the slot. It plans at most once.
+	planPhase func() (measurement.Plan, bool)
 }
 
 // task is work that runs beside the phases, in batches of its own.

@@ -56,7 +56,7 @@ func (t *Timing) AddResult(result *measurement.Result) {
 	t.peers = append(t.peers, make([]peerTiming, max(0, result.Batch.PeerCount-len(t.peers)))...)
 	relayTimes, hits := readTimes(result)
 	t.addRelayTimes(relayTimes)
-	for _, layer := range result.Batch.Layers {
+	for _, layer := range result.Batch.Layers[:result.Batch.CountOrdinaryLayers()] {
 		for _, target := range layer.Targets {
 			if link, found := t.findLink(target); found {
 				link.hasFailed = true
@@ -87,7 +87,7 @@ type timedHit struct {
 // readTimes returns when each peer relayed the release, and each distinct hit. Noise only
 // delays an echo, so the earliest prober's reading counts.
 func readTimes(result *measurement.Result) (relayTimes []milliseconds, hits []timedHit) {
-	peerCount := result.Batch.PeerCount
+	peerCount, layerCount := result.Batch.PeerCount, result.Batch.CountOrdinaryLayers()
 	relayTimes, offsets := slices.Repeat([]milliseconds{never}, peerCount), make([]milliseconds, peerCount)
 	isKnown := func(peer peerIndex) bool { return peer >= 0 && int(peer) < peerCount }
 	for _, observation := range result.Observations {
@@ -101,7 +101,7 @@ func readTimes(result *measurement.Result) (relayTimes []milliseconds, hits []ti
 			}
 		}
 		for _, hit := range observation.Hits {
-			if isKnown(hit.Peer) && isKnown(hit.Source) {
+			if isKnown(hit.Peer) && isKnown(hit.Source) && int(hit.Layer) < layerCount {
 				hits = append(hits, timedHit{measurement.Probe{Source: hit.Source, Sink: hit.Peer}, offsets[hit.Peer] + milliseconds(hit.At)/1000})
 			}
 		}
