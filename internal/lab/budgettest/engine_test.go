@@ -12,8 +12,8 @@ import (
 // randomEngine plans batches forever. The leader never calls the methods that it lacks.
 type randomEngine struct {
 	leader.Engine
-	random        *rand.Rand
-	defersMarkers bool
+	random                 *rand.Rand
+	defersMarkers, isMixed bool
 }
 
 func (randomEngine) Apply(measurement.Event)                               {}
@@ -50,7 +50,7 @@ func (e randomEngine) PlanBatch(constraints measurement.Constraints) (measuremen
 		}
 	}
 	if e.defersMarkers {
-		plan = deferMarkers(plan, e.random)
+		plan = deferMarkers(plan, e.isMixed, e.random)
 	}
 	return plan, true
 }

@@ -74,7 +74,7 @@ func startTestLeader(ctx context.Context, t *testing.T, seed uint64, rules gossi
 	}
 	l := &testLeader{t: t, ctx: ctx, config: *config, batchesByKey: map[measurement.Slot]measurement.BatchID{}}
 	l.exclusiveSlots = map[measurement.Slot]bool{}
-	engine := randomEngine{random: rand.New(rand.NewPCG(seed, 1)), defersMarkers: seed >= firstTimingSeed}
+	engine := randomEngine{random: rand.New(rand.NewPCG(seed, 1)), defersMarkers: seed >= firstTimingSeed, isMixed: seed >= firstMixedSeed}
 	l.runtime = leader.Runtime{
 		Store: slotRecorder{memory.NewStore(), l.exclusiveSlots}, Random: rand.New(rand.NewPCG(seed, 2)), Logger: newLogger(t),
 		OpenDirectory: func() leader.DirectoryReader {

@@ -21,6 +21,8 @@ type Load struct {
 	CopiedCount int
 	// Copiers holds the indexes of those peers in a Backlog, if the batch is exclusive.
 	Copiers []int
+	// MarkerWindow is that of the plan, and predicts Release.LastMarkerAt.
+	MarkerWindow time.Duration
 }
 
 // Release is the guard's record of a released batch. Its owner keeps it current.
@@ -38,8 +40,10 @@ type Release struct {
 	Hits []Hit
 	// LastHitAt is the latest time in Hits.
 	LastHitAt time.Time
-	// In a timing batch, no prober's marker reaches a peer after LastMarkerAt, and no burst starts before QuietUntil.
+	// With deferred layers, no prober's marker reaches a peer after LastMarkerAt, and no burst starts before QuietUntil.
 	LastMarkerAt, QuietUntil time.Time
+	// IsTiming is true if all layers are deferred.
+	IsTiming bool
 }
 
 // GetReserveStart returns the latest time at which a source can have relayed its marker.
@@ -108,7 +112,7 @@ func (g *Guard) predictReleases(startAt time.Time, queued []Load) []*Release {
 	}
 	for _, load := range queued {
 		lastEchoAt = lastEchoAt.Add(g.Spacing)
-		releases = append(releases, &Release{Load: load, LastEchoAt: lastEchoAt})
+		releases = append(releases, &Release{Load: load, LastEchoAt: lastEchoAt, LastMarkerAt: lastEchoAt.Add(min(load.MarkerWindow, g.Spacing))})
 	}
 	return releases
 }

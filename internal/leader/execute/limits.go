@@ -43,7 +43,7 @@ func (s *releaseSchedule) predictBacklog(queue []*batch, peerCount int, startAt 
 func (s *releaseSchedule) predictDemand(queue []*batch, peerCount, capacity int, startAt time.Time) pacing.Demand {
 	loads, followsTimingBatch := listExpectedLoads(queue), len(queue) > 0 && queue[len(queue)-1].Batch.IsTiming()
 	if count := len(s.guard.Releases); len(queue) == 0 && count > 0 {
-		followsTimingBatch = !s.guard.Releases[count-1].LastMarkerAt.IsZero()
+		followsTimingBatch = s.guard.Releases[count-1].IsTiming
 	}
 	return pacing.Demand{
 		FollowsTimingBatch: followsTimingBatch,

@@ -34,7 +34,7 @@ type markerKey struct {
 	layer  measurement.LayerMask
 }
 
-// marker is one deferred marker of a timing batch.
+// marker is one deferred marker.
 type marker struct {
 	markerKey
 	level          uint8
@@ -43,7 +43,7 @@ type marker struct {
 	latest *grant.Grant
 }
 
-// markerQueue follows the markers of a timing batch until none can replace a decoy. A new
+// markerQueue follows the deferred markers of a batch until none can replace a decoy. A new
 // leader follows only those that its predecessor has granted.
 type markerQueue struct {
 	// startAt and endAt delimit the window.
@@ -103,9 +103,9 @@ func (q *markerQueue) restoreGrant(issuer *grant.Issuer, record grant.Record, no
 	}
 }
 
-// scheduleMarkers places the window of a timing batch behind the wave of its release.
+// scheduleMarkers places the marker window of b behind the wave of its release.
 func (r *releaser) scheduleMarkers(b *batch) {
-	if !b.Batch.IsTiming() {
+	if !b.Batch.HasDeferredLayers() {
 		return
 	}
 	q := &b.markers
@@ -115,7 +115,7 @@ func (r *releaser) scheduleMarkers(b *batch) {
 	for layerIndex, layer := range b.Batch.Layers {
 		levels := layer.GetLevels(len(b.peers))
 		for _, source := range layer.Sources {
-			if b.peers[source].isStaged {
+			if layer.IsDeferred && b.peers[source].isStaged {
 				q.scheduled = append(q.scheduled, &marker{markerKey: markerKey{source, 1 << layerIndex}, level: levels[source]})
 			}
 		}
@@ -126,7 +126,7 @@ func (r *releaser) scheduleMarkers(b *batch) {
 // injectMarkers grants the markers of a released batch that are due or stalled, and keeps
 // its sink roles in the guard's backlog while any marker is pending.
 func (r *releaser) injectMarkers(b *batch, now time.Time) {
-	if !b.Batch.IsTiming() {
+	if !b.Batch.HasDeferredLayers() {
 		return
 	}
 	q := &b.markers

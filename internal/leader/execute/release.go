@@ -179,7 +179,7 @@ func (r *releaser) recordRoles(b *batch) {
 
 func (r *releaser) startSpreading(b *batch, release *budget.Release, now time.Time) {
 	b.enterState(batchSpreading, now)
-	b.isSilent = r.pool.IsSilent
+	b.isSilent, release.IsTiming = r.pool.IsSilent, b.Batch.IsTiming()
 	b.release, b.progressAt, b.waiting, b.echoDelays = release, now, nil, make([]time.Duration, len(b.peers))
 	for peer := range measurement.PeerIndex(len(b.peers)) {
 		if b.peers[peer].isQueried = false; b.peers[peer].isStaged {
@@ -227,7 +227,8 @@ func (r *releaser) injectRelease(b *batch, group *grant.Group, peer measurement.
 }
 
 func (r *releaser) recordHits(b *batch, prober *fleet.Prober, update fleet.Update, now time.Time) {
-	at, timelyCount := prober.EstimateTime(update.At), 0
+	at, ordinaryCount, deferredCount := prober.EstimateTime(update.At), 0, 0
+	ordinaryLayerCount := b.Batch.CountOrdinaryLayers()
 	for _, hit := range update.Hits {
 		sink := hit.Probe.Sink
 		if !b.hasPeer(sink) || !b.hasPeer(hit.Probe.Source) || b.peers[sink].hit.Contains(int(hit.Layer)) {
@@ -236,14 +237,22 @@ func (r *releaser) recordHits(b *batch, prober *fleet.Prober, update fleet.Updat
 		if b.peers[sink].hit |= 1 << hit.Layer; b.peers[sink].hit.Count() <= int(b.release.Replacements[sink]) {
 			b.release.AddHit(budget.Hit{Peer: sink, At: at})
 		}
-		if !hit.WasStalled && b.peers[sink].isReleased && b.peers[hit.Probe.Source].isReleased {
-			timelyCount++
+		switch {
+		case hit.WasStalled || !b.peers[sink].isReleased || !b.peers[hit.Probe.Source].isReleased:
+		case int(hit.Layer) < ordinaryLayerCount:
+			ordinaryCount++
+		default:
+			deferredCount++
 		}
 		if b.state < batchSaving && sink != hit.Probe.Source {
 			b.earlyHits = append(b.earlyHits, hit.Probe)
 		}
 	}
-	lateness := at.Sub(b.release.GetReserveStart())
+	r.recordLateness(b, prober, ordinaryCount, at.Sub(b.release.LastEchoAt), now)
+	r.recordLateness(b, prober, deferredCount, at.Sub(b.release.GetReserveStart()), now)
+}
+
+func (r *releaser) recordLateness(b *batch, prober *fleet.Prober, timelyCount int, lateness time.Duration, now time.Time) {
 	if timelyCount == 0 || lateness >= r.sweep.Settings.AbsenceHorizon*3/2 || !prober.OutageEndAt.Before(b.release.StartAt) {
 		return
 	}
