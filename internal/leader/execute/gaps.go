@@ -26,6 +26,8 @@ type gapTest struct {
 	GapChannel uint64
 	// Budget is the length of the frame that started GapChannel, or 0 if no gap frame may follow.
 	Budget int
+	// IsQueued is true until the latest gap frame is released. If it is abandoned instead, none can follow it.
+	IsQueued bool
 }
 
 // hasTimeForGapFrames reports whether the first batch will wait for the path reserve of the truncation frames.
@@ -40,10 +42,19 @@ func (e *Executor) needsGapFrame() bool {
 	return test.Budget == e.rules.budget && int(test.Previous.ReleaseSequence) < min(maxGapFrameCount, test.Budget/gapFrameLength)
 }
 
-func (e *Executor) queueGapFrame(now time.Time) *batch {
-	b, test := e.queueFrame(1, now), &e.record.GapTest
+// queueGapFrame requires an empty queue. It waits until the release is due, so that a leader change rarely abandons the frame.
+func (e *Executor) queueGapFrame(now time.Time) {
+	test := &e.record.GapTest
+	if test.IsQueued {
+		e.releaser.endGapFrames()
+		return
+	}
+	if earliest, isKnown := e.guard.GetBurstTime(); !isKnown || earliest.Sub(now) > e.getReleaseLead() {
+		return
+	}
+	b := e.queueFrame(1, now)
+	b.IsTruncationTest, b.IsContinued, test.IsQueued, e.changes[state.SweepKey] = true, true, true, &e.record
 	b.Slot, b.GapChannel = measurement.Slot{Channel: test.Previous.Channel, ReleaseSequence: test.Previous.ReleaseSequence + 1}, test.GapChannel
-	return b
 }
 
 // recordGapRelease runs when the frame of b, which has a GapChannel, is released.
@@ -51,10 +62,10 @@ func (r *releaser) recordGapRelease(b *batch) {
 	if b.Slot.ReleaseSequence == 0 {
 		r.record.GapTest = gapTest{GapChannel: b.GapChannel, Budget: b.SeedCount + 1}
 	}
-	r.record.GapTest.Previous, r.changes[state.SweepKey] = b.Slot, &r.record
+	r.record.GapTest.Previous, r.record.GapTest.IsQueued, r.changes[state.SweepKey] = b.Slot, false, &r.record
 }
 
-// endGapFrames runs if few peers have echoed a gap frame. Its channels may have expired.
+// endGapFrames runs if a gap frame was abandoned, or if few peers have echoed it. Its channels may have expired.
 func (r *releaser) endGapFrames() { r.record.GapTest, r.changes[state.SweepKey] = gapTest{}, &r.record }
 
 func (b *batch) isGapFrame() bool { return b.GapChannel != 0 && b.Slot.ReleaseSequence > 0 }

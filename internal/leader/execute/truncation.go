@@ -44,21 +44,19 @@ func (e *Executor) queueTruncationTest(now time.Time) {
 	if !e.calibrator.CanReleaseFrame() || e.needsSeed() || !e.needsTruncationTest() || len(e.listUnreleased()) > 0 {
 		return
 	}
-	var b *batch
 	switch missingCount, startAt := e.calibrator.CountMissingFrames(), e.predictRelease(now); {
 	case missingCount == 0:
-		b = e.queueGapFrame(now)
+		e.queueGapFrame(now)
 	case missingCount > 1 && e.hasTimeForGapFrames():
-		b = e.queueFrame(e.rules.budget-1, now)
-		b.GapChannel = e.allocateChannel()
+		b := e.queueFrame(e.rules.budget-1, now)
+		b.IsTruncationTest, b.IsContinued, b.GapChannel = true, true, e.allocateChannel()
 	case e.needsGapFrame(): // gap frames need not wait for the path reserve of this one
 		e.queueFrame(e.rules.budget-gapFrameLength, now).IsTruncationTest = true
-		return
 	default:
-		b = e.queueFrame(e.rules.budget, now)
+		b := e.queueFrame(e.rules.budget, now)
+		b.IsTruncationTest, b.IsContinued = true, true
 		e.chains.startChain(b, startAt)
 	}
-	b.IsTruncationTest, b.IsContinued = true, true
 }
 
 // queueSeed queues a batch without layers that releases up to seedCount new channels in one frame.
