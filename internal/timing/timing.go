@@ -81,7 +81,7 @@ const (
 	// GrantLifetime bounds the time from a grant to the return of its last credit.
 	GrantLifetime = Lease + MaxTimeoutExtension + StalledWriteLifetime + CreditReturn
 	// MinBurstSlack is the least excess of the time between two bursts over the flood window.
-	MinBurstSlack = 40 * time.Millisecond
+	MinBurstSlack = 20 * time.Millisecond
 	// MinHitReserve is the least time for which a sink role counts after its release has spread.
 	MinHitReserve = 1100 * time.Millisecond
 	// AbsenceHorizon is the link delay up to which every absence holds, unless the operator assumes more.

@@ -33,16 +33,22 @@ func TestBudgetHoldsOnRandomFaultSchedules(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runSchedule(t, seed, false, 0) })
+			synctest.Test(t, func(t *testing.T) { runSchedule(t, seed, false, 0, 0) })
 		})
 		t.Run(strconv.FormatUint(seed, 10)+" exclusive", func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runSchedule(t, seed, true, 0) })
+			synctest.Test(t, func(t *testing.T) { runSchedule(t, seed, true, 0, 0) })
 		})
 		if seed%2 == 0 {
 			t.Run(strconv.FormatUint(seed, 10)+" asymmetric", func(t *testing.T) {
 				t.Parallel()
-				synctest.Test(t, func(t *testing.T) { runSchedule(t, seed/2, true, []float64{1, 0.5, 0.25}[seed%3]) })
+				synctest.Test(t, func(t *testing.T) { runSchedule(t, seed/2, true, []float64{1, 0.5, 0.25}[seed%3], 0) })
+			})
+		}
+		if seed%3 == 0 {
+			t.Run(strconv.FormatUint(seed, 10)+" asymmetric to peers", func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) { runSchedule(t, seed, true, []float64{0, 1, -1}[seed/3%3], 1) })
 			})
 		}
 	}
@@ -70,7 +76,8 @@ func sleepUntilVirtualTick(interval time.Duration) (lag time.Duration) {
 }
 
 // runSchedule gives the control paths of adjacent probers opposite asymmetries, the worst case for their clock estimates.
-func runSchedule(t *testing.T, seed uint64, exclusiveChannels bool, asymmetry float64) {
+// peerAsymmetry does the same to their paths to the peers.
+func runSchedule(t *testing.T, seed uint64, exclusiveChannels bool, asymmetry, peerAsymmetry float64) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer time.Sleep(time.Hour) // lets delayed deliveries end
 	defer cancel()
@@ -86,7 +93,7 @@ func runSchedule(t *testing.T, seed uint64, exclusiveChannels bool, asymmetry fl
 			Name: strconv.Itoa(index), Region: "europe", Coordinators: []string{"leader"},
 			SpoolDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler), SleepUntilTick: sleepUntilVirtualTick,
 			CoordinatorDialer: leaderDialer{leader, drawDuration(random, time.Millisecond, 150*time.Millisecond), &p.controlStall, asymmetry * float64(1-index%2*2)},
-			PeerDialer:        peerDialer{network, drawDuration(random, time.Millisecond, 150*time.Millisecond), &p.peerStall},
+			PeerDialer:        peerDialer{network, drawDuration(random, time.Millisecond, 150*time.Millisecond), &p.peerStall, peerAsymmetry * float64(1-index%2*2)},
 		}
 		p.restart(ctx, t)
 	}

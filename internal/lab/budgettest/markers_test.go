@@ -18,7 +18,7 @@ func TestBudgetHoldsWithDeferredMarkers(t *testing.T) {
 		for seed := range *seedCount / 4 {
 			t.Run(strconv.FormatUint(firstSeed+seed, 10), func(t *testing.T) {
 				t.Parallel()
-				synctest.Test(t, func(t *testing.T) { runSchedule(t, firstSeed+seed, seed%3 != 0, float64(seed%5/4)) })
+				synctest.Test(t, func(t *testing.T) { runSchedule(t, firstSeed+seed, seed%3 != 0, float64(seed%5/4), 0) })
 			})
 		}
 	}

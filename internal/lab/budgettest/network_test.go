@@ -139,6 +139,8 @@ type peerDialer struct {
 	network *testNetwork
 	delay   time.Duration
 	blocked *stall
+	// asymmetry is the share of delay that moves from the way to the peer to the way back.
+	asymmetry float64
 }
 
 type proberConnection struct {
@@ -161,9 +163,10 @@ func (d peerDialer) Dial(_ context.Context, entry gossip.DirectoryEntry, handler
 	if err := target.gate.AdmitProber(time.Since(n.startedAt), ""); err != nil {
 		return nil, err
 	}
+	shift := time.Duration(float64(d.delay) * d.asymmetry)
 	c := &proberConnection{
 		network: n, target: target, id: len(target.connections), handler: handler,
-		send: newPath(n.ctx, d.delay, d.blocked), reply: newPath(n.ctx, d.delay, d.blocked),
+		send: newPath(n.ctx, d.delay-shift, d.blocked), reply: newPath(n.ctx, d.delay+shift, d.blocked),
 	}
 	c.idleTimer = time.AfterFunc(gossip.IdleTimeout, c.closeAtPeer)
 	target.connections = append(target.connections, func(frame []gossip.Message) {

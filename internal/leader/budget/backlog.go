@@ -58,7 +58,7 @@ func (g *Guard) countBacklog(peerCount int, excessProbability float64, startAt t
 	var fullest []Backlog
 	open := make(Backlog, peerCount+1)
 	for _, release := range g.predictReleases(startAt, queued) {
-		probability := g.Rates.estimateProbability(windowStart.Sub(release.GetReserveStart()))
+		probability := g.Rates.estimateProbability(windowStart.Sub(release.GetReserveStart()) + g.Slack) // the rates include the jitter
 		if !release.IsTiming { // in a timing batch, a known link delivers a marker to every sink
 			probability = max(probability, minHitProbability)
 		}

@@ -64,8 +64,8 @@ type Hit struct {
 // and each peer's burst with its unsettled replacements within the limit.
 type Guard struct {
 	Limit int
-	// Spacing separates two events that must not share a flood window.
-	Spacing time.Duration
+	// Spacing separates two events that must not share a flood window. Slack is its part for jitter.
+	Spacing, Slack time.Duration
 	// ReportSpacing separates Release.ReportedAt from the next start. It needs no margin for the clocks.
 	ReportSpacing time.Duration
 	// HitReserve is how long after the last echo of a release a marker can still arrive.

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	latenessBinWidth = 125 * time.Millisecond
-	latenessBinCount = 128
+	latenessBinWidth = 25 * time.Millisecond
+	latenessBinCount = 640
 	// rateDecay is the weight that each batch leaves to the earlier ones. Slow links show late in a
 	// sweep, when faster markers no longer hit their sinks first.
 	rateDecay = 0.95

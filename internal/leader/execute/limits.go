@@ -6,19 +6,15 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/leader/budget"
 	"gossipmap/internal/leader/pacing"
-	"gossipmap/internal/timing"
 )
-
-// burstJitterFactor times the mean jitter separates bursts, so that under one sweep in 1,000 has a drop.
-const burstJitterFactor = 20
 
 // applyLimits gives the guard, the ledger and the pool the current measurements.
 func (e *Executor) applyLimits(now time.Time) {
-	tail, slack := &e.record.Tail, max(timing.MinBurstSlack, burstJitterFactor*e.rules.jitter)
+	tail, slack := &e.record.Tail, budget.GetSlack(e.rules.jitter)
 	peerCount := int(e.rules.tested.Count())
 	reserve := tail.GetHitReserve(&e.sweep.Settings, peerCount, now)
 	e.guard.Limit, e.guard.Spacing = e.rules.budget, gossip.FloodWindow+slack+e.releaser.getClockMargin()
-	e.guard.ReportSpacing = gossip.FloodWindow + slack + e.getReleaseLead()
+	e.guard.Slack, e.guard.ReportSpacing = slack, gossip.FloodWindow+slack+e.getReleaseLead()
 	e.guard.HitReserve, e.guard.Lateness, e.guard.Rates = reserve, tail.GetLateness(now), &tail.Rates
 	e.guard.PathReserve = tail.GetPathReserve(&e.sweep.Settings, peerCount, now)
 	if !e.isStopped { // the first full window of the next sweep waits for the rest of the horizon

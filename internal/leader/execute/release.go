@@ -77,12 +77,12 @@ func (r *releaser) getClockMargin() time.Duration {
 	if r.clockTest.isComplete && r.clockTest.epoch == r.fleet.PathEpoch {
 		return r.clockTest.earliness
 	}
-	return r.fleet.MaxRoundTrip/2 + r.fleet.GetEchoUncertainty()
+	return 2 * r.fleet.GetEchoUncertainty()
 }
 
-// getReleaseLead returns the time in which a grant is saved and reaches every prober.
+// getReleaseLead returns the time in which a grant is saved and reaches every prober, and its release most origins.
 func (s *releaseSchedule) getReleaseLead() time.Duration {
-	return min(s.fleet.MaxRoundTrip/2+2*timing.LeaderTick, timing.Lease/4)
+	return min(s.fleet.MaxRoundTrip/2+3*timing.LeaderTick+timing.ProberTick, timing.Lease/4)
 }
 
 func (r *releaser) releaseIfDue(b *batch, now time.Time) {
@@ -91,6 +91,7 @@ func (r *releaser) releaseIfDue(b *batch, now time.Time) {
 	if !isKnown || startAt.Before(earliest) || now.Before(r.nextGuardAt) || b.channel != nil && r.pool.GetWait(b.channel, now) > 0 {
 		return
 	}
+	startAt = clock.GetLater(earliest, startAt.Add(-timing.LeaderTick))
 	if r.fitFrame(b); b.SeedCount > 0 && len(r.chooseFrameOrigins(b, now)) == 0 {
 		r.nextGuardAt = now.Add(backlogInterval)
 		return
