@@ -39,6 +39,9 @@ const (
 // they show the error of legs whose every round trip has lagged.
 const sharedMarginPerLag, sharedMarginPerLegBias = 1.5, 4
 
+// About 1% of the samples exceed their link's delay by detourGapPerMargin times the margin of two.
+const detourGapPerMargin = 1.7
+
 // boundsCalculator converts the samples of a link to a delay with bounds.
 type boundsCalculator struct {
 	*offsetFit
@@ -51,12 +54,38 @@ type boundsCalculator struct {
 // shortest transit gives the estimate and the upper bound.
 func (c boundsCalculator) computeDelay(link *linkSamples) snapshot.Delay {
 	if direct := c.relay.appendDirect(make([]*sample, 0, 8), *link); len(direct) > 0 {
-		return c.combineClasses(link, direct)
+		return c.coverDetours(link, direct, c.combineClasses(link, direct))
 	}
 	shortest := slices.MinFunc(link.samples, func(a, b sample) int { return cmp.Compare(a.transit, b.transit) })
 	delay := c.combineClasses(link, []*sample{&shortest})
 	delay.Lower = 0
 	return delay
+}
+
+// coverDetours corrects the delay of all samples if it is clearly below each exclusive one. In open
+// batches, a path through hidden peers can have been faster than the link. A single exclusive sample can as well
+// have stalled, so it only raises the upper bound.
+func (c boundsCalculator) coverDetours(link *linkSamples, samples []*sample, combined snapshot.Delay) snapshot.Delay {
+	exclusive := make([]*sample, 0, 8)
+	for _, timing := range samples {
+		if !c.batches[timing.batch].isExclusive {
+			continue
+		}
+		// The sample's own noise level would include the residual of the detour.
+		margin := max(c.noise[timing.class].marginPerLevel*float64(timing.episodeLevel), marginPerJitter*c.jitter)
+		if timing.transit-c.jitter <= combined.Estimate+detourGapPerMargin*margin {
+			return combined
+		}
+		exclusive = append(exclusive, timing)
+	}
+	if len(exclusive) == 0 {
+		return combined
+	}
+	direct := c.combineClasses(link, exclusive)
+	if combined.Upper = max(combined.Upper, direct.Upper); len(exclusive) > 1 {
+		combined.Estimate = direct.Estimate
+	}
+	return combined
 }
 
 // interval is an estimate with its distances from the lower and the upper bound.
@@ -71,7 +100,7 @@ func (i interval) addMargin(margin float64) interval {
 }
 
 // combineClasses weights the classes of samples by their precision. If they contradict each other, the
-// bounds cover both. Deferred samples then give the estimate, unless a hidden relay can have carried all their markers.
+// bounds cover both. Deferred samples then give the estimate.
 func (c boundsCalculator) combineClasses(link *linkSamples, samples []*sample) snapshot.Delay {
 	split := slices.IndexFunc(samples, func(timing *sample) bool { return timing.class == deferredClass })
 	if split <= 0 {
@@ -83,11 +112,7 @@ func (c boundsCalculator) combineClasses(link *linkSamples, samples []*sample) s
 	deferred, deferredOffsetMargin := c.combineSamples(link, samples[split:])
 	if wave.getLower() > deferred.getUpper() || deferred.getLower() > wave.getUpper() {
 		wave, deferred = wave.addMargin(waveOffsetMargin), deferred.addMargin(deferredOffsetMargin)
-		estimate := wave.estimate
-		if slices.ContainsFunc(samples[split:], func(timing *sample) bool { return c.batches[timing.batch].isExclusive }) {
-			estimate = deferred.estimate
-		}
-		return newDelay(min(wave.getLower(), deferred.getLower()), estimate, max(wave.getUpper(), deferred.getUpper()))
+		return newDelay(min(wave.getLower(), deferred.getLower()), deferred.estimate, max(wave.getUpper(), deferred.getUpper()))
 	}
 	widthRatio := (wave.lowerMargin + wave.upperMargin) / (deferred.lowerMargin + deferred.upperMargin)
 	waveWeight := 1 / (1 + widthRatio*widthRatio)

@@ -107,6 +107,26 @@ func TestDetourThroughAHiddenRelayDoesNotSetTheDelay(t *testing.T) {
 	assert.Greater(t, delay.Upper, sweep.delays[slowest])
 }
 
+func TestOpenBatchesDoNotOutvoteLongerExclusiveTransits(t *testing.T) {
+	for _, openCount := range []int{2, 3, 4} {
+		model := newSparseModel()
+		model.proofCount = 5
+		sweep := generateSweep(model, 1)
+		slowest := slices.Index(sweep.delays, slices.Max(sweep.delays))
+		for _, transit := range sweep.links[slowest][:openCount] {
+			sweep.lengthenTransit(transit, -40_000)
+		}
+		for _, transit := range sweep.links[slowest][openCount:] {
+			sweep.results[transit.Batch].Batch.Members = &measurement.Membership{PeerCount: model.peerCount}
+		}
+		delay := sweep.estimateDelays(t)[slowest]
+		assert.Greater(t, delay.Upper, sweep.delays[slowest], "openCount %d", openCount)
+		if openCount < model.proofCount-1 {
+			assert.InDelta(t, sweep.delays[slowest], delay.Estimate, 6, "openCount %d", openCount)
+		}
+	}
+}
+
 func TestEpisodesOfLagWidenOnlyTheirOwnSamples(t *testing.T) {
 	model := newTimingModel()
 	sweep := generateSweep(model, 1)
