@@ -11,8 +11,8 @@ import (
 const (
 	// maxUnknownPeerShare is a share of the listed peers that have answered a prober.
 	maxUnknownPeerShare = 0.1
-	// maxUnprovedLinkShare is a share of the candidate links between listed peers.
-	maxUnprovedLinkShare = 0.05
+	// maxUnprovedLinkShare is a share of the candidate links between listed peers. It is at least one link.
+	maxUnprovedLinkShare = 0.005
 	// minBaselinePeerShare is a share of measurement.DirectorySummary.BaselinePeerCount.
 	minBaselinePeerShare = 0.75
 	// maxSkippedEntryShare is a share of the directory's entries.
@@ -50,7 +50,7 @@ func (e *Engine) gradeSnapshot(result *snapshot.Snapshot, proved *provedMap) sna
 	if float64(unknownCount) > maxUnknownPeerShare*float64(peerCount) {
 		quality.AddReason(missingPeers, "%d of the %d listed peers that answered are unknown or undecided by default", unknownCount, peerCount)
 	}
-	if count := proved.candidateCount - len(result.Links); float64(count) > maxUnprovedLinkShare*float64(proved.candidateCount) {
+	if count := proved.candidateCount - len(result.Links); float64(count) > max(1, maxUnprovedLinkShare*float64(proved.candidateCount)) {
 		quality.AddReason(missingLinks, "%d of the %d candidate links are undecided", count, proved.candidateCount)
 	}
 	e.gradeDirectory(result, &quality)
