@@ -11,15 +11,14 @@ import (
 	"gossipmap/internal/leader/grant"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
+	"gossipmap/internal/sweep/deferred"
 	"gossipmap/internal/timing"
 )
 
-const (
-	// markerGrantSpan is the part of a marker window that one grant covers. It fits in a lease.
-	markerGrantSpan = timing.Lease * 2 / 5
-	// markerTailTime follows the window, for most hits of the last markers.
-	markerTailTime = 120 * time.Millisecond
-)
+// markerGrantSpan is the part of a marker window that one grant covers. It fits in a lease.
+const markerGrantSpan = timing.Lease * 2 / 5
+
+const markerTailTime = deferred.TailTime
 
 // listDecoyHolders returns the peers that stage a decoy in layer, and so have a sink role for the guard.
 func listDecoyHolders(layer *measurement.Layer) []measurement.PeerIndex {

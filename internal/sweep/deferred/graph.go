@@ -29,6 +29,8 @@ type arc struct {
 	demand                   demand
 	// canProve is false once an ordinary batch, which can show the link absent, is the better probe.
 	canProve bool
+	// isRepetition is true if most samples have this direction. The opposite one would cancel the errors of their offsets.
+	isRepetition bool
 }
 
 // graph holds the candidate links, and what the batch still has to do for each.
@@ -39,7 +41,7 @@ type graph struct {
 	servedCount int
 }
 
-func newGraph(request *Request) *graph {
+func newGraph(request *Request, ordinary []measurement.Layer) *graph {
 	g := &graph{arcs: make([][]arc, request.Table.GetPeerCount())}
 	parallel.ProcessRanges(len(g.arcs), peersPerTask, func(start, end int) {
 		for peer := start; peer < end; peer++ {
@@ -55,7 +57,16 @@ func newGraph(request *Request) *graph {
 			}
 		}
 	}
+	isServed := map[measurement.Probe]bool{}
+	for _, layer := range ordinary {
+		for _, target := range layer.Targets {
+			isServed[target], isServed[measurement.Probe{Source: target.Sink, Sink: target.Source}] = true, true
+		}
+	}
 	for _, proof := range request.Proofs {
+		if isServed[proof.Probe] {
+			continue
+		}
 		if g.requestProof(proof.Source, proof.Sink, proof.Weight); !request.IsStrict {
 			g.requestProof(proof.Sink, proof.Source, proof.Weight)
 		}
@@ -67,13 +78,14 @@ func listArcs(request *Request, peer peerIndex) []arc {
 	neighbors := request.Table.GetNeighbors(peer)
 	arcs := make([]arc, len(neighbors))
 	for index, neighbor := range neighbors {
-		tally, delay := request.Samples.links[newLinkKey(peer, neighbor)], request.EstimateDelay(measurement.Probe{Source: neighbor, Sink: peer})
+		tally, delay := request.Samples.getLink(peer, neighbor), request.EstimateDelay(measurement.Probe{Source: neighbor, Sink: peer})
 		allowance := delayAllowance * float32(tally.failureCount)
 		if tally.sampleCount > 0 {
 			delay, allowance = float32(tally.delay), 0
 		}
-		arcs[index] = arc{neighbor: neighbor, delay: delay, allowance: allowance, weight: 1, canProve: tally.failureCount == 0 && delay <= maxDelay}
-		if tally.failureCount < maxFailureCount && delay <= maxDelay && !request.IsStrict {
+		arcs[index] = arc{neighbor: neighbor, delay: delay, allowance: allowance, weight: 1, canProve: tally.failureCount < maxFailureCount && delay <= maxDelay}
+		arcs[index].isRepetition = int(tally.balance)*cmp.Compare(neighbor, peer) > 0
+		if arcs[index].canProve {
 			arcs[index].demand = demand(maxSampleCount - tally.sampleCount)
 		}
 	}
@@ -106,16 +118,22 @@ func (g *graph) recordProbe(source, sink peerIndex) {
 	forward.demand, backward.demand = remaining, remaining
 }
 
-// countLoads returns, for each peer, the number of arcs from and to it with at least minDemand.
-func (g *graph) countLoads(minDemand demand) []int32 {
-	loads := make([]int32, len(g.arcs))
+// countLoads returns, for each peer, the number of arcs from and to it with at least minDemand, and its
+// priority as a source. That leaves out the links on which it would repeat a direction.
+func (g *graph) countLoads(minDemand demand) (loads, priorities []int32) {
+	loads, priorities = make([]int32, len(g.arcs)), make([]int32, len(g.arcs))
 	for peer, arcs := range g.arcs {
 		for _, outgoing := range arcs {
 			if outgoing.demand >= minDemand {
 				loads[peer]++
-				loads[outgoing.neighbor]++
+				if loads[outgoing.neighbor]++; outgoing.isRepetition && minDemand < demandProof {
+					priorities[peer] -= 2
+				}
 			}
 		}
 	}
-	return loads
+	for peer, load := range loads {
+		priorities[peer] += load
+	}
+	return loads, priorities
 }

@@ -12,6 +12,8 @@ import (
 const (
 	// Calibration.Jitter is usually within a factor of jitterTolerance of the truth.
 	jitterTolerance, jitterResolution = 1.3, 100 * time.Microsecond
+	// The lowest of several values is usually too low by lowestJitterBias.
+	lowestJitterBias = 1.1
 	// quartilePerJitter is the upper quartile of a round trip's excess that jitter alone causes.
 	quartilePerJitter = 3.4
 	// Beyond that, a wave and a marker window may lag by these multiples of the jitter, or of minAccuracy
@@ -31,7 +33,7 @@ const (
 type LagMonitor struct {
 	// These are values of Calibration.Jitter, or 0 before the first.
 	lowestJitter, latestJitter time.Duration
-	releaseLags                []time.Duration
+	releaseLags, markerLags    []time.Duration
 	layerTime                  time.Duration
 }
 
@@ -53,7 +55,7 @@ func (m *LagMonitor) GetMaxJitter() time.Duration {
 	case m.latestJitter == 0:
 		return math.MaxInt64
 	case m.IsWaveLagging():
-		return m.getQuietJitter()
+		return time.Duration(float64(m.getQuietJitter()) * lowestJitterBias)
 	default:
 		return time.Duration(float64(m.latestJitter) * jitterTolerance)
 	}
@@ -67,8 +69,9 @@ func (m *LagMonitor) AddResult(result *measurement.Result) (hasLagged bool) {
 	}
 	m.releaseLags = append(m.releaseLags, computeMedian(releaseLags))
 	markerLag := computeMedian(markerLags)
+	m.markerLags = append(m.markerLags, markerLag)
 	// A batch with few layers has MinWindow, which says nothing about the time that a layer needs.
-	layerTime := min(result.Batch.MarkerWindow/time.Duration(max(1, len(result.Batch.Layers))), m.GetLayerTime())
+	layerTime := min(result.Batch.MarkerWindow/time.Duration(max(1, len(result.Batch.Layers)-result.Batch.CountOrdinaryLayers())), m.GetLayerTime())
 	if m.isExcessive(markerLag, windowTolerance) {
 		m.layerTime = max(m.layerTime, time.Duration(slowdownFactor*float64(layerTime)))
 	} else if markerLag > 0 && !m.isExcessive(markerLag, quietTolerance) {

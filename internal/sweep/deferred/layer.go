@@ -25,6 +25,8 @@ type member struct {
 	// The marker arrives from depth to depth+allowance after its injection, in ms.
 	depth, allowance float32
 	level            uint8
+	// isStrict is true if the star must keep a single sink.
+	isStrict bool
 }
 
 // layerBuilder builds layers of vertex-disjoint stars whose sinks are not adjacent.
@@ -36,30 +38,31 @@ type layerBuilder struct {
 	random     *rand.Rand
 	roleLimits []int
 	isStrict   bool
-	// levelTime is the time between two levels, in ms.
-	levelTime float32
-	members   []member
+	// levelTime is the time between two levels, and quietTime the least from the first level to the next wave, in ms.
+	levelTime, quietTime float32
+	members              []member
 	// adjacentStars holds, for each peer, the source of the latest star with a sink next to it.
 	adjacentStars []peerIndex
 	candidates    []arc
 }
 
-func newLayerBuilder(request *Request, roleLimits []int, window time.Duration) *layerBuilder {
+func newLayerBuilder(request *Request, ordinary []measurement.Layer, roleLimits []int, window time.Duration) *layerBuilder {
 	return &layerBuilder{
-		graph: newGraph(request), random: rand.New(rand.NewPCG(uint64(request.Batch), 0)), roleLimits: roleLimits,
+		graph: newGraph(request, ordinary), random: rand.New(rand.NewPCG(uint64(request.Batch), 0)), roleLimits: roleLimits,
 		isStrict: request.IsStrict, levelTime: float32(window.Milliseconds()) / levelCount,
+		quietTime: float32((max(window, MinWindow) + TailTime).Milliseconds()),
 	}
 }
 
 func (b *layerBuilder) buildLayer() measurement.Layer {
 	b.members, b.adjacentStars = slices.Repeat([]member{{source: noSource}}, len(b.roleLimits)), slices.Repeat([]peerIndex{noSource}, len(b.roleLimits))
-	for minDemand := demandProof; minDemand == demandProof || minDemand > 0 && !b.isStrict; minDemand-- {
-		loads := b.graph.countLoads(minDemand)
+	for minDemand := demandProof; minDemand > 0; minDemand-- {
+		loads, priorities := b.graph.countLoads(minDemand)
 		order := slices.DeleteFunc(b.random.Perm(len(loads)), func(peer int) bool { return loads[peer] == 0 })
-		slices.SortFunc(order, func(x, y int) int { return cmp.Compare(loads[y], loads[x]) })
+		slices.SortFunc(order, func(x, y int) int { return cmp.Compare(priorities[y], priorities[x]) })
 		for _, index := range order {
-			if source := peerIndex(index); b.isFree(source) || b.members[source].source == source {
-				b.extendStar(source, b.listCandidates(source, minDemand, loads))
+			if source := peerIndex(index); b.isFree(source) || b.members[source].source == source && !b.members[source].isStrict {
+				b.extendStar(source, b.listCandidates(source, minDemand, loads), b.isStrict && minDemand == demandProof)
 			}
 		}
 	}
@@ -97,7 +100,7 @@ func (b *layerBuilder) listCandidates(source peerIndex, minDemand demand, loads 
 }
 
 // extendStar adds to the star of source, which it starts if needed, each candidate for which a level remains.
-func (b *layerBuilder) extendStar(source peerIndex, candidates []arc) {
+func (b *layerBuilder) extendStar(source peerIndex, candidates []arc, isStrict bool) {
 	if len(candidates) == 0 {
 		return
 	}
@@ -112,7 +115,7 @@ func (b *layerBuilder) extendStar(source peerIndex, candidates []arc) {
 	}
 	sinks := candidates[:0]
 	for _, candidate := range candidates {
-		if b.adjacentStars[candidate.neighbor] == source || b.isStrict && len(sinks) > 0 {
+		if b.adjacentStars[candidate.neighbor] == source || isStrict && len(sinks) > 0 {
 			continue
 		}
 		if remaining := b.restrictLevels(levels, source, candidate); remaining != (levelSet{}) {
@@ -124,16 +127,17 @@ func (b *layerBuilder) extendStar(source peerIndex, candidates []arc) {
 		return
 	}
 	level := levels.drawLevel(b.random)
-	b.members[source] = member{source: source, level: level}
+	b.members[source] = member{source: source, level: level, isStrict: isStrict}
 	for _, sink := range sinks {
-		b.members[sink.neighbor] = member{source, sink.delay, sink.allowance, level}
+		b.members[sink.neighbor] = member{source, sink.delay, sink.allowance, level, isStrict}
 		b.graph.recordProbe(source, sink.neighbor)
 	}
 }
 
-// restrictLevels returns those of levels at which the end of added, in the star of source, neither
-// overtakes the marker of a neighbor in another star nor is overtaken by it.
+// restrictLevels returns those of levels at which the end of added, in the star of source, is hit before the next
+// wave, and neither overtakes the marker of a neighbor in another star nor is overtaken by it.
 func (b *layerBuilder) restrictLevels(levels levelSet, source peerIndex, added arc) levelSet {
+	levels.removeRange(int((b.quietTime-added.delay-added.allowance)/b.levelTime), levelCount)
 	for _, outgoing := range b.graph.arcs[added.neighbor] {
 		if other := b.members[outgoing.neighbor]; other.source != noSource && other.source != source {
 			lead, slack := other.depth-added.delay, outgoing.delay-overtakeMargin

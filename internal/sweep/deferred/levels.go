@@ -20,7 +20,7 @@ func newLevelSet(level uint8) (set levelSet) {
 // removeRange removes the levels from first to last, which may lie outside the valid range.
 func (s *levelSet) removeRange(first, last int) {
 	first, last = max(first, 0), min(last, levelCount-1)
-	for word := first / 64; word <= last/64; word++ {
+	for word := first / 64; first <= last && word <= last/64; word++ {
 		s[word] &^= math.MaxUint64 << max(0, first-64*word) & (math.MaxUint64 >> max(0, 64*word+63-last))
 	}
 }

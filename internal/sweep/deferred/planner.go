@@ -1,4 +1,4 @@
-// Package deferred plans timing batches, whose markers are injected after the release has
+// Package deferred plans layers whose markers are injected after the release has
 // spread, and so are timed outside its wave. docs/delay.md describes the method.
 //
 // A poor plan costs samples, never a wrong link or a message beyond the budget.
@@ -13,7 +13,7 @@ import (
 	"gossipmap/internal/sweep/plan"
 )
 
-// Request is the input for planning one timing batch. PlanBatch modifies none of it.
+// Request is the input for planning the deferred layers of one batch. Planning modifies none of it.
 type Request struct {
 	measurement.Constraints
 	Table *pairs.Table
@@ -21,9 +21,9 @@ type Request struct {
 	Usable pairs.Set
 	// EstimateDelay returns the delay of a link in ms. It is called concurrently.
 	EstimateDelay func(measurement.Probe) float32
-	// Proofs are served first. Other links that lack samples fill the remaining roles, unless IsStrict.
+	// Proofs are served first. Links that lack samples fill the remaining roles.
 	Proofs []plan.Proof
-	// IsStrict gives each marker a single sink.
+	// IsStrict gives the marker of each proof a single sink.
 	IsStrict bool
 	// Samples and InFlight tell which links lack samples.
 	Samples  *Tally
@@ -35,7 +35,13 @@ type Request struct {
 }
 
 // MinWindow is the time between two waves at the shortest period of releases.
-const MinWindow = 850 * time.Millisecond
+const MinWindow = 800 * time.Millisecond
+
+// TailTime follows the window, for most hits of the last markers.
+const TailTime = 120 * time.Millisecond
+
+// minKeptLayerCount ordinary layers remain in a plan that gives up one.
+const minKeptLayerCount = 2
 
 // PlanBatch returns a timing batch, which has no layers if no link needs one, and the number of Proofs that it serves.
 func PlanBatch(request *Request) (planned measurement.Plan, servedCount int) {
@@ -44,26 +50,55 @@ func PlanBatch(request *Request) (planned measurement.Plan, servedCount int) {
 	if request.SinkRoleCap > 0 {
 		layerCount = min(layerCount, request.SinkRoleCap)
 	}
-	planned.MarkerWindow = max(MinWindow, time.Duration(layerCount)*request.LayerTime)
-	builder := newLayerBuilder(request, listRoleLimits(request, layerCount), planned.MarkerWindow)
+	roleLimits, _ := listRoleLimits(request, nil, layerCount)
+	return appendLayers(request, planned, roleLimits, layerCount, MinWindow)
+}
+
+// ExtendPlan returns ordinary with one deferred layer, in the sink roles that its other layers leave free.
+// That layer replaces the last one unless the batch has spare capacity.
+func ExtendPlan(request *Request, ordinary measurement.Plan) measurement.Plan {
+	roleLimits, isPossible := listRoleLimits(request, ordinary.Layers, 1)
+	if count := len(ordinary.Layers); !isPossible || count+1 >= request.Shape.LayerCount {
+		if count <= minKeptLayerCount {
+			return ordinary
+		}
+		ordinary.Layers = ordinary.Layers[:count-1]
+		roleLimits, _ = listRoleLimits(request, ordinary.Layers, 1)
+	}
+	extended, _ := appendLayers(request, ordinary, roleLimits, 1, MinWindow/2)
+	return extended
+}
+
+func appendLayers(request *Request, planned measurement.Plan, roleLimits []int, layerCount int, minWindow time.Duration) (extended measurement.Plan, servedCount int) {
+	window := max(minWindow, time.Duration(layerCount)*request.LayerTime)
+	builder := newLayerBuilder(request, planned.Layers, roleLimits, window)
 	for range layerCount {
 		if layer := builder.buildLayer(); len(layer.Targets) > 0 {
-			planned.Layers = append(planned.Layers, layer)
+			planned.Layers, planned.MarkerWindow = append(slices.Clip(planned.Layers), layer), window
 		}
 	}
 	return planned, builder.graph.servedCount
 }
 
-// listRoleLimits returns the number of roles that each peer can take. A source stages a decoy too.
-func listRoleLimits(request *Request, layerCount int) []int {
-	limits := make([]int, request.Table.GetPeerCount())
-	sinkRoleLimits := request.SinkRoleLimits
+// listRoleLimits returns the roles that each peer can take in layerCount deferred layers behind ordinary, and
+// whether the roles of ordinary still fit. A source stages a decoy too. The busiest peer's roles count for every
+// copier, so no peer gets more roles in all than that peer or layerCount.
+func listRoleLimits(request *Request, ordinary []measurement.Layer, layerCount int) (limits []int, isPossible bool) {
+	peerCount, maxRoleCount := request.Table.GetPeerCount(), layerCount
+	limits, roleCounts, sinkRoleLimits := make([]int, peerCount), make([]int, peerCount), request.SinkRoleLimits
+	for _, layer := range ordinary {
+		for _, sink := range layer.Sinks {
+			roleCounts[sink]++
+			maxRoleCount = max(maxRoleCount, roleCounts[sink])
+		}
+	}
 	if sinkRoleLimits == nil {
-		sinkRoleLimits = slices.Repeat([]uint8{uint8(request.Shape.SinkRoleLimit)}, len(limits))
+		sinkRoleLimits = slices.Repeat([]uint8{uint8(request.Shape.SinkRoleLimit)}, peerCount)
 	}
 	for peer := range request.Usable.All() {
 		if int(peer) < len(sinkRoleLimits) {
-			limits[peer] = int(sinkRoleLimits[peer]) + request.Shape.LayerCount - layerCount
+			limit := int(sinkRoleLimits[peer]) + request.Shape.LayerCount - len(ordinary) - layerCount
+			limits[peer] = min(limit, maxRoleCount) - roleCounts[peer]
 		}
 	}
 	for _, peer := range request.NonSinks {
@@ -71,5 +106,5 @@ func listRoleLimits(request *Request, layerCount int) []int {
 			limits[peer] = 0
 		}
 	}
-	return limits
+	return limits, !slices.ContainsFunc(limits, func(limit int) bool { return limit < 0 })
 }

@@ -16,6 +16,10 @@ import (
 	"gossipmap/internal/sweep/plan"
 )
 
+type linkKey [2]peerIndex
+
+func newLinkKey(a, b peerIndex) linkKey { return linkKey{min(a, b), max(a, b)} }
+
 // newRequest asks for three layers on a random graph. With a skew above 1, low indexes are hubs with many triangles.
 func newRequest(peerCount, linkCount int, skew float64) (*Request, []plan.Proof) {
 	random, table, delays := rand.New(rand.NewPCG(1, 2)), pairs.NewTable(peerCount), map[linkKey]float32{}
@@ -95,14 +99,15 @@ func TestStarsSampleNearlyAllLinksWithoutBeingOvertaken(t *testing.T) {
 		linkCount, batchCount int
 		skew                  float64
 	}{"degree 17": {8700, 5, 1}, "degree 60": {30_000, 20, 1}, "hubs": {8700, 10, 2}} {
-		request, _ := newRequest(1000, testCase.linkCount, testCase.skew)
+		request, links := newRequest(1000, testCase.linkCount, testCase.skew)
 		for request.Batch = range measurement.BatchID(testCase.batchCount) {
 			planned, _ := PlanBatch(request)
 			result := spreadMarkers(request, planned)
 			requireStars(t, request, result)
 			request.Samples.AddResult(result, false)
 		}
-		assert.Greater(t, len(request.Samples.links), testCase.linkCount*95/100, name)
+		unsampled := slices.DeleteFunc(links, func(link plan.Proof) bool { return request.Samples.getLink(link.Source, link.Sink).sampleCount > 0 })
+		assert.Less(t, len(unsampled), testCase.linkCount*5/100, name)
 	}
 }
 
@@ -113,13 +118,15 @@ func TestStrictProofsGetOneSinkInTheRequestedDirection(t *testing.T) {
 	requireStars(t, request, spreadMarkers(request, planned))
 	assert.Greater(t, servedCount, 1100)
 	for _, layer := range planned.Layers {
-		require.Len(t, layer.Sinks, len(layer.Sources))
+		sinkCounts := map[peerIndex]int{}
 		for _, target := range layer.Targets {
-			require.True(t, slices.Contains(request.Proofs, plan.Proof{Probe: target}))
-			servedCount--
+			sinkCounts[target.Source]++
 		}
+		request.Proofs = slices.DeleteFunc(request.Proofs, func(proof plan.Proof) bool {
+			return sinkCounts[proof.Source] == 1 && slices.Contains(layer.Targets, proof.Probe)
+		})
 	}
-	assert.Zero(t, servedCount)
+	assert.Len(t, request.Proofs, 4000-servedCount)
 }
 
 func TestSourcesAndSinksKeepTheLimitsOfSinkRoles(t *testing.T) {
@@ -142,21 +149,23 @@ func TestSourcesAndSinksKeepTheLimitsOfSinkRoles(t *testing.T) {
 	assert.Zero(t, roleCounts[3]+roleCounts[7])
 }
 
-func TestFailedProbeIsRepeatedTwiceAndOnlyForASample(t *testing.T) {
+func TestFailedProbeIsRepeatedTwice(t *testing.T) {
 	request, links := newRequest(100, 5, 1)
 	request.Proofs, request.MaxLayerCount = links, 1
-	for _, expected := range []struct{ servedCount, layerCount int }{{5, 1}, {0, 1}, {0, 1}, {0, 0}} {
+	for _, expected := range []struct{ servedCount, layerCount int }{{5, 1}, {5, 1}, {5, 1}, {0, 0}} {
 		planned, servedCount := PlanBatch(request)
 		require.Equal(t, expected.servedCount, servedCount)
 		require.Len(t, planned.Layers, expected.layerCount)
-		request.Samples.AddResult(&measurement.Result{Batch: &measurement.Batch{Plan: planned}}, false)
+		result := spreadMarkers(request, planned)
+		result.Observations[0].Hits = slices.DeleteFunc(result.Observations[0].Hits, func(hit measurement.Hit) bool { return hit.Peer != hit.Source })
+		request.Samples.AddResult(result, false)
 	}
 }
 
 func TestLagIsJudgedAgainstTheJitterAndLengthensTheWindow(t *testing.T) {
 	newResult := func(releaseLag, markerLag measurement.Microseconds) *measurement.Result {
 		return &measurement.Result{
-			Batch:        &measurement.Batch{Plan: measurement.Plan{Layers: make([]measurement.Layer, 2), MarkerWindow: time.Second}},
+			Batch:        &measurement.Batch{Plan: measurement.Plan{Layers: []measurement.Layer{{}, {IsDeferred: true}, {IsDeferred: true}}, MarkerWindow: time.Second}},
 			Observations: []*measurement.Observation{{}, {}, {ReleaseLag: releaseLag, MarkerLag: markerLag}},
 		}
 	}

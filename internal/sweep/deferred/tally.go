@@ -1,57 +1,88 @@
 package deferred
 
 import (
+	"cmp"
+	"sync/atomic"
 	"time"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/parallel"
+	"gossipmap/internal/sweep/pairs"
 )
 
 const (
 	// maxSampleCount samples of a link are enough.
 	maxSampleCount = 3
-	// After maxFailureCount failed probes a link gets no further one.
+	// After maxFailureCount failed probes in a row, a link gets no further one.
 	maxFailureCount = 3
 )
 
 type peerIndex = measurement.PeerIndex
 
-type linkKey [2]peerIndex
-
-func newLinkKey(a, b peerIndex) linkKey { return linkKey{min(a, b), max(a, b)} }
-
 type linkTally struct {
+	// failureCount counts the probes since the latest hit.
 	sampleCount, failureCount uint8
 	// delay is that of the latest sample, in ms. Its clocks are not fitted, but it is free of the wave's lag.
 	delay uint16
+	// balance is the number of samples from the lower end, less those from the higher.
+	balance int8
 }
 
 // Tally counts the deferred probes of each link. The zero value is empty.
 type Tally struct {
-	links map[linkKey]linkTally
-	// SampleCount is the sum over all links.
-	SampleCount int
+	// links is indexed by the lower end of a link, and then by the higher.
+	links []map[peerIndex]linkTally
 }
 
-// AddResult counts the targets of a valid timing batch. If it hasLagged, its hits are no samples.
-func (t *Tally) AddResult(result *measurement.Result, hasLagged bool) {
-	if t.links == nil {
-		t.links = map[linkKey]linkTally{}
+func (t *Tally) getLink(a, b peerIndex) linkTally {
+	if int(min(a, b)) >= len(t.links) {
+		return linkTally{}
 	}
+	return t.links[min(a, b)][max(a, b)]
+}
+
+// AddResult counts the deferred targets of a valid result. If it hasLagged, its hits are no samples.
+func (t *Tally) AddResult(result *measurement.Result, hasLagged bool) {
 	relays := listRelays(result)
-	for layerIndex, layer := range result.Batch.Layers {
-		for _, target := range layer.Targets {
-			key, source, sink := newLinkKey(target.Source, target.Sink), relays[relayKey{target.Source, uint8(layerIndex)}], relays[relayKey{target.Sink, uint8(layerIndex)}]
-			link := t.links[key]
+	for layerIndex := result.Batch.CountOrdinaryLayers(); layerIndex < len(result.Batch.Layers); layerIndex++ {
+		for _, target := range result.Batch.Layers[layerIndex].Targets {
+			link, source, sink := t.getLink(target.Source, target.Sink), relays[relayKey{target.Source, uint8(layerIndex)}], relays[relayKey{target.Sink, uint8(layerIndex)}]
 			switch {
-			case !source.hasMarker(target.Source) || !sink.hasMarker(target.Source):
+			case source.exists && !source.hasMarker(target.Source): // another star has overtaken the source
+			case !source.exists || !sink.hasMarker(target.Source):
 				link.failureCount = min(link.failureCount+1, maxFailureCount)
-			case !hasLagged && link.sampleCount < maxSampleCount:
-				link.sampleCount, link.delay = link.sampleCount+1, uint16(max(0, (sink.at-source.at).Milliseconds()))
-				t.SampleCount++
+			case !hasLagged:
+				link = linkTally{
+					sampleCount: min(link.sampleCount+1, maxSampleCount), delay: uint16(max(0, (sink.at - source.at).Milliseconds())),
+					balance: link.balance + int8(cmp.Compare(target.Sink, target.Source)),
+				}
 			}
-			t.links[key] = link
+			for int(min(target.Source, target.Sink)) >= len(t.links) {
+				t.links = append(t.links, map[peerIndex]linkTally{})
+			}
+			t.links[min(target.Source, target.Sink)][max(target.Source, target.Sink)] = link
 		}
 	}
+}
+
+// CountSamples returns the useful samples of the candidate links of table, and takes time for every link. The median
+// width depends on the links that lack a second sample, so third samples count only beyond the number that those lack.
+func (t *Tally) CountSamples(table *pairs.Table) int {
+	var allCount, thirdCount atomic.Int64
+	parallel.ProcessRanges(len(t.links), peersPerTask, func(start, end int) {
+		var linkCounts [maxSampleCount + 1]int64
+		for peer := peerIndex(start); int(peer) < end; peer++ {
+			for _, neighbor := range table.GetNeighbors(peer) {
+				if neighbor > peer {
+					linkCounts[t.links[peer][neighbor].sampleCount]++
+				}
+			}
+		}
+		allCount.Add(linkCounts[1] + 2*linkCounts[2] + 3*linkCounts[3])
+		thirdCount.Add(linkCounts[3])
+	})
+	missingCount := 2*int64(table.GetCandidateCount()) - (allCount.Load() - thirdCount.Load())
+	return int(allCount.Load() - min(thirdCount.Load(), missingCount))
 }
 
 type relayKey struct {

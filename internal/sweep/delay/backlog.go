@@ -34,7 +34,7 @@ func estimateBacklog(noise *noiseModel) (float64, error) {
 	phases := make([][]uint8, len(fit.batches))
 	parallel.ProcessIndexes(len(phases), func(batch int) { phases[batch] = listPhases(fit, int32(batch)) })
 	getPhase := func(timing *sample) int32 {
-		if fit.batches[timing.batch].class == deferredClass {
+		if fit.batches[timing.batch].isDeferred(timing) {
 			return phaseCount
 		}
 		return int32(phases[timing.batch][timing.source.echo])

@@ -3,8 +3,6 @@ package delay
 import (
 	"math"
 	"slices"
-
-	"gossipmap/internal/measurement"
 )
 
 // sampleClass separates samples by the load under which they were timed.
@@ -27,8 +25,8 @@ const minClassResidualCount = 100
 // repeats in every batch, so it would shift the clocks however many equations there are.
 const waveDiscount = 6
 
-func getClass(batch *measurement.Batch) sampleClass {
-	if batch.IsTiming() {
+func (b *batchReadings) getClass(layer int) sampleClass {
+	if b.hasDeferredLayers && layer >= b.ordinaryLayerCount {
 		return deferredClass
 	}
 	return waveClass

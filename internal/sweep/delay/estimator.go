@@ -61,7 +61,7 @@ func (e *Estimator) AddResult(result *measurement.Result) {
 		return
 	}
 	builder := batchBuilder{registry: &e.registry, batch: &batchReadings{
-		class: getClass(result.Batch), isExclusive: result.Batch.Members != nil,
+		ordinaryLayerCount: result.Batch.CountOrdinaryLayers(), hasDeferredLayers: result.Batch.HasDeferredLayers(), isExclusive: result.Batch.Members != nil,
 		releasedAt: result.Batch.ReleasedAt, unconfirmed: slices.Clone(result.Batch.Unconfirmed),
 		peerCount: int32(result.Batch.PeerCount), echoes: make([]echo, result.Batch.PeerCount),
 	}}
@@ -69,7 +69,7 @@ func (e *Estimator) AddResult(result *measurement.Result) {
 	for _, observation := range result.Observations {
 		builder.addObservation(observation)
 	}
-	if builder.appendHits(); result.Batch.IsTiming() {
+	if builder.appendHits(); result.Batch.HasDeferredLayers() {
 		e.recordPlannedHits(result.Batch, builder.batch)
 	}
 	if changes := builder.roundTripChanges; len(changes) > 0 {

@@ -108,7 +108,7 @@ func (f *offsetFit) alignSamples() {
 	parallel.ProcessIndexes(len(f.batchSamples), func(batch int) {
 		for _, timing := range f.batchSamples[batch] {
 			relayedAt := f.alignEnd(int32(batch), &timing.source)
-			if f.batches[batch].class == deferredClass {
+			if f.batches[batch].isDeferred(timing) {
 				relayedAt -= answerDelayPerJitter * f.jitter
 			}
 			timing.transit, timing.relayedAt = f.alignEnd(int32(batch), &timing.sink)-relayedAt, float32(relayedAt)

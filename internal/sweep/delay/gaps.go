@@ -26,12 +26,12 @@ func (g echoGap) getConnections() [2]int32 {
 func (f *offsetFit) iterateGaps(peer int32) iter.Seq[echoGap] {
 	return func(yield func(echoGap) bool) {
 		for index, batch := range f.batches {
-			echoIndex, isFound := batch.findPairedEcho(peer)
+			echoIndex, class, isFound := batch.findPairedEcho(peer)
 			if !isFound {
 				continue
 			}
 			residual := f.computeRelayTime(int32(index), echoIndex, 1) - f.computeRelayTime(int32(index), echoIndex, 0)
-			if !yield(echoGap{int32(index), batch.class, batch.echoes[echoIndex], residual}) {
+			if !yield(echoGap{int32(index), class, batch.echoes[echoIndex], residual}) {
 				return
 			}
 		}

@@ -16,8 +16,8 @@ type plannedHit struct {
 // recordPlannedHits keeps the targets of the markers that no peer outside their star has echoed.
 func (e *Estimator) recordPlannedHits(batch *measurement.Batch, readings *batchReadings) {
 	var planned []hitKey
-	for layerIndex, layer := range batch.Layers {
-		for _, target := range layer.Targets {
+	for layerIndex := readings.ordinaryLayerCount; layerIndex < len(batch.Layers); layerIndex++ {
+		for _, target := range batch.Layers[layerIndex].Targets {
 			planned = append(planned, newHitKey(target.Sink, target.Source, layerIndex))
 		}
 	}

@@ -56,9 +56,9 @@ func (k hitKey) getSource() int32  { return int32(k >> 8 & (1<<28 - 1)) }
 
 // batchReadings holds the echoes of one batch.
 type batchReadings struct {
-	releasedAt  time.Time
-	class       sampleClass
-	isExclusive bool
+	releasedAt                     time.Time
+	ordinaryLayerCount             int
+	isExclusive, hasDeferredLayers bool
 	// epochs holds Observation.Epoch, relative to clock.origin, by clock index.
 	epochs []float64
 	// echoes holds the relay of the release by each of peerCount peers, and then one echo
@@ -77,20 +77,27 @@ func (b *batchReadings) getPeer(echoIndex int32) int32 {
 	return b.hitKeys[echoIndex-b.peerCount].getSink()
 }
 
-// findPairedEcho returns an echo of peer with two exact readings. It takes a hit in a timing
-// batch, and for an origin, which echoes the release to only one prober.
-func (b *batchReadings) findPairedEcho(peer int32) (echoIndex int32, isFound bool) {
-	if b.class == waveClass && peer < b.peerCount && b.echoes[peer][1].isExact() {
-		return peer, true
+// findPairedEcho returns an echo of peer with two exact readings. It prefers a deferred hit, and then the
+// release. An origin echoes that to only one prober, so the last choice is a hit in the wave.
+func (b *batchReadings) findPairedEcho(peer int32) (found int32, class sampleClass, isFound bool) {
+	if found, isFound = peer, peer < b.peerCount && b.echoes[peer][1].isExact(); isFound && !b.hasDeferredLayers {
+		return found, waveClass, true
 	}
 	hitIndex, _ := slices.BinarySearch(b.hitKeys, newHitKey(measurement.PeerIndex(peer), 0, 0))
-	for echoIndex = b.peerCount + int32(hitIndex); int(echoIndex) < len(b.echoes) && b.getPeer(echoIndex) == peer; echoIndex++ {
-		if b.echoes[echoIndex][1].isExact() && b.hitKeys[echoIndex-b.peerCount].getSource() != peer {
-			return echoIndex, true
+	for echoIndex := b.peerCount + int32(hitIndex); int(echoIndex) < len(b.echoes) && b.getPeer(echoIndex) == peer; echoIndex++ {
+		switch key := b.hitKeys[echoIndex-b.peerCount]; {
+		case !b.echoes[echoIndex][1].isExact() || key.getSource() == peer:
+		case b.getClass(key.getLayer()) == deferredClass:
+			return echoIndex, deferredClass, true
+		case !isFound:
+			found, isFound = echoIndex, true
 		}
 	}
-	return 0, false
+	return found, waveClass, isFound
 }
+
+// isDeferred reports whether a prober injected the marker of a sample of the batch, whatever its class.
+func (b *batchReadings) isDeferred(timing *sample) bool { return timing.source.echo >= b.peerCount }
 
 // findHit returns the index in echoes of sink's relay of the marker of source.
 func (b *batchReadings) findHit(sink, source measurement.PeerIndex, layer int) (echoIndex int32, isFound bool) {

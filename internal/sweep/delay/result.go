@@ -13,8 +13,9 @@ const (
 	// A half-width is wide above maxHalfWidthPerJitter times the jitter, or times minAccuracy, in ms, if that is more.
 	maxHalfWidthPerJitter = 3
 	minAccuracy           = 2
-	// minTrueJitterShare allows for the lag in the measured jitter.
-	minTrueJitterShare = 0.85
+	// The measured jitter includes that of the probers' own machines. At least minTrueJitterShare of it is
+	// the network's, or all but maxOwnJitter, in ms, if that is less.
+	minTrueJitterShare, maxOwnJitter = 0.85, 0.75
 	// maxHalfWidthPerDelay limits the ratio of the medians, whatever the jitter and the size of the map.
 	maxHalfWidthPerDelay = 0.5
 	// MinGradedLinkCount exempts small maps from maxHalfWidthPerJitter, whose margins are wider without any lag.
@@ -46,8 +47,8 @@ type Link struct {
 type Result struct {
 	// Links is parallel to the argument of EstimateLinks.
 	Links []Link
-	// RelativeWidth is the median half-width, divided by the most that jitter explains. It is 0 for a small map.
-	RelativeWidth float64
+	// HalfWidth is the median half-width of the bounds, and HalfWidthLimit the most that jitter explains.
+	HalfWidth, HalfWidthLimit float64
 	// DegradedReasons is empty unless the bounds are wide.
 	DegradedReasons []string
 }
@@ -75,7 +76,12 @@ func (e *Estimator) EstimateLinks(links [][]Transit, instant time.Time) (*Result
 	return result, nil
 }
 
-// gradeBounds sets RelativeWidth and DegradedReasons.
+// ComputeHalfWidthLimit returns Result.HalfWidthLimit for a measured jitter.
+func ComputeHalfWidthLimit(jitter float64) float64 {
+	return maxHalfWidthPerJitter * max(minAccuracy, min(minTrueJitterShare*jitter, jitter-maxOwnJitter))
+}
+
+// gradeBounds sets HalfWidth, HalfWidthLimit and DegradedReasons.
 func (r *Result) gradeBounds(jitter float64) {
 	var halfWidths, estimates []float64
 	for _, link := range selectEvenly(r.Links) {
@@ -84,12 +90,10 @@ func (r *Result) gradeBounds(jitter float64) {
 		}
 	}
 	halfWidth, estimate := computeQuantile(halfWidths, 0.5), computeQuantile(estimates, 0.5)
-	limit := maxHalfWidthPerJitter * max(minAccuracy, minTrueJitterShare*jitter)
-	if len(r.Links) >= MinGradedLinkCount {
-		r.RelativeWidth = halfWidth / limit
-	}
+	limit := ComputeHalfWidthLimit(jitter)
+	r.HalfWidth, r.HalfWidthLimit = halfWidth, limit
 	switch {
-	case r.RelativeWidth > 1:
+	case halfWidth > limit && len(r.Links) >= MinGradedLinkCount:
 		r.DegradedReasons = []string{
 			fmt.Sprintf("timing was noisy: the median half-width of the delay bounds is %.1f ms, above the limit of %.1f ms", halfWidth, limit),
 		}

@@ -85,7 +85,8 @@ func (e *Estimator) findSample(transit Transit) (sample, bool) {
 		return sample{}, false
 	}
 	sourceEcho, hasSource := int32(transit.Source), batch.echoes[transit.Source][0].exists()
-	if batch.class == deferredClass {
+	class := batch.getClass(transit.Layer)
+	if class == deferredClass {
 		sourceEcho, hasSource = batch.findHit(transit.Source, transit.Source, transit.Layer)
 	}
 	if !hasSource {
@@ -96,8 +97,8 @@ func (e *Estimator) findSample(transit Transit) (sample, bool) {
 	}
 	_, isUnconfirmed := slices.BinarySearch(batch.unconfirmed, transit.Source)
 	return sample{
-		source: newEnd(sourceEcho), sink: newEnd(sinkEcho), batch: batchIndex, class: batch.class,
-		episodeLevel: 1, isUpperBound: isUnconfirmed && batch.class == waveClass,
+		source: newEnd(sourceEcho), sink: newEnd(sinkEcho), batch: batchIndex, class: class,
+		episodeLevel: 1, isUpperBound: isUnconfirmed && class == waveClass,
 	}, true
 }
 
