@@ -1,6 +1,7 @@
 package infer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,8 +29,8 @@ type History struct {
 	current run
 	// failedRuns holds the earlier runs that had a pass.
 	failedRuns []failedRun
-	// erraticSince is the first exclusive batch whose trial exceeded maxFailedRunCount, or nil.
-	erraticSince *batch
+	// excess holds the exclusive trials beyond maxFailedRunCount runs, or is nil. No verdict ends it.
+	excess *run
 	// absenceCount is the number of absence verdicts since the latest trial.
 	absenceCount int32
 	// status and isConfirmed cache GetProofStatus and IsConfirmed at State.generation statusGeneration.
@@ -97,7 +98,7 @@ func (h *History) GetReversedProbe() measurement.Probe {
 
 // spansBatch reports whether one of the runs suggests a link during the given batch.
 func (h *History) spansBatch(during *batch) bool {
-	if h.erraticSince != nil && h.erraticSince.number <= during.number {
+	if h.excess != nil && h.excess.hasStartedBy(during) {
 		return true
 	}
 	return h.IsOpen() && h.current.hasStartedBy(during) || slices.ContainsFunc(h.failedRuns, func(failed failedRun) bool {
@@ -108,8 +109,9 @@ func (h *History) spansBatch(during *batch) bool {
 // addTrial appends added. hasVerdict is true if the pair has been shown absent.
 func (h *History) addTrial(added trial, hasVerdict bool) {
 	if len(h.failedRuns) >= maxFailedRunCount && (!added.layer.batch.isExclusive() || h.failedRuns[len(h.failedRuns)-1].hasExclusivePass()) {
-		if h.erraticSince == nil && added.layer.batch.isExclusive() {
-			h.erraticSince = added.layer.batch
+		if added.layer.batch.isExclusive() {
+			h.excess = cmp.Or(h.excess, &run{isReopened: true})
+			h.excess.trials = append(h.excess.trials, added)
 		}
 		return
 	}
@@ -136,6 +138,9 @@ func (h *History) replayVerdicts(layers []*layer) {
 	var trials []trial
 	for _, failed := range h.failedRuns {
 		trials = append(trials, failed.trials...)
+	}
+	if h.excess != nil {
+		trials = append(trials, h.excess.trials...)
 	}
 	trials, *h = append(trials, h.current.trials...), History{A: h.A, B: h.B, isChanged: h.isChanged}
 	hasVerdict := false

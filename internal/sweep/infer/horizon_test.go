@@ -111,3 +111,19 @@ func TestRetractionVoidsFirstProof(t *testing.T) {
 	f.passHorizon(1)
 	assert.Equal(t, infer.Unproved, f.getStatus(0, 1))
 }
+
+func TestRetractionKeepsTheTrialsOfAPairThatKeepsPassingAndFailing(t *testing.T) {
+	f := newFixture(t, 4)
+	for range 2 {
+		f.passProbe(1, 2, makeExclusive())
+		f.showAbsent(1, 2)
+	}
+	f.passProbe(1, 2, makeExclusive())
+	f.showAbsent(3, 2)
+	f.hasManualHorizons = true
+	f.passHorizon(f.lastBatch)
+	require.Equal(t, pairs.Undecided, f.GetTable().GetState(3, 2))
+
+	f.runLayer(peers{0}, peers{1, 2}, holders{1: 0, 2: 0})
+	assert.Equal(t, infer.Unproved, f.getStatus(0, 1))
+}

@@ -43,7 +43,6 @@ type State struct {
 	// isRelaySuspected is true if a detection awaits only the horizon of its evidence.
 	isRelayDetected, isRelaySuspected bool
 	controlRound                      int
-	jitter                            time.Duration
 	instant, now                      time.Time
 	// generation counts the events that can change the status of every pair.
 	generation   int32
@@ -119,13 +118,9 @@ func (s *State) applyCalibration(calibration *measurement.Calibration) error {
 	}
 	s.tracker.ApplyCalibration(calibration)
 	s.addUnseenPeers()
-	s.jitter = calibration.Jitter
 	s.advanceTime(calibration.At)
 	return nil
 }
-
-// GetJitter returns the mean jitter of the latest Calibration, or 0.
-func (s *State) GetJitter() time.Duration { return s.jitter }
 
 func (s *State) setInstant(instant time.Time) {
 	s.instant = instant
