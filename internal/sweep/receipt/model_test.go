@@ -132,7 +132,8 @@ func (m *model) drawTransit(node int, link modelLink) float64 {
 func (l modelLink) getFetchTime() float64 { return 3*l.delayMs + 500 }
 
 // probePair returns a batch whose marker takes the fastest path with at most one hidden node.
-func (m *model) probePair(source, sink measurement.PeerIndex) *measurement.Result {
+// The sink is released sinkLagMs after the source.
+func (m *model) probePair(source, sink measurement.PeerIndex, sinkLagMs float64) *measurement.Result {
 	const checkTimeMs = 5000
 	transit := math.Inf(1)
 	for _, first := range m.links[source] {
@@ -147,7 +148,7 @@ func (m *model) probePair(source, sink measurement.PeerIndex) *measurement.Resul
 	}
 	observation := &measurement.Observation{Peers: []measurement.PeerRecord{{Peer: source, EchoAt: 1}, {Peer: sink, EchoAt: 1}}}
 	if transit < checkTimeMs {
-		observation.Hits = []measurement.Hit{{Source: source, Peer: sink, At: measurement.Microseconds(1000 * transit)}}
+		observation.Hits = []measurement.Hit{{Source: source, Peer: sink, At: measurement.Microseconds(1000 * max(transit, sinkLagMs))}}
 	}
 	plan := measurement.Plan{Layers: []measurement.Layer{{Targets: []measurement.Probe{{Source: source, Sink: sink}}}}}
 	return &measurement.Result{Batch: &measurement.Batch{Plan: plan}, Observations: []*measurement.Observation{observation}}
@@ -158,7 +159,7 @@ func (m *model) runLayers(candidates []Pair) (tracker *Tracker, layerCount int) 
 	tracker = newTestTracker()
 	for _, pair := range candidates { // its discovery and two proofs
 		for index := range 3 {
-			tracker.AddResult(m.probePair(pair[index%2], pair[1-index%2]))
+			tracker.AddResult(m.probePair(pair[index%2], pair[1-index%2], 0))
 		}
 	}
 	usable := make([]measurement.PeerIndex, listedCount)
@@ -166,7 +167,12 @@ func (m *model) runLayers(candidates []Pair) (tracker *Tracker, layerCount int) 
 		usable[index] = measurement.PeerIndex(index)
 	}
 	for pairs := tracker.ListPairs(candidates); len(pairs) > 0; pairs, layerCount = tracker.ListPairs(candidates), layerCount+1 {
-		plan, observation := tracker.ExtendPlan(measurement.Plan{}, pairs, usable, m.random), new(measurement.Observation)
+		var targets []measurement.Probe
+		for _, index := range m.random.Perm(len(pairs))[:min(len(pairs), listedCount)] {
+			end := m.random.IntN(2)
+			targets = append(targets, measurement.Probe{Source: pairs[index][end], Sink: pairs[index][1-end]})
+		}
+		plan, observation := tracker.ExtendPlan(measurement.Plan{Layers: []measurement.Layer{{Targets: targets}}}, pairs, usable, m.random), new(measurement.Observation)
 		owners, relayTimes := m.spreadRelease(plan.Origins)
 		for _, peer := range usable {
 			observation.Peers = append(observation.Peers, measurement.PeerRecord{Peer: peer, EchoAt: measurement.Microseconds(1000 * relayTimes[peer])})
@@ -179,6 +185,9 @@ func (m *model) runLayers(candidates []Pair) (tracker *Tracker, layerCount int) 
 			observation.Receipts = append(observation.Receipts, measurement.NewReceiptRecord(peer, partners, isReceived))
 		}
 		tracker.AddResult(&measurement.Result{Batch: &measurement.Batch{Plan: plan}, Observations: []*measurement.Observation{observation}})
+		for _, target := range targets {
+			tracker.AddResult(m.probePair(target.Source, target.Sink, relayTimes[target.Sink]-relayTimes[target.Source]))
+		}
 	}
 	return tracker, layerCount
 }
@@ -190,7 +199,7 @@ func TestHiddenPathsAreNotConfirmed(t *testing.T) {
 		relays      [][2]float64
 		// pairCount is the number of pairs with such relays, or 0 for three.
 		pairCount int
-		// exceedsLead is true if no announced version reaches a relay in time, so that only the estimate holds.
+		// exceedsLead is true if no announced version reaches a relay in time, which can refuse the sweep.
 		exceedsLead bool
 	}{
 		{name: "no hidden node"},
@@ -229,9 +238,8 @@ func TestHiddenPathsAreNotConfirmed(t *testing.T) {
 				}
 			}
 			t.Logf("%d false links, %.2f expected, %d refusals, %d layers on average", falseCount, estimateSum, refusalCount, layerSum / *seedCount)
-			require.LessOrEqual(t, float64(falseCount), estimateSum)
+			require.Zero(t, falseCount)
 			if !test.exceedsLead {
-				require.Zero(t, falseCount)
 				require.Zero(t, refusalCount)
 			}
 		})

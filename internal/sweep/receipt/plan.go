@@ -39,7 +39,7 @@ func (t *Tracker) ExtendPlan(plan measurement.Plan, pairs []Pair, usable []measu
 		return plan
 	}
 	receipts := &measurement.ReceiptPlan{Layer: len(plan.Layers), Pairs: pairs}
-	receipts.Origins = t.chooseOrigins(pairs, usable, random)
+	receipts.Origins = t.chooseOrigins(pairs, plan.Layers, usable, random)
 	plan.Layers, plan.Origins, plan.Receipts = append(plan.Layers, measurement.Layer{}), slices.Clone(receipts.Origins), receipts
 	return plan
 }
@@ -51,16 +51,29 @@ type lead struct {
 }
 
 // chooseOrigins returns a greedy maximum directed cut. The gain of a lead falls with the leads that its end has had.
-func (t *Tracker) chooseOrigins(pairs []Pair, usable []measurement.PeerIndex, random *rand.Rand) []measurement.PeerIndex {
+// A delayed sink times no marker, so the source of a target in layers leads only if its pair lacks a lead.
+func (t *Tracker) chooseOrigins(pairs []Pair, layers []measurement.Layer, usable []measurement.PeerIndex, random *rand.Rand) []measurement.PeerIndex {
 	// originChances is 1 for an origin, 0 for a delayed peer, and 0.5 until that is decided.
 	originChances, leads := map[measurement.PeerIndex]float64{}, map[measurement.PeerIndex][]lead{}
 	for _, peer := range usable {
 		originChances[peer] = 0.5
 	}
+	isTarget := map[measurement.Probe]bool{}
+	for _, layer := range layers {
+		for _, target := range layer.Targets {
+			isTarget[target] = true
+		}
+	}
 	for _, pair := range pairs {
 		if h := t.histories[pair]; !h.hasMissingReceipt() && originChances[pair[0]] > 0 && originChances[pair[1]] > 0 {
+			var gains [2]float64
 			for end, peer := range pair {
-				leads[peer] = append(leads[peer], lead{pair[1-end], math.Ldexp(1, -2*h.leadCounts[end]), math.Ldexp(1, -2*h.leadCounts[1-end])})
+				if h.countMissingLeads() > 0 || !isTarget[measurement.Probe{Source: peer, Sink: pair[1-end]}] || isTarget[measurement.Probe{Source: pair[1-end], Sink: peer}] {
+					gains[end] = math.Ldexp(1, -2*h.leadCounts[end])
+				}
+			}
+			for end, peer := range pair {
+				leads[peer] = append(leads[peer], lead{pair[1-end], gains[end], gains[1-end]})
 			}
 		}
 	}

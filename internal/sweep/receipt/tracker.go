@@ -65,7 +65,7 @@ type Tracker struct {
 	maxFalseLinks      float64
 	histories          map[Pair]history
 	peers              map[measurement.PeerIndex]peerState
-	transits           transitTable
+	fastPairs          map[Pair]bool
 	requiredLayerCount int
 	progress           int
 }
@@ -77,7 +77,7 @@ func NewTracker(settings measurement.Settings) *Tracker {
 	}
 	return &Tracker{
 		maxFalseLinks: settings.MaxFalseLinks, requiredLayerCount: minLayerCount,
-		histories: map[Pair]history{}, peers: map[measurement.PeerIndex]peerState{}, transits: transitTable{},
+		histories: map[Pair]history{}, peers: map[measurement.PeerIndex]peerState{}, fastPairs: map[Pair]bool{},
 	}
 }
 
@@ -87,7 +87,7 @@ func (t *Tracker) AddResult(result *measurement.Result) {
 		return
 	}
 	plan, answers, echoTimes := result.Batch.Receipts, collectAnswers(result), result.CollectEchoTimes()
-	if t.transits.addResult(result, echoTimes); plan == nil {
+	if t.recordFastPairs(result, echoTimes); plan == nil {
 		return
 	}
 	for peer := range plan.GroupPartners() {
@@ -180,7 +180,7 @@ func (t *Tracker) CountMissingLayers(a, b measurement.PeerIndex) int {
 		return 0
 	}
 	h, layerCount := t.histories[newPair(a, b)], t.requiredLayerCount
-	if t.transits[newPair(a, b)].isSlow() {
+	if !t.fastPairs[newPair(a, b)] {
 		layerCount = max(layerCount, slowLayerCount)
 	}
 	return max(layerCount-h.runLength, h.countMissingLeads())

@@ -13,6 +13,16 @@ func newTestTracker() *Tracker {
 	return NewTracker(measurement.Settings{Receipts: true, MaxFalseLinks: 0.05})
 }
 
+// newTimedTracker returns a tracker after markers have crossed the pairs 0-1 and 2-3 in transit.
+func newTimedTracker(transit time.Duration) *Tracker {
+	tracker, hitAt := newTestTracker(), measurement.Microseconds(1+transit.Microseconds())
+	tracker.AddResult(&measurement.Result{Batch: &measurement.Batch{}, Observations: []*measurement.Observation{{
+		Peers: []measurement.PeerRecord{{Peer: 0, EchoAt: 1}, {Peer: 2, EchoAt: 1}},
+		Hits:  []measurement.Hit{{Source: 0, Peer: 1, At: hitAt}, {Source: 2, Peer: 3, At: hitAt}},
+	}}})
+	return tracker
+}
+
 func newRecord(peer measurement.PeerIndex, received ...measurement.PeerIndex) measurement.ReceiptRecord {
 	return measurement.ReceiptRecord{Peer: peer, Received: received}
 }
@@ -34,20 +44,27 @@ func addLayer(tracker *Tracker, plan measurement.Plan, lead time.Duration, recor
 func TestRule(t *testing.T) {
 	both, mutual := []measurement.PeerIndex{0, 1}, []measurement.ReceiptRecord{newRecord(0, 1), newRecord(1, 0)}
 	t.Run("a link needs all layers", func(t *testing.T) {
-		tracker := newTestTracker()
+		tracker := newTimedTracker(maxFastTransit)
 		addLayers(tracker, minLayerCount-1, both, mutual...)
 		require.False(t, tracker.IsConfirmed(1, 0))
 		addLayers(tracker, 1, both, mutual...)
 		require.True(t, tracker.IsConfirmed(1, 0))
 	})
+	t.Run("a pair without a fast marker needs more layers", func(t *testing.T) {
+		tracker := newTimedTracker(maxFastTransit + time.Millisecond)
+		addLayers(tracker, slowLayerCount-1, both, mutual...)
+		require.False(t, tracker.IsConfirmed(1, 0))
+		addLayers(tracker, 1, both, mutual...)
+		require.True(t, tracker.IsConfirmed(1, 0))
+	})
 	t.Run("each end must lead", func(t *testing.T) {
-		tracker := newTestTracker()
+		tracker := newTimedTracker(maxFastTransit)
 		addLayers(tracker, maxLayerCount, both[:1], mutual...)
 		require.Equal(t, minLeadCount, tracker.CountMissingLayers(0, 1))
 		require.True(t, tracker.IsRejected(0, 1), "the sweep must end")
 	})
 	t.Run("an origin does not lead if the delay has failed", func(t *testing.T) {
-		tracker := newTestTracker()
+		tracker := newTimedTracker(maxFastTransit)
 		for index := range minLayerCount {
 			plan := measurement.Plan{Receipts: &measurement.ReceiptPlan{Pairs: []Pair{{0, 1}}, Origins: both[index%2:][:1]}}
 			addLayer(tracker, plan, measurement.MinReceiptLead-time.Millisecond, mutual)
@@ -56,26 +73,26 @@ func TestRule(t *testing.T) {
 		require.Equal(t, both, tracker.ListFailedPeers())
 	})
 	t.Run("a late missing receipt rejects the pair and raises the requirement", func(t *testing.T) {
-		tracker := newTestTracker()
+		tracker := newTimedTracker(maxFastTransit)
 		addLayers(tracker, minLayerCount-1, both, mutual...)
 		addLayers(tracker, 1, both, newRecord(0, 1), newRecord(1))
 		require.True(t, tracker.IsRejected(0, 1))
 		require.Greater(t, tracker.CountMissingLayers(2, 3), 3*minLayerCount)
 	})
 	t.Run("a closed link does not raise it", func(t *testing.T) {
-		tracker := newTestTracker()
+		tracker := newTimedTracker(maxFastTransit)
 		addLayers(tracker, minLayerCount-1, both, mutual...)
 		addLayers(tracker, followUpCount, both, newRecord(0), newRecord(1))
 		require.True(t, tracker.IsRejected(0, 1))
 		require.Zero(t, tracker.EstimateFalseLinks())
 	})
 	t.Run("answers to two probers are ignored", func(t *testing.T) {
-		tracker := newTestTracker()
+		tracker := newTimedTracker(maxFastTransit)
 		addLayers(tracker, 1, both, newRecord(0, 1), newRecord(1, 0), newRecord(1, 0))
 		require.Equal(t, minLayerCount, tracker.CountMissingLayers(0, 1))
 	})
 	t.Run("peers without a receipt or without an answer fail", func(t *testing.T) {
-		tracker := newTestTracker()
+		tracker := newTimedTracker(maxFastTransit)
 		addLayers(tracker, 1, both, newRecord(0, 1), newRecord(1))
 		require.Equal(t, both[1:], tracker.ListFailedPeers())
 		require.NoError(t, tracker.CheckPeers())

@@ -7,55 +7,27 @@ import (
 )
 
 const (
-	// slowLayerCount replaces minLayerCount for a pair whose markers show a slow path. Hidden
-	// paths that slow fail a layer only if the leading end pushes its version.
+	// An announced version crosses its path three times after a wait of 0.5 s. On a path slower
+	// than maxFastTransit, that can exceed the usual lead.
+	maxFastTransit = 1150 * time.Millisecond
+	// slowLayerCount replaces minLayerCount until a marker has shown that the pair's path is fast.
+	// Slower hidden paths fail a layer only if the leading end pushes its version.
 	slowLayerCount = 64
-	// A marker takes the delay of its path if it is pushed, and crossingCount times that and
-	// requestWait if it is announced. Above slowDelay, that can exceed the usual lead.
-	crossingCount = 3
-	requestWait   = 500 * time.Millisecond
-	slowDelay     = 1150 * time.Millisecond
-	// missedTransit stands for a marker that had not arrived at the check.
-	missedTransit = time.Hour
 )
 
-// transitRange holds the shortest and the longest time that a marker took between the ends of a pair.
-type transitRange struct{ shortest, longest time.Duration }
-
-// isSlow reports whether the range shows a delay above slowDelay. The shortest transit was pushed
-// if the longest fits an announcement over the same path.
-func (r transitRange) isSlow() bool {
-	return r.shortest > crossingCount*slowDelay+requestWait || r.shortest > slowDelay && r.longest > crossingCount*r.shortest
-}
-
-// transitTable has the pairs that a marker has crossed, or was planned to cross.
-type transitTable map[Pair]transitRange
-
-func (t transitTable) addResult(result *measurement.Result, echoTimes measurement.EchoTimes) {
-	hitLayers := map[measurement.PeerIndex]measurement.LayerMask{}
+// recordFastPairs adds to t.fastPairs the pairs that a marker of result crossed within maxFastTransit.
+func (t *Tracker) recordFastPairs(result *measurement.Result, echoTimes measurement.EchoTimes) {
 	for _, observation := range result.Observations {
 		for _, hit := range observation.Hits {
-			hitLayers[hit.Peer] |= 1 << hit.Layer
-			t.addTransit(hit.Source, hit.Peer, observation.EpochTime.Add(hit.At.Duration()).Sub(echoTimes[hit.Source]), echoTimes)
-		}
-	}
-	for layerIndex, layer := range result.Batch.Layers {
-		for _, target := range layer.Targets {
-			if _, hasEchoed := echoTimes[target.Sink]; hasEchoed && !hitLayers[target.Sink].Contains(layerIndex) {
-				t.addTransit(target.Source, target.Sink, missedTransit, echoTimes)
+			sentAt, hasEchoed := echoTimes[hit.Source]
+			if hasEchoed && observation.EpochTime.Add(hit.At.Duration()).Sub(sentAt) <= maxFastTransit {
+				t.fastPairs[newPair(hit.Source, hit.Peer)] = true
 			}
 		}
 	}
 }
 
-// addTransit ignores a delayed sink, which echoes a marker only after its own release.
-func (t transitTable) addTransit(source, sink measurement.PeerIndex, transit time.Duration, echoTimes measurement.EchoTimes) {
-	if _, hasEchoed := echoTimes[source]; !hasEchoed || echoTimes.HasLed(source, sink) {
-		return
-	}
-	known, found := t[newPair(source, sink)]
-	if !found {
-		known.shortest = transit
-	}
-	t[newPair(source, sink)] = transitRange{min(known.shortest, transit), max(known.longest, transit)}
+// MayBeSlow reports whether a fast marker would lower the number of layers that the pair needs.
+func (t *Tracker) MayBeSlow(a, b measurement.PeerIndex) bool {
+	return t != nil && !t.fastPairs[newPair(a, b)]
 }
