@@ -40,7 +40,7 @@ func TestPhaseEndsOnlyWithoutNetGain(t *testing.T) {
 func TestTimingBatchesDoNotEndAPhase(t *testing.T) {
 	var measured pace
 	detector, current := newStallDetector(0), &work{linkCount: 1000, linkWork: linkWork{unfinishedCount: 7}}
-	timed := measurement.Plan{Layers: make([]measurement.Layer, 1), MarkerWindow: time.Second}
+	timed := measurement.Plan{Layers: []measurement.Layer{{IsDeferred: true}}, MarkerWindow: time.Second}
 	for index := range 200 {
 		measured.addBatch(&measurement.Batch{Plan: timed, ReleasedAt: time.Unix(int64(index), 0)}, false)
 		measured.recordWork(current, index == 0)
