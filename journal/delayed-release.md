@@ -37,6 +37,21 @@ A receipt batch now takes 6.5 s. With 16 of them instead of 40, a map of 100 rea
 With 50 hidden nodes it took 314-490 s against 295-310 s. The median delay error rose from 1.1-1.4 to 2.6-4.7 ms without hidden nodes, and from 2-14 to 8-33 ms with 50.
 The seeds, the machines and the planner differ between these series, so the causes are not separated. A delayed sink does give no useful transit.
 
+## Slow until shown fast
+
+The rule for slow pairs asked markers to show that a path is slow. It now asks them to show that it is fast, which needs one bit for each pair and no model of announcements.
+
+| Version | False links in 1,000 simulated maps, with three pairs and one at 2.5 s | 100 real nodes on 8 cores |
+|---|---|---|
+| Slow if the markers show it | 5, 8 | 215-226 s; 248-292 s with 24 hidden nodes |
+| Slow until a marker is fast. The source of a probe is not made to lead its sink. | 0, 0 | 340 and 301 s. In the second, ten true links had no pushed marker after 16 layers, and took 15 more batches. |
+| Those pairs are probed again before the instant, and first after it (kept) | Not in the model | 255 s with 24 hidden nodes, one run |
+
+We had blamed the delayed release for the higher delay error. In one run it did turn 28% of the hits in receipt batches into transits of about 4.2 s. Treating those as upper
+bounds took that run's coverage from 98.7 to 99.7% on replay, but its error only from 4.0 to 3.9 ms. Pushed markers in ordinary batches were already between 10 ms early and
+45 ms late (10th to 90th percentile) on that machine, whose load average passed 10. The run with hidden nodes, on another machine, had an error of 1.5 ms.
+Applying the same rule to all batches was wrong: there the release can travel with the marker, and the error rose to 4.9 ms.
+
 ## Full pools
 
 | Option | Result |

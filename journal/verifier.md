@@ -37,6 +37,9 @@ would hide a defect. The link is therefore withheld, and the map is degraded wit
 No link was rejected in 94 simulated maps of 600 peers with 200% link churn, 90% peer churn and delisting an hour, a partition and a leader kill.
 Four of those maps had a link that closed before the instant and reopened before its second proof. No event shows that, so no verifier can reject it.
 
+An audit saw one rejection in 12,703 maps, and the defect was in inference. A keeper made a pair pass and fail in turn. Inference ignored its third run of passes, and used its
+old absence for a star. 4b09b15 fixed that, except that a retracted absence at either end made inference forget those passes again. It now keeps them.
+
 ## Addresses
 
 The evidence digest covers stored bytes, and a new leader needs the addresses. An event record therefore stores the roster change twice:
