@@ -2,6 +2,7 @@ package delay
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -33,6 +34,41 @@ func TestAnnounceBoundsIncludeProcessingTime(t *testing.T) {
 		assert.GreaterOrEqual(t, actual.coverage, 0.95)
 		assert.LessOrEqual(t, actual.medianHalfWidth, 60+3*mean)
 	}
+}
+
+// delaySinkReleases releases a third of the sinks up to 4.3 s after a marker has reached them.
+func delaySinkReleases(results []*measurement.Result) {
+	for _, result := range results {
+		isSource := map[measurement.PeerIndex]bool{}
+		for _, observation := range result.Observations {
+			for _, hit := range observation.Hits {
+				isSource[hit.Source] = true
+			}
+		}
+		for _, observation := range result.Observations {
+			for index := range observation.Hits {
+				hit := &observation.Hits[index]
+				if random := rand.New(rand.NewPCG(uint64(result.Batch.ID), uint64(hit.Peer))); !isSource[hit.Peer] && random.IntN(3) == 0 {
+					hit.At += measurement.Microseconds(random.IntN(200_000) + 4_100_000*random.IntN(2))
+					observation.Peers[slices.IndexFunc(observation.Peers, func(record measurement.PeerRecord) bool { return record.Peer == hit.Peer })].EchoAt = hit.At
+				}
+			}
+		}
+	}
+}
+
+func TestMarkersThatAwaitedTheReleaseAreUpperBounds(t *testing.T) {
+	model := newSweepModel()
+	model.announcedShare = 0.3
+	sweep := generateSweep(model, 1)
+	delaySinkReleases(sweep.results)
+	asExactTimes := sweep.measureAccuracy(sweep.estimateDelays(t))
+	for _, result := range sweep.results {
+		result.Batch.Receipts = &measurement.ReceiptPlan{}
+	}
+	actual := sweep.measureAccuracy(sweep.estimateDelays(t))
+	assert.GreaterOrEqual(t, actual.coverage, 0.95)
+	assert.Less(t, actual.medianHalfWidth, 0.8*asExactTimes.medianHalfWidth)
 }
 
 func TestTransitsAreInterpreted(t *testing.T) {

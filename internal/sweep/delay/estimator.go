@@ -61,7 +61,7 @@ func (e *Estimator) AddResult(result *measurement.Result) {
 		return
 	}
 	builder := batchBuilder{registry: &e.registry, batch: &batchReadings{
-		ordinaryLayerCount: result.Batch.CountOrdinaryLayers(), hasDeferredLayers: result.Batch.HasDeferredLayers(), isExclusive: result.Batch.Members != nil,
+		ordinaryLayerCount: result.Batch.CountOrdinaryLayers(), hasDeferredLayers: result.Batch.HasDeferredLayers(), isExclusive: result.Batch.Members != nil, hasDelayedRelease: result.Batch.Receipts != nil,
 		releasedAt: result.Batch.ReleasedAt, unconfirmed: slices.Clone(result.Batch.Unconfirmed),
 		peerCount: int32(result.Batch.PeerCount), echoes: make([]echo, result.Batch.PeerCount),
 	}}

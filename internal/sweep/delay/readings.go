@@ -59,6 +59,8 @@ type batchReadings struct {
 	releasedAt                     time.Time
 	ordinaryLayerCount             int
 	isExclusive, hasDeferredLayers bool
+	// hasDelayedRelease is true if the release does not travel with the markers.
+	hasDelayedRelease bool
 	// epochs holds Observation.Epoch, relative to clock.origin, by clock index.
 	epochs []float64
 	// echoes holds the relay of the release by each of peerCount peers, and then one echo
