@@ -19,7 +19,7 @@ type updateLog struct {
 // addEvent merges an event into the unsent update of the same kind, batch and grant, and returns that update.
 func (l *updateLog) addEvent(kind control.UpdateKind, batch measurement.BatchID, grant control.GrantID, at time.Duration, peers ...measurement.PeerIndex) *control.Update {
 	index := slices.IndexFunc(l.unsent, func(u *control.Update) bool {
-		return u.Kind == kind && u.Batch == batch && u.Grant == grant && (at-u.FirstAt).Abs() < timing.ProberTick
+		return u.Kind == kind && u.Batch == batch && u.Grant == grant && (at-u.FirstAt).Abs() < getResolution(kind)
 	})
 	if index < 0 {
 		index = len(l.unsent)

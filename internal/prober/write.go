@@ -58,7 +58,7 @@ func (p *Prober) applyGrant(grant *control.Grant) {
 		w := &write{Write: granted, prober: p, grant: grant, batch: batch, window: p.windows[granted.Peer]}
 		switch w.dueAt = schedule.getDueTime(p.peersByIndex[w.Peer]); {
 		case batch != nil && batch.hasPeer(w.Peer):
-			w.unsent = batch.listGrantedMessages(grant, granted)
+			w.unsent, w.dueAt = batch.listGrantedMessages(grant, granted), w.dueAt-w.getReleaseLead()
 		case batch == nil && w.PayloadIndex < len(grant.Payloads):
 			w.unsent = grant.Payloads[w.PayloadIndex].Messages
 		default: // a new leader repeats an exchange without its payload
@@ -87,7 +87,7 @@ func (w *write) trySend() bool {
 	case now >= w.grant.Deadline || peer == nil || !peer.isUsable():
 		w.reportFailure()
 		return true
-	case now < w.dueAt || !isMarkerDue(w.grant, peer.stream, now) || count > 0 && w.window.countInUse(now)+count > w.Allowance || !peer.stream.canQuery(now):
+	case now < w.dueAt || !isMarkerDue(w.grant, peer.stream, now) || count > 0 && w.window.countInUse(now+peer.stream.getCreditLead())+count > w.Allowance || !peer.stream.canQuery(now):
 		return false
 	case w.frame == nil && !w.Release && w.grant.Markers == nil && !p.takeQuota():
 		return false

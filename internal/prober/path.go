@@ -1,0 +1,38 @@
+package prober
+
+import (
+	"time"
+
+	"gossipmap/gossip"
+	"gossipmap/internal/control"
+	"gossipmap/internal/timing"
+)
+
+// echoResolution is fine enough for the leader to tell the last echoes of a release from the others.
+const echoResolution = 4 * time.Millisecond
+
+// getResolution returns the time within which events share one update.
+func getResolution(kind control.UpdateKind) time.Duration {
+	if kind == control.UpdateReleased {
+		return echoResolution
+	}
+	return timing.ProberTick
+}
+
+// getReleaseLead returns how long before its scheduled time w is sent. A release then reaches near and far origins together.
+func (w *write) getReleaseLead() time.Duration {
+	if peer := w.prober.peersByIndex[w.Peer]; w.Release && peer != nil && peer.isUsable() {
+		return peer.stream.getLeg()
+	}
+	return 0
+}
+
+// getCreditLead returns how long before its return a credit may be used on s. The earlier message arrived
+// one leg before its answer, and the next arrives one leg after it is sent. That adds up to a round trip on any path.
+// The required requests take over a flood window, so no credit of an earlier stream is affected.
+func (s *Stream) getCreditLead() time.Duration {
+	if s.requestCount < gossip.QueryFrameLimit {
+		return 0
+	}
+	return max(0, 2*s.getLeg()-timing.MinBurstSlack)
+}
