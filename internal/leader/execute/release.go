@@ -27,6 +27,8 @@ type releaseSchedule struct {
 	// channels is batchQueue.pool.
 	channels *channel.Pool
 	chains   openChains
+	// originDelay is the longest time from the leader to an origin of the latest release.
+	originDelay time.Duration
 }
 
 // releaser injects each release when the guard allows it, and follows its spread.
@@ -80,9 +82,10 @@ func (r *releaser) getClockMargin() time.Duration {
 	return 2 * r.fleet.GetEchoUncertainty()
 }
 
-// getReleaseLead returns the time in which a grant is saved and reaches every prober, and its release most origins.
+// getReleaseLead returns the time in which a grant is saved and reaches every prober, and its release every origin.
 func (s *releaseSchedule) getReleaseLead() time.Duration {
-	return min(s.fleet.MaxRoundTrip/2+3*timing.LeaderTick+timing.ProberTick, timing.Lease/4)
+	controlDelay := s.fleet.MaxRoundTrip / 2
+	return min(max(controlDelay, min(s.originDelay, controlDelay+timing.WaveTime/2))+2*timing.LeaderTick, timing.Lease/4)
 }
 
 func (r *releaser) releaseIfDue(b *batch, now time.Time) {
@@ -143,8 +146,11 @@ func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time
 	}
 	group := r.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now)
 	group.NotBefore = r.delayRelease(b, now)
+	r.originDelay = 0
 	for _, origin := range r.filterOrigins(b, origins) {
-		r.injectRelease(b, group, origin)
+		if r.injectRelease(b, group, origin) {
+			r.originDelay = max(r.originDelay, r.estimateDelay(b.peers[origin].pending, origin))
+		}
 	}
 	if b.SeedCount > 0 {
 		r.frame = frameSpread{region: r.frame.region}
@@ -155,6 +161,12 @@ func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time
 		r.recordRoles(b)
 	}
 	r.saveBatch(b)
+}
+
+// estimateDelay returns the time from the leader to peer, through the prober of granted.
+func (r *releaser) estimateDelay(granted *grant.Grant, peer measurement.PeerIndex) time.Duration {
+	sender := r.fleet.FindProber(granted.Prober, granted.Incarnation)
+	return sender.EstimateTime(0).Sub(sender.GetEarliestTime(0)) + time.Duration(1+sender.SlowPeers[peer])*control.RoundTripUnit/2
 }
 
 // filterOrigins returns the staged origins that can spare a credit beside staging. It prefers

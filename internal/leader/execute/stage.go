@@ -67,7 +67,7 @@ func (s stager) stagePeers(b *batch, now time.Time) bool {
 	if len(b.waiting) == 0 {
 		return true
 	}
-	// A prober in another region than its peer has no time to wait for the end of the wave.
+	// A prober in another region than its peer, or with a slow connection, has no time to wait for the end of the wave.
 	near, far, isStaged := s.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now), s.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now), true
 	near.SendWindow = s.findSendWindow(now)
 	awaitedCapacity := min(len(b.Batch.Layers), s.issuer.GetCommonCapacity(s.placement))
@@ -90,7 +90,7 @@ func (s stager) stagePeers(b *batch, now time.Time) bool {
 func (s stager) stagePeer(b *batch, group, farGroup *grant.Group, peer measurement.PeerIndex, now time.Time) {
 	progress, senders := &b.peers[peer], s.placement.ListSenders(peer)
 	isFar := len(senders) > 0 && senders[0].Region != s.placement.Roster.Peers[peer].Region
-	if isFar {
+	if isFar || len(senders) > 0 && senders[0].SlowPeers[peer] > 1 {
 		group = farGroup
 	}
 	if progress.openWriteCount > 0 && !progress.isQueried { // the stalled write has usually arrived
