@@ -22,7 +22,7 @@ func getResolution(kind control.UpdateKind) time.Duration {
 // getReleaseLead returns how long before its scheduled time w is sent. A release then reaches near and far origins together.
 func (w *write) getReleaseLead() time.Duration {
 	if peer := w.prober.peersByIndex[w.Peer]; w.Release && peer != nil && peer.isUsable() {
-		return peer.stream.getLeg()
+		return min(peer.stream.minRoundTrip, maxRoundTrip) / 2
 	}
 	return 0
 }

@@ -12,6 +12,8 @@ const (
 	// rateDecay is the weight that each batch leaves to the earlier ones. Slow links show late in a
 	// sweep, when faster markers no longer hit their sinks first.
 	rateDecay = 0.95
+	// minWaveProbability applies just after a wave. The first batches have no such hits, because each of their sinks has many sources.
+	minWaveProbability = 0.01
 )
 
 // HitRates is the recent distribution of the time from the last echo of a release to a hit.
@@ -55,5 +57,9 @@ func (r *HitRates) estimateProbability(lateness time.Duration) float64 {
 	for _, count := range r.HitCounts[min(getLatenessBin(lateness), len(r.HitCounts)):] {
 		hitCount += count
 	}
-	return min(1, float64(hitCount/max(1, r.SinkCount)))
+	probability := min(1, float64(hitCount/max(1, r.SinkCount)))
+	if lateness <= timing.WaveTime {
+		return max(probability, minWaveProbability)
+	}
+	return probability
 }

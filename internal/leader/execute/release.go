@@ -146,10 +146,10 @@ func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time
 	}
 	group := r.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now)
 	group.NotBefore = r.delayRelease(b, now)
-	r.originDelay = 0
+	var originDelay time.Duration
 	for _, origin := range r.filterOrigins(b, origins) {
 		if r.injectRelease(b, group, origin) {
-			r.originDelay = max(r.originDelay, r.estimateDelay(b.peers[origin].pending, origin))
+			originDelay = max(originDelay, r.estimateDelay(b.peers[origin].pending, origin))
 		}
 	}
 	if b.SeedCount > 0 {
@@ -159,6 +159,7 @@ func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time
 		}
 	} else if !b.isSeed() {
 		r.recordRoles(b)
+		r.originDelay = originDelay
 	}
 	r.saveBatch(b)
 }

@@ -1,0 +1,52 @@
+package prober
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/gossip"
+	"gossipmap/internal/control"
+	"gossipmap/internal/timing"
+)
+
+const slowRoundTrip = 200 * time.Millisecond
+
+// newSlowScript returns a script whose peer has answered queryCount queries, each after slowRoundTrip.
+func newSlowScript(t *testing.T, queryCount int) *script {
+	s := newScript(t)
+	s.stream.minRoundTrip = slowRoundTrip
+	for range queryCount {
+		s.sendGrant(s.newGrant(control.Write{}))
+		s.advanceTime(slowRoundTrip)
+		s.answerLatest()
+	}
+	return s
+}
+
+// measureSendDelay returns the time from grant to its first frame.
+func (s *script) measureSendDelay(grant *control.Grant) time.Duration {
+	grantedAt, requestCount := s.now, len(s.requests)
+	for s.sendGrant(grant); len(s.requests) == requestCount && s.now < grant.Deadline; {
+		s.advanceTime(timing.ProberTick)
+	}
+	return s.now - grantedAt
+}
+
+func TestReleaseIsSentHalfARoundTripBeforeItsTime(t *testing.T) {
+	s := newSlowScript(t, 0)
+	grant := s.newGrant(control.Write{Release: true, FrameSize: 1, Allowance: 1})
+	grant.NotBefore = s.now + time.Second
+	require.Equal(t, time.Second-slowRoundTrip/2, s.measureSendDelay(grant))
+}
+
+func TestCreditIsReusedSoonerOnlyOnAMeasuredPath(t *testing.T) {
+	for queryCount, expected := range map[int]time.Duration{1: 1020 * time.Millisecond, gossip.QueryFrameLimit: 880 * time.Millisecond} {
+		s := newSlowScript(t, queryCount)
+		s.sendGrant(s.newGrant(stagingWrite))
+		s.advanceTime(3 * slowRoundTrip) // the delay can have been on the way to the peer
+		s.answerLatest()
+		require.Equal(t, expected, s.measureSendDelay(s.newGrant(stagingWrite)))
+	}
+}
