@@ -131,7 +131,7 @@ func TestEqualSeedsGiveEqualResults(t *testing.T) {
 
 func TestLimitsEndSweep(t *testing.T) {
 	t.Parallel()
-	result := runScenario(t, Options{TimeLimit: 12 * time.Second}, "mapper.max_link_delay=1s")
+	result := runScenario(t, Options{TimeLimit: 18 * time.Second}, "mapper.max_link_delay=1s")
 	assert.Equal(t, measurement.OutcomeCancelled, result.Sweeps[0].Outcome)
 	var summary strings.Builder
 	require.NoError(t, result.WriteSummary(&summary))
