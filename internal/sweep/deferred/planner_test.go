@@ -202,3 +202,41 @@ func BenchmarkPlanBatch(b *testing.B) {
 		})
 	}
 }
+
+func TestDeferredLayerUsesOnlyTheSpareRolesOfAPlan(t *testing.T) {
+	const peerCount = 300
+	for ordinaryCount, expectedCount := range map[int]int{6: 6, 5: 5, 4: 5} {
+		request, _ := newRequest(peerCount, 3000, 1)
+		request.Shape = measurement.Shape{LayerCount: 6, SinkRoleLimit: 1}
+		ordinary := measurement.Plan{Layers: make([]measurement.Layer, ordinaryCount)}
+		for peer := range peerIndex(peerCount / 3) {
+			layer := &ordinary.Layers[int(peer)%ordinaryCount]
+			layer.Sinks = append(layer.Sinks, peer)
+		}
+		planned := ExtendPlan(request, ordinary)
+		require.Len(t, planned.Layers, expectedCount)
+		require.Equal(t, ordinary.Layers[:expectedCount-1], planned.Layers[:planned.CountOrdinaryLayers()])
+		assert.Greater(t, len(planned.Layers[expectedCount-1].Targets), peerCount/3)
+		holders := slices.Clone(planned.Layers[expectedCount-1].Sources)
+		for _, layer := range planned.Layers {
+			holders = append(holders, layer.Sinks...)
+		}
+		assert.Len(t, holders, pairs.NewSet(peerCount, holders...).Count(), "a peer has two sink roles")
+	}
+}
+
+func TestRefutedLinksAndUnevenSamplesDoNotCount(t *testing.T) {
+	request, links := newRequest(100, 4, 1)
+	addSamples := func(link plan.Proof, count int) {
+		layer := measurement.Layer{IsDeferred: true, Sources: []peerIndex{link.Source}, Sinks: []peerIndex{link.Sink}, Targets: []measurement.Probe{link.Probe}}
+		request.Samples.AddResult(spreadMarkers(request, measurement.Plan{Layers: slices.Repeat([]measurement.Layer{layer}, count)}), false)
+	}
+	for _, link := range links[:3] {
+		addSamples(link, 3)
+	}
+	assert.Equal(t, 7, request.Samples.CountSamples(request.Table))
+	addSamples(links[3], 2)
+	assert.Equal(t, 11, request.Samples.CountSamples(request.Table))
+	request.Table.SetState(links[0].Source, links[0].Sink, pairs.Absent)
+	assert.Equal(t, 8, request.Samples.CountSamples(request.Table))
+}
