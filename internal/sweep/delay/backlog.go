@@ -45,7 +45,7 @@ func estimateBacklog(noise *noiseModel) (float64, error) {
 		start, end := block.selectRange(len(pairs))
 		block.reserveEquations(end-start, 2)
 		for _, pair := range pairs[start:end] {
-			residual, level := min(max(pair.computeResidual(), -limit), limit), noise.computePairLevel(pair)
+			residual, level := min(max(pair.computeResidual(), -limit), limit), noise.computePairLevel(pair)*pair.getEpisodeLevel()
 			block.addEquation([]term{{getPhase(pair.first), 1}, {getPhase(pair.second), -1}}, residual, 1/(level*level))
 		}
 	})

@@ -28,10 +28,11 @@ const minMargin = 0.05
 const widthPerPositiveThreshold = 4
 
 // A growing queue can lengthen a transit without limit, but a draining queue can
-// shorten it at most to 0. journal/delay-bounds.md has the calibration.
+// shorten it at most to 0. Jitter alone shows as a backlog of up to its mean, which the upper margin leaves out.
+// journal/delay-bounds.md and journal/delay-episodes.md have the calibration.
 const (
 	lowerMarginPerBacklog = 2.5
-	upperMarginPerBacklog = 0.5
+	upperMarginPerBacklog = 1.5
 )
 
 // Where even marker windows lag more than they jitter, each star builds a queue in which its own
@@ -151,7 +152,7 @@ func (c boundsCalculator) combineSamples(link *linkSamples, samples []*sample) (
 	return interval{
 		estimate:    estimate,
 		lowerMargin: math.Hypot(c.sizeFactor*(estimate-lower), lowerMarginPerBacklog*backlog),
-		upperMargin: math.Hypot(c.sizeFactor*(upper-mean+jitterError), upperMarginPerBacklog*backlog),
+		upperMargin: math.Hypot(c.sizeFactor*(upper-mean+jitterError), upperMarginPerBacklog*max(0, backlog-c.jitter)),
 	}, c.sizeFactor * offsetMargin
 }
 

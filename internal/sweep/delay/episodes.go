@@ -18,10 +18,12 @@ const (
 	// quietNoisePerJitter is the noise of that period if there is only jitter, less a tolerance.
 	quietNoisePerJitter = 1.6
 	episodeRoundCount   = 3
+	// A period of a wave can seem waveLevelTolerance times as noisy as a quiet one by chance.
+	waveLevelTolerance = 1.5
 )
 
-// episodeFinder divides the marker windows of a sweep into short periods with equal numbers of
-// echoes. Lag comes in episodes, such as a queue that a wave has left, and spares the other periods.
+// episodeFinder divides a sweep into short periods with equal numbers of echoes of one class.
+// Lag comes in episodes, such as a queue or a pause of a machine, and spares the other periods.
 type episodeFinder struct {
 	// boundaries holds the start of each period but the first.
 	boundaries []float32
@@ -46,11 +48,11 @@ func (e *episodeFinder) getLevel(periods [2]int) float32 {
 	return max(e.levels[periods[0]], e.levels[periods[1]])
 }
 
-// findEpisodes sets sample.episodeLevel in all deferred samples, and lowers the jitter to what the quiet periods allow.
-func (f *offsetFit) findEpisodes() {
+// findEpisodes sets sample.episodeLevel in all samples of class. It lowers the jitter to what the quiet periods of marker windows allow.
+func (f *offsetFit) findEpisodes(class sampleClass) {
 	var pairs []samplePair
 	for pair := range f.iteratePairs(f.links, 1+len(f.links)/(8*pairsPerPeriod*maxPeriodCount)) {
-		if pair.getKind() == deferredKind {
+		if pair.first.class == class && pair.second.class == class {
 			pairs = append(pairs, pair)
 		}
 	}
@@ -62,11 +64,15 @@ func (f *offsetFit) findEpisodes() {
 	for range episodeRoundCount {
 		quietNoise = finder.refineLevels()
 	}
-	f.jitter = max(min(f.jitter, quietNoise/quietNoisePerJitter), minJitter)
+	tolerance := float32(waveLevelTolerance)
+	if class == deferredClass {
+		tolerance = 1
+		f.jitter = max(min(f.jitter, quietNoise/quietNoisePerJitter), minJitter)
+	}
 	parallel.ProcessIndexes(len(f.batchSamples), func(batch int) {
 		for _, timing := range f.batchSamples[batch] {
-			if timing.class == deferredClass {
-				timing.episodeLevel = finder.getLevel(finder.listPeriods(timing))
+			if timing.class == class {
+				timing.episodeLevel = max(1, finder.getLevel(finder.listPeriods(timing))/tolerance)
 			}
 		}
 	})
@@ -119,8 +125,8 @@ func (e *episodeFinder) refineLevels() (quietNoise float64) {
 // getEpisodeLevel returns the noise of the residual, relative to that of two quiet samples.
 // The noise of a wave dominates any other pair.
 func (p samplePair) getEpisodeLevel() float64 {
-	if p.getKind() != deferredKind {
-		return 1
+	if p.getKind() == mixedKind {
+		return float64(p.first.episodeLevel)
 	}
 	first, second := p.first.episodeLevel, p.second.episodeLevel
 	return math.Sqrt(float64(first*first+second*second) / 2)

@@ -58,7 +58,8 @@ func (e *Estimator) fitOffsets(links []linkSamples) (*offsetFit, error) {
 	fit.alignSamples()
 	for round := range fitRoundCount {
 		if round == fitRoundCount-1 {
-			fit.findEpisodes()
+			fit.findEpisodes(waveClass)
+			fit.findEpisodes(deferredClass)
 		}
 		if err := fit.refineOffsets(); err != nil {
 			return nil, err
