@@ -14,6 +14,8 @@ import (
 const (
 	// A map whose half-width is below acceptedWidth times its limit waits for no further sample.
 	acceptedWidth = 0.98
+	// toleratedDeficit is in samples for each link.
+	toleratedDeficit = 0.1
 	// A yield is the number of probes for each peer and deferred layer. These are the least for samples
 	// in idle time, for samples in place of an ordinary layer, and for proofs in place of an ordinary batch.
 	minIdleYield, minReplacingYield, minProofYield = 0.1, 0.35, 0.2
@@ -111,10 +113,11 @@ func (t *timingTask) planProofs(e *Engine, slot batchSlot) (measurement.Plan, bo
 	}
 	requiredYield := minProofYield
 	// The end of a pass depends on its busiest peers, for which an ordinary batch has more layers.
-	if t.getMeanSampleCount(e) >= sampleCount || proofCount < 2*peerCount || !canSlowProofs(e) {
+	if !t.lacksSamples(e, sampleCount) || proofCount < 2*peerCount || !canSlowProofs(e) {
 		ordinary, _ := slot.planPhase()
-		layersPerBatch := min(2, deferred.MinWindow.Seconds()/request.LayerTime.Seconds())
-		if requiredYield = max(minProofYield, float64(countTargets(ordinary.Layers))/layersPerBatch/float64(peerCount)); requiredYield > maxRequiredYield {
+		targetCount, layersPerBatch := countTargets(ordinary.Layers), min(2, deferred.MinWindow.Seconds()/request.LayerTime.Seconds())
+		requiredYield = max(minProofYield, float64(targetCount)/layersPerBatch/float64(peerCount))
+		if requiredYield > maxRequiredYield || proofCount < (len(e.inFlight)+2)*targetCount {
 			return measurement.Plan{}, false
 		}
 	}
@@ -131,7 +134,7 @@ func canSlowProofs(e *Engine) bool {
 // extendPhasePlan adds a deferred layer to the plan of the phase, once most links are known.
 func (t *timingTask) extendPhasePlan(e *Engine, slot batchSlot) (measurement.Plan, bool) {
 	sampleCount := t.lag.PredictSampleCount()
-	if t.getMeanSampleCount(e) >= sampleCount || !e.hasInstant() && !e.work.isInTail() {
+	if !t.lacksSamples(e, sampleCount) || !e.hasInstant() && !e.work.isInTail() {
 		return measurement.Plan{}, false
 	}
 	ordinary, _ := slot.planPhase()
@@ -188,6 +191,14 @@ func (t *timingTask) reviewBounds(e *Engine) {
 		t.finalSampleCount = max(extrapolated, t.lag.PredictSampleCount())
 	}
 	t.isDone = t.getMeanSampleCount(e) >= t.finalSampleCount
+}
+
+// lacksSamples ignores a small deficit once sampling has stopped, because each change between kinds of batch costs layers.
+func (t *timingTask) lacksSamples(e *Engine, sampleCount float64) bool {
+	if count := len(e.inFlight); count == 0 || !e.inFlight[count-1].plan.HasDeferredLayers() {
+		sampleCount -= toleratedDeficit
+	}
+	return t.getMeanSampleCount(e) < sampleCount
 }
 
 // getMeanSampleCount returns the deferred samples for each link, with those in flight.

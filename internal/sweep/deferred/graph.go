@@ -83,10 +83,13 @@ func listArcs(request *Request, peer peerIndex) []arc {
 		if tally.sampleCount > 0 {
 			delay, allowance = float32(tally.delay), 0
 		}
-		arcs[index] = arc{neighbor: neighbor, delay: delay, allowance: allowance, weight: 1, canProve: tally.failureCount < maxFailureCount && delay <= maxDelay}
-		arcs[index].isRepetition = int(tally.balance)*cmp.Compare(neighbor, peer) > 0
-		if arcs[index].canProve {
-			arcs[index].demand = demand(maxSampleCount - tally.sampleCount)
+		arcs[index] = arc{neighbor: neighbor, delay: delay, allowance: allowance, weight: 1, isRepetition: int(tally.balance)*cmp.Compare(neighbor, peer) > 0}
+		switch {
+		case tally.failureCount == maxFailureCount || delay > maxDelay:
+		case tally.isDoubtful:
+			arcs[index].demand = demand(min(1, maxSampleCount-tally.sampleCount))
+		default:
+			arcs[index].demand, arcs[index].canProve = demand(maxSampleCount-tally.sampleCount), true
 		}
 	}
 	slices.SortFunc(arcs, func(a, b arc) int { return cmp.Compare(a.neighbor, b.neighbor) })

@@ -149,16 +149,26 @@ func TestSourcesAndSinksKeepTheLimitsOfSinkRoles(t *testing.T) {
 	assert.Zero(t, roleCounts[3]+roleCounts[7])
 }
 
-func TestFailedProbeIsRepeatedTwice(t *testing.T) {
-	request, links := newRequest(100, 5, 1)
-	request.Proofs, request.MaxLayerCount = links, 1
-	for _, expected := range []struct{ servedCount, layerCount int }{{5, 1}, {5, 1}, {5, 1}, {0, 0}} {
-		planned, servedCount := PlanBatch(request)
-		require.Equal(t, expected.servedCount, servedCount)
-		require.Len(t, planned.Layers, expected.layerCount)
-		result := spreadMarkers(request, planned)
-		result.Observations[0].Hits = slices.DeleteFunc(result.Observations[0].Hits, func(hit measurement.Hit) bool { return hit.Peer != hit.Source })
-		request.Samples.AddResult(result, false)
+func TestFailedProbeIsRepeatedTwiceAndForAProofOnlyIfOvertaken(t *testing.T) {
+	for isOvertaken, repeatedCount := range map[bool]int{true: 5, false: 0} {
+		request, links := newRequest(100, 5, 1)
+		request.Proofs, request.MaxLayerCount = links, 1
+		for _, expected := range []struct{ servedCount, layerCount int }{{5, 1}, {repeatedCount, 1}, {repeatedCount, 1}, {0, 0}} {
+			planned, servedCount := PlanBatch(request)
+			require.Equal(t, expected.servedCount, servedCount)
+			require.Len(t, planned.Layers, expected.layerCount)
+			result := spreadMarkers(request, planned)
+			var hits []measurement.Hit
+			for _, hit := range result.Observations[0].Hits {
+				if hit.Peer == hit.Source {
+					hits = append(hits, hit)
+				} else if hit.Source++; isOvertaken {
+					hits = append(hits, hit)
+				}
+			}
+			result.Observations[0].Hits = hits
+			request.Samples.AddResult(result, false)
+		}
 	}
 }
 

@@ -22,6 +22,8 @@ type peerIndex = measurement.PeerIndex
 type linkTally struct {
 	// failureCount counts the probes since the latest hit.
 	sampleCount, failureCount uint8
+	// isDoubtful is true if an understated delay cannot explain one of those failures, so the pair may be no link.
+	isDoubtful bool
 	// delay is that of the latest sample, in ms. Its clocks are not fitted, but it is free of the wave's lag.
 	delay uint16
 	// balance is the number of samples from the lower end, less those from the higher.
@@ -51,6 +53,7 @@ func (t *Tally) AddResult(result *measurement.Result, hasLagged bool) {
 			case source.exists && !source.hasMarker(target.Source): // another star has overtaken the source
 			case !source.exists || !sink.hasMarker(target.Source):
 				link.failureCount = min(link.failureCount+1, maxFailureCount)
+				link.isDoubtful = link.isDoubtful || !sink.exists || link.sampleCount > 0
 			case !hasLagged:
 				link = linkTally{
 					sampleCount: min(link.sampleCount+1, maxSampleCount), delay: uint16(max(0, (sink.at - source.at).Milliseconds())),

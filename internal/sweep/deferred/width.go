@@ -54,7 +54,8 @@ func (m *LagMonitor) ExtrapolateSampleCount(sampleCount, halfWidth, limit float6
 	if halfWidth > maxReachableWidth*limit && (pairWidth > maxReachableWidth*limit || sampleCount >= overloadedSampleCount) {
 		return overloadedSampleCount
 	}
-	missingPrecision := 2 * max(0, math.Pow(pairWidth/(targetWidth*limit), 2)-math.Pow(pairWidth/halfWidth, 2))
+	computePrecision := func(width float64) float64 { return 2 * pairWidth * pairWidth / (width * width) }
+	missingPrecision := max(0, computePrecision(targetWidth*limit)-computePrecision(halfWidth))
 	return min(max(sampleCount, firstSampleCount*min(1, firstSampleSlope*missingPrecision))+samplesPerPrecision*missingPrecision, maxMeanSampleCount)
 }
 
