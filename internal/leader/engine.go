@@ -22,6 +22,8 @@ type Engine interface {
 	AbandonBatch(id measurement.BatchID)
 	ChooseInstant(now time.Time) time.Time
 	BuildSnapshot(end time.Time) (*snapshot.Snapshot, error)
+	// GetSupervisor is called only if the sweep has canaries or reuses channels.
+	GetSupervisor() *sweep.Supervisor
 }
 
 // engineView is what the event loop knows of the engine.

@@ -5,29 +5,55 @@ import (
 	"time"
 
 	"gossipmap/gossip"
+	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep"
 )
 
-// superviseExclusion passes the canary test between the executor and the engine, and saves an
-// alarm. The engine must be idle. It reports whether the engine's next step must wait.
+// superviseExclusion runs the defenses against peers that keep channels. The engine must be
+// idle. It reports whether the engine's next step must wait.
 func (r *sweepRun) superviseExclusion(now time.Time) bool {
-	if refusal := r.checkPreparationTime(now); refusal != nil {
-		r.refuseSweep(refusal, now)
+	if r.record.ReusesChannels() {
+		return r.superviseReuse(r.engine.GetSupervisor(), now)
+	}
+	test := r.executor.GetCanaryTest()
+	return test != nil && r.superviseCanaries(r.engine.GetSupervisor(), test, now)
+}
+
+// superviseReuse ends the baseline, and then starts the fills.
+func (r *sweepRun) superviseReuse(supervisor *sweep.Supervisor, now time.Time) bool {
+	wait := channel.PreparationTime
+	if count := supervisor.GetBaselineCount(); count > 0 {
+		r.executor.StartFills(count, now)
+		wait = r.executor.GetPreparationTime(now)
+	}
+	if duration, maxWindow := r.readClusterTime(now).Sub(r.record.StartedAt)+wait, r.record.Settings.MaxWindow; wait > 0 && duration > maxWindow {
+		r.refuseSweep(measurement.NewRefusal(measurement.RefusalWindow, "the sweep would exceed max_window (%s): "+
+			"it needs reused channels against peers that keep channels, and those take until %s", maxWindow, duration.Round(time.Second)), now)
 		return true
 	}
-	verified, _ := r.engine.(verifiedEngine)
-	supervisor, isSupervisor := verified.Engine.(*sweep.Supervisor)
-	test := r.executor.GetCanaryTest()
-	if !isSupervisor || test == nil {
+	if !supervisor.IsBaselineDue() {
 		return false
 	}
-	if reason := supervisor.GetAlarmReason(); reason != "" && r.record.ReusesChannels() {
-		r.refuseSweep(measurement.NewRefusal(sweep.RefusalExclusion, "%s, although the channel was reused; it may have joined during the sweep", reason), now)
-		return true
-	} else if reason != "" {
+	r.view.step = sweep.StepProbe // the remaining results are saved first
+	if !r.executor.AwaitsResult() {
+		r.saveEvent(measurement.Event{Alarm: &measurement.Alarm{At: r.record.AlarmAt, Reason: "the sweep requires reused channels"}}, func(time.Time) {
+			r.runtime.Logger.Info("baseline complete", "sweep", r.record.ID)
+		})
+	}
+	return true
+}
+
+// superviseCanaries passes the canary test between the executor and the engine, and saves an alarm.
+func (r *sweepRun) superviseCanaries(supervisor *sweep.Supervisor, test *channel.CanaryTest, now time.Time) bool {
+	if reason := supervisor.GetAlarmReason(); reason != "" {
 		r.saveAlarm(&measurement.Alarm{At: r.readClusterTime(now), Reason: reason}, now)
 		return true
+	}
+	if instant, hasInstant := supervisor.GetInstant(); hasInstant && !test.CoversBatchesSince(instant) {
+		r.runtime.Logger.Warn("the canaries were idle for longer than a channel of the second proofs; repeating those", "sweep", r.record.ID)
+		r.view.step = sweep.StepCommitInstant
+		return false
 	}
 	if report, isNew := test.TakeReport(now); isNew {
 		r.startEngineJob(JobUpdate, func(context.Context) error {
@@ -46,8 +72,9 @@ func (r *sweepRun) superviseExclusion(now time.Time) bool {
 		return false
 	}
 	var roles *measurement.CanaryRoles
+	count := test.GetChannelCount()
 	r.startEngineJob(JobPlan, func(context.Context) error {
-		roles = supervisor.ChooseCanaryRoles()
+		roles = supervisor.ChooseCanaryRoles(count)
 		return nil
 	}, func(time.Time) {
 		test.SetRoles(roles)
@@ -66,21 +93,11 @@ func (r *sweepRun) saveAlarm(alarm *measurement.Alarm, now time.Time) {
 	r.startJob(&r.recordJobs, JobStore, func(ctx context.Context) error { return r.runtime.Store.UpdateSweep(ctx, record) }, nil)
 }
 
-// checkPreparationTime returns a refusal if no reused channel can become exclusive within the window.
-func (r *sweepRun) checkPreparationTime(now time.Time) *measurement.RefusalError {
-	duration := r.readClusterTime(now).Sub(r.record.StartedAt) + r.executor.GetPreparationTime(now)
-	if maxWindow := r.record.Settings.MaxWindow; r.executor.GetPreparationTime(now) > 0 && duration > maxWindow {
-		return measurement.NewRefusal(measurement.RefusalWindow, "the sweep would exceed max_window (%s): "+
-			"it needs reused channels against peers that keep channels, and those take until %s", maxWindow, duration.Round(time.Second))
-	}
-	return nil
-}
-
 // describePreparation adds the wait for reused channels to progress.
 func (r *sweepRun) describePreparation(progress *measurement.Progress, now time.Time) {
-	if r.executor.GetPreparationTime(now) > 0 {
+	if wait := r.executor.GetPreparationTime(now); wait > 0 {
 		progress.Phase = measurement.PhasePrepareChannels
-		progress.RemainingSeconds = r.executor.GetPreparationTime(now).Seconds() + max(progress.RemainingSeconds, gossip.ChannelExpiry.Seconds())
+		progress.RemainingSeconds = wait.Seconds() + max(progress.RemainingSeconds, gossip.ChannelExpiry.Seconds())
 	}
 }
 

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// CanaryCount is the number of canaries: channels that are renewed only at sources and at sinks without
+	// CanaryCount limits the canaries of a test: channels that are renewed only at sources and at sinks without
 	// a known link to them, so that only a hidden peer that keeps channels can carry a message to a sink.
-	CanaryCount = 16
+	CanaryCount = 32
 	// MaxCanaryBurst is the size of the groups of canaries that can share a flood window. A peer is a sink at most once in each.
 	MaxCanaryBurst = 8
 	// canaryTagLength holds the source and a number. It differs from tagLength.
@@ -19,10 +19,10 @@ const (
 )
 
 // CanaryMask is a set of canaries.
-type CanaryMask uint16
+type CanaryMask uint32
 
 // Count returns the number of canaries in the mask.
-func (m CanaryMask) Count() int { return bits.OnesCount16(uint16(m)) }
+func (m CanaryMask) Count() int { return bits.OnesCount32(uint32(m)) }
 
 // CanaryRoles holds, by peer, the canaries of which it is a member. A source gets a version, and a sink does not.
 type CanaryRoles struct{ Sources, Sinks []CanaryMask }
@@ -33,7 +33,7 @@ type Leak struct {
 	Canary       uint8
 }
 
-// CanaryReport is what the executor tells the engine. It is not saved, and a new leader repeats the test.
+// CanaryReport is what the executor tells the engine. It is no event, and a new leader repeats it.
 type CanaryReport struct {
 	// At is a cluster time after the Leaks, which are those since the previous report.
 	At    time.Time
@@ -57,6 +57,8 @@ type CanaryVerdict struct {
 
 // Alarm states that some peer keeps channels for longer than exclusive batches assume. The results and
 // the instant before it are no evidence. After it, only a batch with a ChannelHistory.Fill is exclusive.
+//
+// A sweep that reuses channels already ends its baseline with an Alarm, whose At repeats Sweep.AlarmAt.
 type Alarm struct {
 	// At is a cluster time.
 	At     time.Time

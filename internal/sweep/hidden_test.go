@@ -108,13 +108,22 @@ func TestHiddenRelaysThatKeepChannelsLeaveNoFalseLink(t *testing.T) {
 	})
 }
 
-func TestPeerChurnAfterAnAlarmCountsAsJoiningKeepers(t *testing.T) {
+// Such a link cannot be told from a path through a keeper that has joined since the fills.
+func TestLinkThatOpensAfterTheBaselineIsUndecided(t *testing.T) {
 	t.Parallel()
-	network := newNetworkWithRelays(40, 160, 4, 1)
+	network := newNetworkWithRelays(40, 160, 1, 1)
 	network.Peers[0].KeepsChannels = true
-	network.Peers[5].Offline = sweeptest.Interval{Start: 20 * time.Second, End: sweeptest.Forever}
-	_, err := startRunWithCanaries(t, network, 1).FinishSweep()
-	require.ErrorContains(t, err, "exceeds max_false_links")
+	opened := &network.Links[slices.IndexFunc(network.Links, func(link sweeptest.Link) bool { return link.A != 0 && link.B != 0 })]
+	opened.Closed.End = sweeptest.Forever
+	run := startRunWithCanaries(t, network, 1)
+	for !slices.ContainsFunc(run.Events, hasAlarm) {
+		require.False(t, run.AdvanceUntil(run.Elapsed+time.Second))
+	}
+	opened.Closed.End = 0
+	require.NoError(t, run.ReplaceEngine())
+	result := finishRun(t, run)
+	assert.InDelta(t, 1-1/float64(1+len(result.Links)), checkMap(t, network, result), 1e-9)
+	require.NoError(t, verify.CheckSnapshot(withCurrentRules(result), sweeptest.ListEvents(run.Events)))
 }
 
 func withCurrentRules(result *snapshot.Snapshot) *snapshot.Snapshot {

@@ -2,6 +2,7 @@ package sweep
 
 import (
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/pairs"
 	"gossipmap/snapshot"
 )
 
@@ -38,28 +39,17 @@ func (e *Engine) estimateLateOpenings(proved *provedMap) float64 {
 	return estimateCount(exclusive) * max(0, 1-exclusive.closureRate/estimateChurnRates(&e.state, false).closureRate)
 }
 
-// estimateJoinedKeepers returns the expected number of hidden peers that keep channels and have
-// joined since the fills, which do not exclude them. Once an alarm has shown one, any hidden peer may
-// be such a peer, and they are replaced as often as listed ones. The canaries would have shown several.
-func (e *Engine) estimateJoinedKeepers(relayCount float64) float64 {
-	if e.record.AlarmAt.IsZero() {
-		return 0
-	}
-	roster := e.state.GetRoster()
-	count := max(1, relayCount) * (1 - float64(roster.CountListed())/float64(len(roster.Peers)))
-	return count / (1 + count)
+func (e *Engine) selectMappedPeers() pairs.Set {
+	return e.state.SelectPeers(func(peer measurement.PeerIndex) bool { return e.state.IsMeasurable(peer) && e.state.HasEchoed(peer) })
 }
 
 // estimateRisk returns the estimates of proved, or an error if they exceed max_false_links.
 func (e *Engine) estimateRisk(proved *provedMap) (snapshot.Coverage, error) {
-	relayCount := e.state.EstimateRelayCount(e.state.SelectPeers(func(peer measurement.PeerIndex) bool {
-		return e.state.IsMeasurable(peer) && e.state.HasEchoed(peer)
-	}))
+	relayCount := e.state.EstimateRelayCount(e.selectMappedPeers())
 	relayedCount, reopenedCount := e.receipts.EstimateFalseLinks(), sumRisks(proved.links)
 	if e.record.Settings.ExclusiveChannels && !e.state.IsRelayDetected() {
 		relayedCount += e.estimateLateOpenings(proved)
 	}
-	relayedCount += e.estimateJoinedKeepers(relayCount) * minFalseLinksPerRelay
 	if e.isDefenseWaived() || e.isExclusionDoubtful(proved) {
 		// A relay that always copies one neighbor links it to each of the others.
 		relayedCount = relayCount * max(minFalseLinksPerRelay, e.getMeanDegree())

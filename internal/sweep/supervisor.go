@@ -24,6 +24,9 @@ type Supervisor struct {
 	peerEvents []measurement.Event
 	// canaries is nil if the sweep has none.
 	canaries *canaryTask
+	// baseline is nil until a sweep that reuses channels may fill them.
+	baseline         *baseline
+	baselineProgress baselineProgress
 }
 
 // NewSupervisor is New for a Supervisor.
@@ -37,24 +40,28 @@ func NewSupervisor(record measurement.Sweep, previous *snapshot.Snapshot, seed u
 		s.previous = new(*previous)
 		s.previous.Links = nil
 	}
-	s.startCanaries()
+	if record.Settings.Canaries && !record.Settings.ReusedChannels {
+		s.canaries = &canaryTask{}
+		s.tasks = append(taskList{s.canaries}, s.tasks...)
+	}
 	return s, nil
 }
 
-func (s *Supervisor) startCanaries() {
-	if s.record.Settings.Canaries {
-		s.canaries = &canaryTask{}
-		s.tasks = append(s.tasks, s.canaries)
-	}
-}
+// GetSupervisor returns s, also through the types that embed it.
+func (s *Supervisor) GetSupervisor() *Supervisor { return s }
 
 // Apply is Engine.Apply, and also takes an alarm.
 func (s *Supervisor) Apply(event measurement.Event) {
 	if event.Alarm == nil {
-		if s.Engine.Apply(event); s.canaries != nil && (event.Roster != nil || event.Calibration != nil) {
+		if s.Engine.Apply(event); event.Roster != nil || event.Calibration != nil {
 			s.peerEvents = append(s.peerEvents, event)
+		} else if s.needsBaseline() {
+			s.baselineProgress.recordResult(s.Engine)
 		}
 		return
+	}
+	if s.record.Settings.ReusedChannels || s.isBaselineComplete(s.countOpenPairs()) {
+		s.baseline = newBaseline(s.Engine, s.baseline)
 	}
 	record := s.record
 	record.Settings.ReusedChannels, record.AlarmAt = true, event.Alarm.At
@@ -62,11 +69,47 @@ func (s *Supervisor) Apply(event measurement.Event) {
 	for _, peerEvent := range s.peerEvents {
 		s.Engine.Apply(peerEvent)
 	}
-	s.startCanaries()
+	s.canaries = nil
+}
+
+func (s *Supervisor) needsBaseline() bool {
+	return s.record.Settings.ReusedChannels && s.baseline == nil
+}
+
+// GetBaselineCount returns the number of baselines. Only fills after the latest may be used.
+func (s *Supervisor) GetBaselineCount() int { return s.baseline.getCount() }
+
+// IsBaselineDue reports whether the driver must make the results so far a baseline, with an alarm before any other step.
+func (s *Supervisor) IsBaselineDue() bool {
+	if s.baseline != nil {
+		return s.GetStep() == StepPublish && s.baseline.needsSuccessor(s.Engine)
+	}
+	return s.needsBaseline() && (s.baselineProgress.isComplete || s.GetStep() == StepCommitInstant)
+}
+
+// GetInstant returns the instant of the second proofs, or false if there is none.
+func (s *Supervisor) GetInstant() (time.Time, bool) { return s.state.GetInstant(), s.hasInstant() }
+
+// BuildSnapshot is Engine.BuildSnapshot, without the links that a baseline does not allow.
+func (s *Supervisor) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
+	if s.baseline == nil {
+		return s.Engine.BuildSnapshot(end)
+	}
+	proved, err := s.collectProvedMap()
+	if err != nil {
+		return nil, err
+	}
+	restricted := s.baseline.restrictMap(s.Engine, *proved)
+	s.proved = restricted
+	result, err := s.Engine.BuildSnapshot(end)
+	if s.proved = proved; err == nil && float64(len(restricted.links)) < minAllowedShare*float64(len(proved.links)) {
+		result.Quality.AddReason(missingLinks, "%d of %d proved links are undecided, because they or their peers are newer than the fills of the reused channels",
+			len(proved.links)-len(restricted.links), len(proved.links))
+	}
+	return result, err
 }
 
 // GetAlarmReason returns the reason of the alarm that the driver must apply before any other step, or "".
-// If the sweep has reused channels already, the driver must refuse it instead.
 func (s *Supervisor) GetAlarmReason() string {
 	if s.canaries == nil {
 		return ""
@@ -75,24 +118,24 @@ func (s *Supervisor) GetAlarmReason() string {
 	switch leak, err := s.canaries.review.GetConfirmedLeak(), s.state.CheckExclusion(); {
 	case leak != nil:
 		return fmt.Sprintf("a hidden peer has twice carried a canary to peer %q, which has no link with its holders", peers[leak.Sink].ID)
-	case s.record.Settings.ReusedChannels: // the engine refuses on the other signs
 	case err != nil:
 		return err.Error()
 	case s.canaries.keeper != nil:
 		return fmt.Sprintf("peer %q keeps idle channels for longer than the others, and hidden peers may do the same", peers[*s.canaries.keeper].ID)
-	case s.GetStep() == StepPublish && s.proved != nil && s.isExclusionDoubtful(s.proved):
+	case s.GetStep() != StepPublish:
+		return ""
+	case s.proved != nil && s.isExclusionDoubtful(s.proved):
 		return "more refuted pairs have passed again in exclusive batches than churn explains"
+	}
+	if peer, found := s.state.FindErraticPeer(); found {
+		return fmt.Sprintf("the pairs of peer %q have passed and failed more often than churn explains", peers[peer].ID)
 	}
 	return ""
 }
 
 // ChooseCanaryRoles leaves out the peers with mostly undecided pairs, whose unknown links would leak.
-func (s *Supervisor) ChooseCanaryRoles() *measurement.CanaryRoles {
-	table, responsive := s.state.GetTable(), s.state.SelectPeers(s.canTakeRole)
-	responsiveCount := responsive.Count()
-	return canary.ChooseRoles(table, s.state.SelectPeers(func(peer measurement.PeerIndex) bool {
-		return responsive.Contains(peer) && 2*table.CountUndecidedAmong(peer, responsive) < responsiveCount
-	}), s.state.ListRefutedPairs(), s.random)
+func (s *Supervisor) ChooseCanaryRoles(maxCount int) *measurement.CanaryRoles {
+	return canary.ChooseRoles(s.state.GetTable(), s.selectDecidedPeers(s.state.SelectPeers(s.canTakeRole)), s.state.ListRefutedPairs(), maxCount, s.random)
 }
 
 // AddCanaryReport takes what the executor has seen of the canaries.

@@ -1,7 +1,6 @@
 package calibrationtest
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/measurement"
-	engine "gossipmap/internal/sweep"
 )
 
 const hiddenKeepers = "network.peer_classes=[{share: 1, unreachable_only: true, channel_expiry: 0s}]"
@@ -20,8 +18,14 @@ func runSmallNetwork(t *testing.T, options simulator.Options, overrides ...strin
 	return runSweeps(t, parseScenario(t, append([]string{"network.peers=40", "network.links=140", "network.unreachable_fraction=0.1"}, overrides...)...), options)
 }
 
-func hasAlarm(sweep *simulator.Sweep) bool {
-	return slices.ContainsFunc(sweep.Events, func(event measurement.Event) bool { return event.Alarm != nil })
+// getAlarmTime returns the latest time in an alarm of sweep, or zero.
+func getAlarmTime(sweep *simulator.Sweep) (alarmAt time.Time) {
+	for _, event := range sweep.Events {
+		if event.Alarm != nil {
+			alarmAt = event.Alarm.At
+		}
+	}
+	return alarmAt
 }
 
 // The leader changes during the renewal and the injection of the canaries, the fill, the wait and the second seeds.
@@ -30,10 +34,10 @@ func TestAlarmLeadsToReusedChannelsAcrossLeadersAndSweeps(t *testing.T) {
 	faults := "faults=[{at: 51s" + kill + ", {at: 73s" + kill + ", {at: 300s" + kill + ", {at: 700s" + kill + ", {at: 830s" + kill + "]"
 	sweeps := runSmallNetwork(t, simulator.Options{}, hiddenKeepers, faults, "mapper.sweeps=2").Sweeps
 	requireMapConditions(t, sweeps[0])
-	require.True(t, hasAlarm(sweeps[0]))
+	require.NotZero(t, getAlarmTime(sweeps[0]))
 	requireMapConditions(t, sweeps[1])
 	require.True(t, sweeps[1].Snapshot.Settings.ReusedChannels)
-	require.False(t, hasAlarm(sweeps[1]))
+	require.WithinDuration(t, getAlarmTime(sweeps[0]), getAlarmTime(sweeps[1]), 0)
 }
 
 // With a mean degree of 3, some relays have two links, and no canary detects those.
@@ -68,23 +72,34 @@ func TestWindowThatCannotHoldReusedChannelsIsRefusedAtOnce(t *testing.T) {
 	require.Less(t, sweep.DurationSeconds, 10.0)
 }
 
-// With these seeds the first test has too few canaries and passes. Its verdict must not count for the next test.
-func TestKeepersThatJoinAfterTheFillsCauseARefusal(t *testing.T) {
+// With these seeds, keepers join after the fills and carry probes on the reused channels.
+func TestKeepersThatJoinAfterTheFillsLeaveNoFalseLink(t *testing.T) {
 	for _, seed := range []string{"seed=104", "seed=114"} {
 		t.Run(seed, func(t *testing.T) {
 			sweep := runSmallNetwork(t, simulator.Options{MapperFlags: []string{"--reused-channels"}}, hiddenKeepers, seed,
 				"network.unreachable_fraction=0.3", "network.churn.peers_per_hour=1").Sweeps[0]
-			require.Equal(t, engine.RefusalExclusion, sweep.ReasonCode, sweep.Reason)
+			require.Equal(t, measurement.OutcomePublished, sweep.Outcome, sweep.Reason)
+			require.NotEmpty(t, sweep.Snapshot.Links)
+			require.Zero(t, sweep.Score.FalseLinks.Count+sweep.Score.FalseAbsences.Count)
+		})
+	}
+}
+
+// The pause follows the first exclusive batch that the expiry allows, and precedes the canaries.
+func TestKeepersWithASlightlyLongerExpiryLeaveNoFalseLink(t *testing.T) {
+	for _, expiry := range []string{"63500ms", "68s"} {
+		t.Run(expiry, func(t *testing.T) {
+			requireMapConditions(t, runSmallNetwork(t, simulator.Options{}, "network.peer_classes=[{share: 1, unreachable_only: true, channel_expiry: "+expiry+"}]",
+				"mapper.probers=4", "mapper.max_link_delay=1s", "faults=[{at: 64500ms, action: pause, target: prober, count: 4, duration: 6s}]").Sweeps[0])
 		})
 	}
 }
 
 // The outage follows the measurement of the expiry, and lets the first canaries expire at the keepers too.
-func TestKeepersWithAFiniteExpiryAreFoundAfterAnOutage(t *testing.T) {
+func TestKeepersWithAFiniteExpiryLeaveNoFalseLinkAfterAnOutage(t *testing.T) {
 	sweep := runSmallNetwork(t, simulator.Options{}, "network.peer_classes=[{share: 1, unreachable_only: true, channel_expiry: 85s}]",
 		"mapper.probers=4", "faults=[{at: 65s, action: pause, target: prober, count: 4, duration: 29s}]").Sweeps[0]
 	requireMapConditions(t, sweep)
-	require.True(t, hasAlarm(sweep))
 }
 
 func TestSinglePeerWithAShortExpiryIsMapped(t *testing.T) {

@@ -31,6 +31,8 @@ type filledChannel struct {
 }
 
 type supplyRecord struct {
+	// BaselineCount counts the baselines that precede the fills. No fill starts while it is 0.
+	BaselineCount int
 	// Channels is ordered by age.
 	Channels []*filledChannel
 	// GossipedCount counts the messages of all releases.
@@ -62,6 +64,17 @@ func (s *Supply) saveRecord(now time.Time) {
 	s.Pool.saveClock(now)
 }
 
+// StartFills discards the channels from before the latest baseline. It returns false if that is not new.
+func (s *Supply) StartFills(baselineCount int, now time.Time) bool {
+	if s.record.BaselineCount == baselineCount {
+		return false
+	}
+	s.record = supplyRecord{BaselineCount: baselineCount}
+	s.Pool.RemoveAllChannels(now)
+	s.saveRecord(now)
+	return true
+}
+
 // GetWait returns the time until the next channel can be seeded again.
 func (s *Supply) GetWait(now time.Time) time.Duration {
 	if len(s.record.Channels) == 0 {
@@ -73,7 +86,7 @@ func (s *Supply) GetWait(now time.Time) time.Duration {
 
 // IsPreparing reports whether no channel will be exclusive for so long that other batches should wait.
 func (s *Supply) IsPreparing(now time.Time) bool {
-	return s.Pool.IsEmpty() && s.GetWait(now) > discoveryTime
+	return s.record.BaselineCount > 0 && s.Pool.IsEmpty() && s.GetWait(now) > discoveryTime
 }
 
 // NeedsFill reports whether a fill is due, at least interval after the previous one. A supply that is used up starts again.
@@ -108,12 +121,10 @@ func (s *Supply) removeChannel(id uint64, now time.Time) {
 	}
 }
 
-// RecordRelease takes every release. That of a second seed moves its channel to the canaries or the pool.
+// RecordRelease takes every release. That of a second seed moves its channel to the pool.
 func (s *Supply) RecordRelease(slot measurement.Slot, plan *measurement.Plan, now time.Time) {
 	if seeded := s.findChannel(slot.Channel); seeded != nil {
-		if !s.Pool.Canaries.addReusedChannel(slot.Channel, &seeded.Fill, now) {
-			s.Pool.AddChannel(measurement.Slot{Channel: slot.Channel, ReleaseSequence: 1}, &seeded.Fill, now)
-		}
+		s.Pool.AddChannel(measurement.Slot{Channel: slot.Channel, ReleaseSequence: 1}, &seeded.Fill, now)
 		s.removeChannel(slot.Channel, now)
 	} else if plan.IsFill {
 		fill := measurement.Fill{SequenceCount: 1 + uint32(len(plan.Layers)), ReleasedAt: s.Pool.Anchor.Convert(now)}

@@ -40,9 +40,9 @@ func (p *Pool) ChooseChannel(leadTime time.Duration, now time.Time) (best *Choic
 	wait, relaying, releaseAt := p.getLongestExpiry(), p.ListRelaying(), p.readClock(now)+leadTime
 	for _, c := range p.channels {
 		members := c.listHolders(releaseAt, p.getChannelLifetime(c))
-		if members == nil || p.Expiry.Longest == 0 {
+		if idleWait := p.getIdleWait(c, releaseAt); members == nil || p.Expiry.Longest == 0 || idleWait > 0 {
 			if !c.IsRelaying {
-				wait = min(wait, c.RelayedUntil+p.getChannelLifetime(c)-releaseAt)
+				wait = min(wait, max(idleWait, c.RelayedUntil+p.getChannelLifetime(c)-releaseAt))
 			}
 			continue
 		}

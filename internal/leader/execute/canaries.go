@@ -9,7 +9,7 @@ import (
 
 // GetCanaryTest returns nil if the sweep needs no canaries.
 func (e *Executor) GetCanaryTest() *channel.CanaryTest {
-	if !e.sweep.Settings.Canaries {
+	if !e.sweep.Settings.Canaries || e.sweep.ReusesChannels() {
 		return nil
 	}
 	return &e.pool.Canaries
@@ -22,11 +22,8 @@ func (e *Executor) stepCanaries(now time.Time) {
 	if test == nil || e.backoff.IsActive(now) {
 		return
 	}
-	nextBatch := e.counters.LastBatch + 1
 	for _, b := range e.batches {
-		if b.state <= batchStaging {
-			nextBatch = min(nextBatch, b.Batch.ID)
-		} else if b.SeedCount > 0 && b.HasSpread && !b.IsVoid && !e.sweep.ReusesChannels() {
+		if b.SeedCount > 0 && b.HasSpread && !b.IsVoid {
 			firstOffset := 0
 			if b.IsContinued {
 				firstOffset = 1
@@ -36,14 +33,22 @@ func (e *Executor) stepCanaries(now time.Time) {
 			test.AddSeed(seed, min(b.SeedCount, e.rules.budget)-firstOffset, b.Batch.ReleasedAt)
 		}
 	}
-	test.StartBurst(nextBatch, now.Add(e.getReleaseLead()), now)
+	if len(e.listUnreleased()) > 0 {
+		return
+	}
+	if count := test.StartBurst(now.Add(e.getReleaseLead()), now); count > 0 {
+		e.logger.Info("canaries injected", "canary_count", count)
+	}
 }
 
-// queueCanarySeed queues the channels that the truncation test has not provided, and reports
-// whether it has. Like every new channel, they start a link delay after the previous one.
+// queueCanarySeed queues the channels that the truncation test has not provided. Like every new channel,
+// they start a link delay after the previous one. It reports whether a seed or a burst takes the next release.
 func (e *Executor) queueCanarySeed(queue []*batch, now time.Time) bool {
 	test, startAt := e.GetCanaryTest(), e.predictRelease(now)
-	if test == nil || e.sweep.ReusesChannels() || test.CountMissingChannels(now) == 0 ||
+	if test != nil && test.IsBurstDue(startAt) {
+		return true
+	}
+	if test == nil || test.CountMissingChannels(now) == 0 ||
 		startAt.Sub(e.chains.startedAt) < min(e.sweep.Settings.MaxLinkDelay, e.rules.expiry.Shortest/3) ||
 		slices.ContainsFunc(e.batches, func(b *batch) bool { return b.SeedCount > 0 && b.state < batchFinished }) {
 		return false
@@ -57,4 +62,9 @@ func (e *Executor) queueCanarySeed(queue []*batch, now time.Time) bool {
 		e.chains.startedAt, e.chains.usedAt = startAt, startAt
 	}
 	return count > 0
+}
+
+// canKeeperRelay reports whether a hidden peer may copy an exclusive batch. Reused channels do not exclude one that has joined since their fill.
+func (e *Executor) canKeeperRelay() bool {
+	return e.sweep.Settings.Canaries && !e.pool.Canaries.HasPassed()
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/gossip"
+	"gossipmap/internal/control"
 	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
@@ -118,6 +119,9 @@ func startCanaryScript(t *testing.T) (*script, *channel.CanaryTest) {
 	s.config.Sweep.Settings.Canaries = true
 	s.changeLeader()
 	test := s.GetCanaryTest()
+	for id := uint64(1); test.CountMissingChannels(s.now) > 0; id += measurement.MaxCanaryBurst {
+		test.AddSeed(channel.Relay{Slot: measurement.Slot{Channel: id}, SpreadEndedAt: s.now}, measurement.MaxCanaryBurst, s.anchor.Convert(s.now))
+	}
 	for !test.NeedsRoles(&measurement.Progress{}, s.now) {
 		s.runBatches(time.Second)
 	}
@@ -125,13 +129,60 @@ func startCanaryScript(t *testing.T) (*script, *channel.CanaryTest) {
 	return s, test
 }
 
-// Without a plan request no burst starts, so the canaries stay idle at a keeper.
-func TestCanariesThatMayHaveExpiredAtAKeeperAreSeededAgain(t *testing.T) {
+// delayCanaries starts no burst during duration. The renewals go on.
+func (s *script) delayCanaries(duration time.Duration) {
+	s.sweep.Settings.Canaries = false
+	s.advanceTime(duration)
+}
+
+func TestChannelIsUsedOnlyOnceItHasBeenIdleAsLongAsTheCanaries(t *testing.T) {
+	for _, delay := range []time.Duration{0, 45 * time.Second} {
+		s, test := startCanaryScript(t)
+		startedAt := s.anchor.Convert(s.now)
+		s.delayCanaries(delay)
+		s.sweep.Settings.Canaries = true
+		minIdleTime, used := max(gossip.ChannelExpiry, gossip.ChannelExpiry*72/100+delay), map[uint64]bool{}
+		for _, b := range s.runBatches(40 * time.Second) {
+			if b.channel != nil && !used[b.Slot.Channel] {
+				used[b.Slot.Channel] = true
+				require.Greater(t, b.channel.LongestIdleTime, minIdleTime)
+			}
+		}
+		require.NotEmpty(t, used)
+		require.True(t, test.CoversBatchesSince(startedAt))
+		require.Zero(t, test.CountMissingChannels(s.now), "late canaries need no new seeds")
+	}
+}
+
+func TestLateCanariesDoNotCoverEarlierBatches(t *testing.T) {
 	s, test := startCanaryScript(t)
-	s.advanceTime(25 * time.Second)
-	require.Zero(t, test.CountMissingChannels(s.now))
-	s.advanceTime(15 * time.Second)
-	require.Equal(t, measurement.CanaryCount, test.CountMissingChannels(s.now))
+	startedAt := s.anchor.Convert(s.now)
+	s.delayCanaries(32 * time.Second)
+	require.True(t, slices.ContainsFunc(s.runBatches(5*time.Second), func(b *batch) bool { return b.channel != nil }))
+	s.delayCanaries(10 * time.Second)
+	require.True(t, test.CoversBatchesSince(startedAt))
+	s.changeLeader()
+	s.advanceTime(10 * time.Second)
+	require.False(t, s.GetCanaryTest().CoversBatchesSince(startedAt))
+
+	injectedAt := s.anchor.Convert(s.now)
+	require.True(t, slices.ContainsFunc(s.runBatches(20*time.Second), func(b *batch) bool { return b.channel != nil }))
+	require.True(t, s.GetCanaryTest().CoversBatchesSince(injectedAt))
+}
+
+func TestNewLeaderReportsACompleteRoundWithoutAnInjection(t *testing.T) {
+	s, test := startCanaryScript(t)
+	s.advanceTime(35 * time.Second)
+	test.AddLeaks([]control.Hit{{Probe: measurement.Probe{Sink: 1}}})
+	expected, _ := test.TakeReport(s.now)
+	require.Len(t, expected.Leaks, 1)
+	s.advanceTime(timing.LeaderTick)
+	s.changeLeader()
+	s.advanceTime(timing.LeaderTick)
+	report, _ := s.GetCanaryTest().TakeReport(s.now)
+	require.True(t, report.IsRoundComplete)
+	require.Equal(t, expected.Leaks, report.Leaks)
+	require.False(t, s.GetCanaryTest().IsBurstDue(s.now))
 }
 
 func TestCanariesThatHaveExpiredAtTheirSourcesDoNotPass(t *testing.T) {
@@ -139,7 +190,6 @@ func TestCanariesThatHaveExpiredAtTheirSourcesDoNotPass(t *testing.T) {
 		s, test := startCanaryScript(t)
 		var report measurement.CanaryReport
 		for end := s.now.Add(time.Minute); s.now.Before(end) && !report.IsRoundComplete && !report.IsRestarted; report, _ = test.TakeReport(s.now) {
-			s.GetPlanRequest(true, s.now)
 			s.advanceTime(timing.LeaderTick)
 			for _, update := range slices.Concat(s.updates["p0"], s.updates["p1"]) {
 				if hasExpired {

@@ -15,6 +15,7 @@ func (e *Executor) RecordAlarm(alarmAt, now time.Time) {
 		e.abandonBatch(b, now)
 	}
 	e.discardBatchesBeforeAlarm(now)
+	e.outcomes = nil
 }
 
 // discardBatchesBeforeAlarm runs in each step, because an earlier leader can have saved the alarm and not its state.
@@ -30,6 +31,19 @@ func (e *Executor) discardBatchesBeforeAlarm(now time.Time) {
 			e.saveBatch(b)
 		}
 	}
+}
+
+// StartFills starts the preparation of reused channels, once for each baseline.
+// It ends the batches of the baseline that await their horizon.
+func (e *Executor) StartFills(baselineCount int, now time.Time) {
+	if e.pool.Supply.StartFills(baselineCount, now) {
+		e.RecordAlarm(e.anchor.Convert(now), now)
+	}
+}
+
+// AwaitsResult reports whether a batch can still get a result.
+func (e *Executor) AwaitsResult() bool {
+	return slices.ContainsFunc(e.batches, func(b *batch) bool { return b.state <= batchSaving })
 }
 
 // GetPreparationTime returns the wait for the first reused channel, or for a new supply. It is 0 while the engine gets batches.

@@ -20,14 +20,18 @@ const (
 	SweepKey       = "execute/v2/sweep"
 	PoolKey        = "execute/v3/pool"
 	ChannelPrefix  = "execute/v3/channel/"
-	CanaryKey      = "execute/v3/canary"
-	CanaryRolesKey = "execute/v3/canary-roles"
+	CanaryKey      = "execute/v4/canary"
+	CanaryRolesKey = "execute/v4/canary-roles"
+	CanaryLeaksKey = "execute/v4/canary-leaks"
 	SupplyKey      = "execute/v3/supply"
 	BatchPrefix    = "execute/v2/batch/"
 	PlanPrefix     = "execute/v2/plan/"
 	GrantPrefix    = "execute/v2/grant/"
 	// ObsoleteChannelsKey held all channels in one value. A sweep that continues after an upgrade starts new ones.
 	ObsoleteChannelsKey = "execute/v2/channels"
+	// The canaries under these keys had no idle time. A sweep that continues after an upgrade seeds new ones.
+	ObsoleteCanaryKey      = "execute/v3/canary"
+	ObsoleteCanaryRolesKey = "execute/v3/canary-roles"
 )
 
 // MakeKey returns a key that sorts by id.

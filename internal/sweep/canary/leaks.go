@@ -14,6 +14,8 @@ type Evidence interface {
 	GetPairState(a, b measurement.PeerIndex) pairs.State
 	// FindAbsenceSince reports whether a batch released after since has shown the pair absent, and whether that is confirmed.
 	FindAbsenceSince(a, b measurement.PeerIndex, since time.Time) (isAbsent, isConfirmed bool)
+	// CountPassesSinceFailure returns false unless an absence has followed a pass of the pair.
+	CountPassesSinceFailure(a, b measurement.PeerIndex) (count int, hasFailed bool)
 }
 
 const (
@@ -22,6 +24,8 @@ const (
 	minUnjudgedCount = 3
 	// After maxInconclusiveCount such rounds, the next one's leaks count as confirmed.
 	maxInconclusiveCount = 2
+	// A keeper that copies different peers passes erraticPassCount probes in a row only rarely.
+	erraticPassCount = 6
 )
 
 // version identifies what one source got on one canary.
@@ -111,11 +115,8 @@ func (r *Review) Update(evidence Evidence, usable pairs.Set) (repetitions measur
 		case slices.ContainsFunc(holders, isUnusable):
 			r.unjudged = append(r.unjudged, s.Leak)
 			return true
-		case hasPair(evidence, s.Sink, holders, pairs.Candidate):
-			if s.isRetested {
-				r.reopened = append(r.reopened, s)
-			}
-			return true
+		case s.hasLink(evidence, holders):
+			return r.acceptLink(evidence, s, holders)
 		case hasPair(evidence, s.Sink, holders, pairs.Undecided), !s.checkRetest(evidence, holders), !r.isRoundComplete:
 		case r.hasUnobservedCarrier(evidence, s.Sink, holders):
 			r.unjudged = append(r.unjudged, s.Leak)
@@ -141,6 +142,21 @@ func (r *Review) Update(evidence Evidence, usable pairs.Set) (repetitions measur
 	return repetitions
 }
 
+// acceptLink takes a suspect whose sink has a candidate link with one of holders. It returns false if that needs further probes.
+func (r *Review) acceptLink(evidence Evidence, s *suspect, holders []measurement.PeerIndex) bool {
+	if evidence.GetPairState(s.Source, s.Sink) == pairs.Candidate && slices.Contains(r.repeated, s.Leak) {
+		r.confirmed = &s.Leak // no link opens, closes and opens again so soon
+	}
+	if !s.isRetested {
+		return true
+	}
+	s.untested = slices.DeleteFunc(slices.Clone(holders), func(holder measurement.PeerIndex) bool { return !isErratic(evidence, holder, s.Sink) })
+	if len(s.untested) == 0 {
+		r.reopened = append(r.reopened, s)
+	}
+	return len(s.untested) == 0
+}
+
 func (r *Review) isInconclusive() bool {
 	return len(r.unjudged) >= minUnjudgedCount && 2*len(r.unjudged) > r.leakCount || slices.ContainsFunc(r.unjudged, r.isRepeated)
 }
@@ -164,6 +180,23 @@ func (r *Review) isRepeated(leak measurement.Leak) bool {
 
 func hasPair(evidence Evidence, peer measurement.PeerIndex, others []measurement.PeerIndex, state pairs.State) bool {
 	return slices.ContainsFunc(others, func(other measurement.PeerIndex) bool { return evidence.GetPairState(peer, other) == state })
+}
+
+// isErratic reports whether a candidate has passed and failed before, and has since passed too few probes to be a link.
+func isErratic(evidence Evidence, a, b measurement.PeerIndex) bool {
+	passCount, hasFailed := evidence.CountPassesSinceFailure(a, b)
+	return hasFailed && passCount < erraticPassCount && evidence.GetPairState(a, b) == pairs.Candidate
+}
+
+// hasLink reports whether the sink has a candidate link with one of holders that no probe since the leak has refuted.
+func (s *suspect) hasLink(evidence Evidence, holders []measurement.PeerIndex) bool {
+	return slices.ContainsFunc(holders, func(holder measurement.PeerIndex) bool {
+		if evidence.GetPairState(s.Sink, holder) != pairs.Candidate {
+			return false
+		}
+		isAbsent, _ := evidence.FindAbsenceSince(holder, s.Sink, s.reportedAt)
+		return !isAbsent
+	})
 }
 
 // checkRetest reports whether probes after the leak have confirmed the sink's absence with all other holders.

@@ -20,8 +20,23 @@ func (e fixedEvidence) GetPairState(a, b measurement.PeerIndex) pairs.State {
 	return pairs.Absent
 }
 
-func (fixedEvidence) FindAbsenceSince(_, _ measurement.PeerIndex, _ time.Time) (isAbsent, isConfirmed bool) {
-	return true, true
+func (e fixedEvidence) FindAbsenceSince(a, b measurement.PeerIndex, _ time.Time) (isAbsent, isConfirmed bool) {
+	isAbsent = e.GetPairState(a, b) == pairs.Absent
+	return isAbsent, isAbsent
+}
+
+func (fixedEvidence) CountPassesSinceFailure(_, _ measurement.PeerIndex) (count int, hasFailed bool) {
+	return 0, false
+}
+
+// erraticEvidence has a failure of every candidate, and passCount passes since.
+type erraticEvidence struct {
+	fixedEvidence
+	passCount int
+}
+
+func (e erraticEvidence) CountPassesSinceFailure(_, _ measurement.PeerIndex) (count int, hasFailed bool) {
+	return e.passCount, true
 }
 
 var allPeers = pairs.NewSet(4, 0, 1, 2, 3)
@@ -83,6 +98,33 @@ func TestPairThatPassesItsRetestAndThenFailsIsSuspectAgain(t *testing.T) {
 	review.Update(fixedEvidence{{0, 2}: pairs.Candidate}, allPeers)
 	require.True(t, review.HasPassed())
 	require.NotZero(t, review.Update(fixedEvidence{}, allPeers))
+}
+
+func TestLeakThatRecursIsConfirmedAlthoughItsPairThenPasses(t *testing.T) {
+	var review Review
+	review.AddReport(newRound())
+	require.NotZero(t, review.Update(fixedEvidence{}, allPeers))
+	report := newRound()
+	report.IsRoundComplete = false
+	review.AddReport(report)
+	review.Update(fixedEvidence{}, allPeers)
+	review.Update(fixedEvidence{{0, 2}: pairs.Candidate}, allPeers)
+	require.NotNil(t, review.GetConfirmedLeak())
+}
+
+func TestPairThatHasFailedBeforeExplainsALeakOnlyAfterSeveralPasses(t *testing.T) {
+	var review Review
+	report := newRound()
+	report.IsRoundComplete = false
+	review.AddReport(report)
+	review.Update(fixedEvidence{}, allPeers)
+	review.AddReport(measurement.CanaryReport{IsRoundComplete: true})
+	for passCount := 1; passCount <= erraticPassCount; passCount++ {
+		review.Update(erraticEvidence{fixedEvidence{{0, 2}: pairs.Candidate}, passCount}, allPeers)
+		batch := measurement.BatchID(passCount)
+		require.Equal(t, passCount < erraticPassCount, len(review.PlanRetests(pairs.NewTable(4), allPeers, allPeers, batch, batch-1).Sinks) == 1)
+		require.Equal(t, passCount == erraticPassCount, review.HasPassed())
+	}
 }
 
 func TestRepetitionWhoseLeaksCannotBeJudgedIsNoPass(t *testing.T) {

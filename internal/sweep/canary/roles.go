@@ -4,8 +4,6 @@ package canary
 
 import (
 	"cmp"
-	"math"
-	"math/bits"
 	"math/rand/v2"
 	"slices"
 
@@ -14,107 +12,196 @@ import (
 )
 
 const (
-	// Beyond one for each canary, a group covers one refuted pair for every refutedPairInverse peers.
-	refutedPairInverse = 50
-	// Each group costs the time of a batch, so the second has members only if the first misses a relay with maxMissChance.
-	maxMissChance = 0.005
-	// A peer that accepts no connections may have no more than maxRelayDegree links, however many the mapped peers have.
-	maxRelayDegree = 8
+	// A canary covers up to minRefutedCount refuted pairs, and one more for every refutedPairInverse peers.
+	minRefutedCount    = 4
+	refutedPairInverse = 400
+	// Each group costs the time of a batch, so it has members only if those before it miss a relay with maxMissChance.
+	maxMissChance = 0.0015
+	// No canary tells a relay with fewer than minRelayDegree links from a link.
+	minRelayDegree = 3
+	// Each neighbor of a peer forms a target with at most maxPartnerCount others.
+	maxPartnerCount = 16
+	// otherPairWeight is the worth of all other pairs of a peer, in targets.
+	otherPairWeight = 1.0
 )
 
-// ChooseRoles gives the peers in usable their roles, so that no sink has a candidate link with
-// another member. A hidden relay leaks if it is adjacent to a source and a sink, so each canary
-// has as large a product of the two counts as a greedy choice finds. The pairs in refuted, which
-// it reorders, have passed a probe and failed a later one. They point at relays, and get their roles first.
-func ChooseRoles(table *pairs.Table, usable pairs.Set, refuted []measurement.Probe, random *rand.Rand) *measurement.CanaryRoles {
+// gainRatios holds the least gain ratio of a sink in each pass over the peers.
+var gainRatios = [...]float64{8, 4, 2, 1}
+
+// ChooseRoles gives the peers in usable their roles in up to maxCount canaries, so that no sink has a
+// candidate link with another member. A canary covers each pair of a source and a sink: a hidden relay between them leaks.
+//
+// The pairs in refuted, which it reorders, have passed a probe and failed a later one. They point
+// at relays, and get their roles first. The first group then covers as many pairs as it can. A relay that always
+// copies one peer has its other neighbors among that peer's candidates, so later groups target those pairs.
+func ChooseRoles(table *pairs.Table, usable pairs.Set, refuted []measurement.Probe, maxCount int, random *rand.Rand) *measurement.CanaryRoles {
 	peerCount := table.GetPeerCount()
-	roles := &measurement.CanaryRoles{Sources: make([]measurement.CanaryMask, peerCount), Sinks: make([]measurement.CanaryMask, peerCount)}
-	order, keys := slices.Collect(usable.All()), make([]float64, peerCount)
-	for first := 0; first < measurement.CanaryCount; first += measurement.MaxCanaryBurst {
-		g := group{table: table, roles: roles, canaries: (1<<measurement.MaxCanaryBurst - 1) << first, barred: make([]measurement.CanaryMask, peerCount)}
-		for index := range g.sourceCounts {
-			g.sourceCounts[index] = len(order)
+	c := &cover{table: table, usable: usable, peers: slices.Collect(usable.All()), targets: make([][]measurement.PeerIndex, peerCount), random: random}
+	c.Sources, c.Sinks = make([]measurement.CanaryMask, peerCount), make([]measurement.CanaryMask, peerCount)
+	random.Shuffle(len(refuted), func(i, j int) { refuted[i], refuted[j] = refuted[j], refuted[i] })
+	for first := 0; first < maxCount && (first == 0 || c.estimateMissChance() >= maxMissChance); first += measurement.MaxCanaryBurst {
+		if c.group = (1<<measurement.MaxCanaryBurst - 1) << first; first > 0 {
+			c.chooseTargets()
 		}
-		for _, peer := range order {
-			roles.Sources[peer] |= g.canaries
-			keys[peer] = random.ExpFloat64() / float64(1+len(table.GetNeighbors(peer))) // a hub can be a sink only among the first
-		}
-		slices.SortFunc(order, func(a, b measurement.PeerIndex) int { return cmp.Compare(keys[a], keys[b]) })
-		random.Shuffle(len(refuted), func(i, j int) { refuted[i], refuted[j] = refuted[j], refuted[i] })
-		for _, pair := range refuted[:min(len(refuted), measurement.MaxCanaryBurst+len(order)/refutedPairInverse)] {
-			g.addPair(pair)
-		}
-		for _, peer := range order {
-			g.addSink(peer, g.canaries)
-		}
-		if g.estimateMissChance(order) < maxMissChance {
-			break
+		c.sortPeers()
+		for offset := range min(measurement.MaxCanaryBurst, maxCount-first) {
+			c.addCanary(1<<(first+offset), refuted)
 		}
 	}
-	return roles
+	return &measurement.CanaryRoles{Sources: c.Sources, Sinks: c.Sinks}
 }
 
-// group holds canaries that can share a burst. Each peer starts as a source in all of them.
-type group struct {
-	table    *pairs.Table
-	roles    *measurement.CanaryRoles
-	canaries measurement.CanaryMask
-	// barred holds, by peer, the canaries in which a neighbor must stay a source.
-	barred                   []measurement.CanaryMask
-	sourceCounts, sinkCounts [measurement.CanaryCount]int
+// cover holds the canaries so far.
+type cover struct {
+	measurement.CanaryRoles
+	table  *pairs.Table
+	usable pairs.Set
+	peers  []measurement.PeerIndex
+	// targets holds, by peer, the other ends of the uncovered pairs that the current group should cover.
+	targets [][]measurement.PeerIndex
+	// group holds the canaries that can share a burst with the current one.
+	group  measurement.CanaryMask
+	random *rand.Rand
 }
 
-// estimateMissChance returns the chance that a relay with the degree of one of peers has at least
-// three links, and no source and sink among the neighbors that it does not copy.
-func (g *group) estimateMissChance(peers []measurement.PeerIndex) (chance float64) {
-	peerCount, uncoveredShare := float64(len(peers)), 1.0
-	for index, sinkCount := range g.sinkCounts {
-		uncoveredShare *= 1 - 2*float64(sinkCount)*float64(g.sourceCounts[index])/(peerCount*peerCount)
-	}
+// isCovered reports whether a relay between peers would leak.
+func (c *cover) isCovered(peers ...measurement.PeerIndex) bool {
+	var sources, sinks measurement.CanaryMask
 	for _, peer := range peers {
-		if otherCount := min(len(g.table.GetNeighbors(peer)), maxRelayDegree) - 1; otherCount > 1 {
-			chance += math.Pow(uncoveredShare, float64(otherCount*(otherCount-1)/2)) / peerCount
+		sources, sinks = sources|c.Sources[peer], sinks|c.Sinks[peer]
+	}
+	return sources&sinks != 0
+}
+
+// estimateMissChance returns the share of the peers that have at least minRelayDegree links, and that
+// would not leak if they were hidden and copied one of their neighbors.
+func (c *cover) estimateMissChance() (chance float64) {
+	for _, peer := range c.peers {
+		neighbors := c.listUsableNeighbors(peer)
+		for copied := 0; copied < minRelayDegree && len(neighbors) >= minRelayDegree; copied++ {
+			if !c.isCovered(slices.Concat(neighbors[:copied], neighbors[copied+1:])...) {
+				chance += 1 / float64(minRelayDegree*len(c.peers))
+			}
 		}
 	}
 	return chance
 }
 
-func (g *group) addPair(pair measurement.Probe) {
-	chosen := g.addSink(pair.Sink, g.canaries&g.roles.Sources[pair.Source])
-	g.barred[pair.Source] |= chosen
-	for _, neighbor := range g.table.GetNeighbors(pair.Source) {
-		g.barred[neighbor] |= chosen
+func (c *cover) listUsableNeighbors(peer measurement.PeerIndex) []measurement.PeerIndex {
+	return slices.DeleteFunc(slices.Clone(c.table.GetNeighbors(peer)), func(other measurement.PeerIndex) bool { return !c.usable.Contains(other) })
+}
+
+func (c *cover) chooseTargets() {
+	clear(c.targets)
+	for _, peer := range c.peers {
+		neighbors := c.listUsableNeighbors(peer)
+		c.random.Shuffle(len(neighbors), func(i, j int) { neighbors[i], neighbors[j] = neighbors[j], neighbors[i] })
+		for chunk := range slices.Chunk(neighbors, 1+maxPartnerCount) {
+			for index, a := range chunk {
+				for _, b := range chunk[:index] {
+					if !c.isCovered(a, b) && c.table.GetState(a, b) != pairs.Candidate {
+						c.targets[a], c.targets[b] = append(c.targets[a], b), append(c.targets[b], a)
+					}
+				}
+			}
+		}
 	}
 }
 
-// addSink makes peer a sink in the one of canaries that gains most pairs by it, if any gains.
-// It returns the canary of the group in which peer is a sink.
-func (g *group) addSink(peer measurement.PeerIndex, canaries measurement.CanaryMask) measurement.CanaryMask {
-	if chosen := g.roles.Sinks[peer] & g.canaries; chosen != 0 {
-		return chosen
+// sortPeers favors the peers with many targets, and hubs, which can be sinks only among the first.
+func (c *cover) sortPeers() {
+	keys := make([]float64, len(c.Sinks))
+	for _, peer := range c.peers {
+		keys[peer] = (c.random.ExpFloat64() - float64(len(c.targets[peer]))) / float64(1+len(c.table.GetNeighbors(peer)))
 	}
-	var lostCounts [measurement.CanaryCount]int
-	for _, neighbor := range g.table.GetNeighbors(peer) {
-		for mask := g.roles.Sources[neighbor] & g.canaries; mask != 0; mask &= mask - 1 {
-			lostCounts[bits.TrailingZeros16(uint16(mask))]++
+	slices.SortFunc(c.peers, func(a, b measurement.PeerIndex) int { return cmp.Compare(keys[a], keys[b]) })
+}
+
+// addCanary makes every peer a source of canary, and then chooses its sinks greedily.
+func (c *cover) addCanary(canary measurement.CanaryMask, refuted []measurement.Probe) {
+	d := draft{cover: c, canary: canary, barred: pairs.NewSet(len(c.Sinks)), sourceCount: len(c.peers), targetCounts: make([]int, len(c.Sinks))}
+	for _, peer := range c.peers {
+		c.Sources[peer] |= canary
+		c.targets[peer] = slices.DeleteFunc(c.targets[peer], func(other measurement.PeerIndex) bool { return c.isCovered(peer, other) })
+	}
+	pairCount := 0
+	for _, pair := range refuted {
+		if pairCount < minRefutedCount+len(c.peers)/refutedPairInverse && !c.isCovered(pair.Source, pair.Sink) && d.addPair(pair) {
+			pairCount++
 		}
 	}
-	best, bestGain := 0, 0
-	for index := range measurement.CanaryCount {
-		gain := g.sourceCounts[index] - (1+lostCounts[index])*(g.sinkCounts[index]+1)
-		if (canaries&g.roles.Sources[peer]&^g.barred[peer])>>index&1 != 0 && gain > bestGain {
-			best, bestGain = index, gain
+	for _, minRatio := range gainRatios {
+		for _, peer := range c.peers {
+			if d.canBeSink(peer) && d.computeGainRatio(peer) > minRatio {
+				d.addSink(peer)
+			}
 		}
 	}
-	if bestGain == 0 {
-		return 0
+}
+
+// draft is a canary whose sinks are being chosen.
+type draft struct {
+	*cover
+	canary measurement.CanaryMask
+	// barred holds the peers that must stay sources, and their neighbors.
+	barred                 pairs.Set
+	sourceCount, sinkCount int
+	// targetCounts holds, by peer, its targets whose other end is a sink.
+	targetCounts []int
+}
+
+func (d *draft) isSource(peer measurement.PeerIndex) bool { return d.Sources[peer]&d.canary != 0 }
+
+func (d *draft) canBeSink(peer measurement.PeerIndex) bool {
+	return d.isSource(peer) && d.Sinks[peer]&d.group == 0 && !d.barred.Contains(peer)
+}
+
+// addPair reports whether it has covered pair.
+func (d *draft) addPair(pair measurement.Probe) bool {
+	if !d.isSource(pair.Source) || !d.canBeSink(pair.Sink) {
+		return false
 	}
-	g.roles.Sinks[peer] |= 1 << best
-	g.roles.Sources[peer] &^= 1 << best
-	g.sinkCounts[best]++
-	g.sourceCounts[best] -= 1 + lostCounts[best]
-	for _, neighbor := range g.table.GetNeighbors(peer) {
-		g.roles.Sources[neighbor] &^= 1 << best
+	d.addSink(pair.Sink)
+	d.barred.Add(pair.Source)
+	for _, neighbor := range d.table.GetNeighbors(pair.Source) {
+		d.barred.Add(neighbor)
 	}
-	return 1 << best
+	return true
+}
+
+// computeGainRatio returns the worth of the pairs that peer would cover as a sink, over that of the pairs that it would uncover.
+func (d *draft) computeGainRatio(peer measurement.PeerIndex) float64 {
+	pairWorth := otherPairWeight / float64(len(d.peers))
+	getWorth := func(source measurement.PeerIndex) float64 {
+		return float64(d.targetCounts[source]) + pairWorth*float64(d.sinkCount)
+	}
+	gain, loss := pairWorth*float64(d.sourceCount-1), getWorth(peer)
+	for _, neighbor := range d.table.GetNeighbors(peer) {
+		if d.isSource(neighbor) {
+			gain, loss = gain-pairWorth, loss+getWorth(neighbor)
+		}
+	}
+	for _, other := range d.targets[peer] {
+		if d.isSource(other) {
+			gain++
+		}
+	}
+	return gain / (loss + pairWorth/2)
+}
+
+func (d *draft) addSink(peer measurement.PeerIndex) {
+	d.Sinks[peer], d.sinkCount = d.Sinks[peer]|d.canary, d.sinkCount+1
+	d.removeSource(peer)
+	for _, neighbor := range d.table.GetNeighbors(peer) {
+		d.removeSource(neighbor)
+	}
+	for _, other := range d.targets[peer] {
+		d.targetCounts[other]++
+	}
+}
+
+func (d *draft) removeSource(peer measurement.PeerIndex) {
+	if d.isSource(peer) {
+		d.Sources[peer], d.sourceCount = d.Sources[peer]&^d.canary, d.sourceCount-1
+	}
 }

@@ -23,11 +23,13 @@ func TestSinksHaveNoLinkWithAMember(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	table, usable := newRandomGraph(300, 1200, random)
 	usable.Remove(7)
-	roles := ChooseRoles(table, usable, nil, random)
+	roles := ChooseRoles(table, usable, nil, measurement.CanaryCount, random)
 	require.Zero(t, roles.Sources[7]|roles.Sinks[7])
 	for peer, sinks := range roles.Sinks {
 		require.Zero(t, sinks&roles.Sources[peer])
-		require.LessOrEqual(t, max((sinks<<measurement.MaxCanaryBurst).Count(), (sinks>>measurement.MaxCanaryBurst).Count()), 1)
+		for mask := sinks; mask != 0; mask >>= measurement.MaxCanaryBurst {
+			require.LessOrEqual(t, (mask & (1<<measurement.MaxCanaryBurst - 1)).Count(), 1)
+		}
 		for _, neighbor := range table.GetNeighbors(measurement.PeerIndex(peer)) {
 			require.Zero(t, sinks&(roles.Sources[neighbor]|roles.Sinks[neighbor]))
 		}
@@ -42,7 +44,7 @@ func TestRefutedPairsAreSourceAndSink(t *testing.T) {
 		table.SetState(peer, 100+peer, pairs.Absent)
 		refuted = append(refuted, measurement.Probe{Source: peer, Sink: 100 + peer})
 	}
-	roles := ChooseRoles(table, usable, refuted, random)
+	roles := ChooseRoles(table, usable, refuted, measurement.MaxCanaryBurst, random)
 	for _, pair := range refuted {
 		assert.NotZero(t, roles.Sources[pair.Source]&roles.Sinks[pair.Sink])
 	}
@@ -53,11 +55,11 @@ func measureDetectionShare(relayDegree measurement.PeerIndex) (share float64) {
 	const trialCount = 100
 	for seed := range uint64(trialCount) {
 		random := rand.New(rand.NewPCG(seed, 2))
-		table, usable := newRandomGraph(600, 2400, random)
+		table, usable := newRandomGraph(300, 1200, random)
 		for other := range relayDegree {
 			table.SetState(0, other, pairs.Candidate)
 		}
-		roles := ChooseRoles(table, usable, nil, random)
+		roles := ChooseRoles(table, usable, nil, measurement.CanaryCount, random)
 		var sources, sinks measurement.CanaryMask
 		for other := range relayDegree {
 			sources, sinks = sources|roles.Sources[other], sinks|roles.Sinks[other]
@@ -69,15 +71,23 @@ func measureDetectionShare(relayDegree measurement.PeerIndex) (share float64) {
 	return share
 }
 
-func TestRelayThatCopiesOnePeerMostlyHasASourceAndASink(t *testing.T) {
-	assert.Greater(t, measureDetectionShare(3), 0.65)
-	assert.Greater(t, measureDetectionShare(4), 0.9)
+func TestRelayThatCopiesOnePeerHasASourceAndASink(t *testing.T) {
+	assert.Greater(t, measureDetectionShare(3), 0.93)
+	assert.Greater(t, measureDetectionShare(4), 0.985)
+}
+
+func TestDenseNetworkNeedsOneGroup(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	table, usable := newRandomGraph(3000, 26000, random)
+	for _, sources := range ChooseRoles(table, usable, nil, measurement.CanaryCount, random).Sources {
+		require.Zero(t, sources>>measurement.MaxCanaryBurst)
+	}
 }
 
 func BenchmarkChooseRoles(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 1))
 	table, usable := newRandomGraph(15000, 130000, random)
 	for b.Loop() {
-		ChooseRoles(table, usable, nil, random)
+		ChooseRoles(table, usable, nil, measurement.CanaryCount, random)
 	}
 }

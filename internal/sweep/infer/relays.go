@@ -62,6 +62,14 @@ func (s *State) CountFollowUps(refuted *History) int {
 	return max(0, ClosedAbsenceCount-int(refuted.absenceCount))
 }
 
+// CountPassesSinceFailure returns History.GetPassCount of the pair a-b, and whether an absence has ever followed one of its passes.
+func (s *State) CountPassesSinceFailure(a, b measurement.PeerIndex) (count int, hasFailed bool) {
+	if history := s.GetHistory(a, b); history != nil {
+		return history.GetPassCount(), len(history.failedRuns) > 0
+	}
+	return 0, false
+}
+
 // detectRelays sets isRelayDetected, and withdraws an instant whose first proofs no longer suffice.
 // It disregards the batches whose failures a retraction or a joiner can still explain.
 func (s *State) detectRelays() {
@@ -123,9 +131,10 @@ func (s *State) hasImprobableFailures(peer measurement.PeerIndex, failedPairCoun
 }
 
 // hasImprobableChanges compares the pairs of peer that have opened and closed with those of all other peers.
+// On reused channels such pairs are expected, because a keeper can have joined since the fills.
 func (s *State) hasImprobableChanges(peer measurement.PeerIndex, pairCount, totalCount int) bool {
 	share := float64(s.peers[peer].openPairCount+pairCount) / float64(s.openPairCount+totalCount)
-	return s.exceedsChurn(peer, pairCount) && s.isImprobable(pairCount, share*float64(totalCount-pairCount))
+	return !s.settings.ReusedChannels && s.exceedsChurn(peer, pairCount) && s.isImprobable(pairCount, share*float64(totalCount-pairCount))
 }
 
 // isImprobable reports whether hardly any sweep has a peer with pairCount pairs of a kind of which each expects meanCount.

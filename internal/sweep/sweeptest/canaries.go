@@ -13,12 +13,16 @@ func (r *Run) runCanaries() {
 		r.record.AlarmAt, r.inFlight, r.horizons, r.canaryRoles = r.getTime(), nil, nil, nil
 		r.applyEvent(measurement.Event{Alarm: &measurement.Alarm{At: r.getTime(), Reason: reason}})
 	}
-	if !r.record.Settings.Canaries || r.Elapsed < gossip.ChannelExpiry {
+	if r.engine.IsBaselineDue() {
+		r.inFlight, r.horizons = nil, nil
+		r.applyEvent(measurement.Event{Alarm: &measurement.Alarm{At: r.record.AlarmAt}})
+	}
+	if !r.record.Settings.Canaries || r.record.ReusesChannels() || r.Elapsed < gossip.ChannelExpiry {
 		return
 	}
 	canaries := r.engine.TakeCanaryVerdict().Repetitions
 	if r.canaryRoles == nil {
-		r.canaryRoles, canaries = r.engine.ChooseCanaryRoles(), ^canaries
+		r.canaryRoles, canaries = r.engine.ChooseCanaryRoles(measurement.CanaryCount), ^canaries
 	}
 	report := measurement.CanaryReport{At: r.getTime(), IsRoundComplete: true}
 	for canary := range uint8(measurement.CanaryCount) {
@@ -44,7 +48,7 @@ func (r *Run) listLeaks(canary uint8) (leaks []measurement.Leak) {
 		for _, link := range pools[queue[0]].links {
 			peer := slices.Index(r.positions[:len(r.canaryRoles.Sinks)], link.B)
 			isSink := peer >= 0 && r.canaryRoles.Sinks[peer]>>canary&1 != 0
-			if _, hasVersion := sources[link.B]; hasVersion || !isSink && (!r.network.Peers[link.B].KeepsChannels || r.record.ReusesChannels()) {
+			if _, hasVersion := sources[link.B]; hasVersion || !isSink && !r.network.Peers[link.B].KeepsChannels {
 				continue
 			}
 			if sources[link.B], queue = sources[queue[0]], append(queue, link.B); isSink {

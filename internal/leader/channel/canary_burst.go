@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,8 +20,6 @@ const (
 	maxRoundCount = 20 / renewalRankShift
 	// maxBurstDelay is how long a round waits for room for full bursts.
 	maxBurstDelay = 4 * time.Second
-	// maxRoundDelay is how long after its expiry a canary may be injected.
-	maxRoundDelay = 10 * time.Second
 )
 
 // canaryRound gives each source of its canaries one version.
@@ -29,13 +28,13 @@ type canaryRound struct {
 	remaining    measurement.CanaryMask
 	rank         uint32
 	isRepetition bool
-	// firstBatch is the first whose plan has left room for the round's late leaks, or 0.
-	firstBatch measurement.BatchID
-	dueAt      time.Time
+	// blockedAt is when the round first lacked the room for a full burst, or zero.
+	blockedAt time.Time
 }
 
 // canaryBurst takes the turn of a release. A hidden peer that keeps channels relays one message for each of its canaries.
 type canaryBurst struct {
+	canaries measurement.CanaryMask
 	release  *budget.Release
 	payloads map[measurement.PeerIndex]*control.Payload
 	// waiting holds the sources without an open or answered write.
@@ -46,44 +45,24 @@ type canaryBurst struct {
 	answerCount, lackingCount int
 }
 
+// getLifetime is the time from a seed until a canary is due. It needs no reserve for slow
+// links: a source's version takes the same link to a neighbor as its seed did.
+func (t *CanaryTest) getLifetime() time.Duration { return t.Pool.getLifetime() - t.Pool.HitReserve }
+
+// IsBurstDue reports whether a burst takes the turn of a release at the given time.
+func (t *CanaryTest) IsBurstDue(at time.Time) bool { return t.getDueCanaries(at) != 0 }
+
 // getDueCanaries returns the remaining canaries of the round that have expired at all ordinary peers but their members.
 func (t *CanaryTest) getDueCanaries(at time.Time) (due measurement.CanaryMask) {
 	if t.round == nil || t.Pool.Expiry.Longest == 0 {
 		return 0
 	}
 	for index, c := range t.record.Channels {
-		if t.Pool.readClock(at) > c.RelayedUntil+t.Pool.getLifetime() {
+		if t.Pool.readClock(at) > c.RelayedUntil+t.getLifetime() {
 			due |= 1 << index
 		}
 	}
 	return due & t.round.remaining
-}
-
-// isRoundLate reports whether a canary has been idle for much longer than the channels of exclusive
-// batches are. It may then have expired at a keeper that relays those. The tolerance grows, so that the test ends.
-func (t *CanaryTest) isRoundLate(now time.Time) bool {
-	maxIdleTime := t.Pool.getLifetime() + time.Duration(1+t.record.LateCount)*maxRoundDelay
-	for index, c := range t.record.Channels {
-		if t.getDueCanaries(now)>>index&1 != 0 && t.Pool.Anchor.Convert(now).Sub(c.RelayedAt) > maxIdleTime {
-			return true
-		}
-	}
-	return false
-}
-
-// ReserveLoad adds to backlog what the bursts before the given batch can leave unsettled at its release.
-func (t *CanaryTest) ReserveLoad(backlog budget.Backlog, batch measurement.BatchID, releaseAt time.Time) {
-	if t.getDueCanaries(releaseAt) != 0 {
-		load := t.buildLoad(t.round.remaining)
-		if t.record.IsMapComplete {
-			load = t.buildLoad(limitCanaries(t.round.remaining, measurement.MaxCanaryBurst))
-			mergeLoads(load, t.buildLoad(t.round.remaining&^limitCanaries(t.round.remaining, measurement.MaxCanaryBurst)))
-		}
-		backlog.AddLoad(load)
-		if t.round.firstBatch == 0 {
-			t.round.firstBatch, t.round.dueAt = batch, releaseAt
-		}
-	}
 }
 
 // buildLoad returns the late leaks of canaries. An unknown link can be slow.
@@ -105,31 +84,31 @@ func mergeLoads(load, earlier *budget.Load) {
 	*earlier = budget.Load{}
 }
 
-// StartBurst injects as many canaries at startAt as the budget allows, if they are due before
-// the release of nextBatch.
-func (t *CanaryTest) StartBurst(nextBatch measurement.BatchID, startAt, now time.Time) {
+// StartBurst injects as many due canaries at startAt as the budget allows, and returns their number. No batch may be queued.
+func (t *CanaryTest) StartBurst(startAt, now time.Time) int {
 	earliest, isKnown := t.Guard.GetBurstTime()
 	due := t.getDueCanaries(now)
-	if due == 0 || t.round.firstBatch == 0 || nextBatch < t.round.firstBatch || !isKnown || startAt.Before(earliest) || !t.Pool.Placement.IsStable(now) {
-		return
+	if due == 0 || !isKnown || startAt.Before(earliest) || !t.Pool.Placement.IsStable(now) {
+		return 0
 	}
+	due = limitCanaries(due, min(measurement.MaxCanaryBurst, t.Pool.Issuer.GetCommonCapacity(t.Pool.Placement)))
 	canaries := t.selectCanaries(due, startAt)
-	// A small burst costs as much time as a full one, so it first waits for stalled credits and late hits to end.
-	isSmall := 2*canaries.Count() <= min(due.Count(), measurement.MaxCanaryBurst, t.Guard.Limit-1)
-	if canaries == 0 || isSmall && now.Sub(t.round.dueAt) < maxBurstDelay {
-		return
+	// A small burst costs as much time as a full one, so it first waits for late hits to end.
+	if 2*canaries.Count() <= due.Count() {
+		if t.round.blockedAt = cmp.Or(t.round.blockedAt, now); canaries == 0 || now.Sub(t.round.blockedAt) < maxBurstDelay {
+			return 0
+		}
+	}
+	if !t.round.isRepetition && canaries.Count() >= minCanaryCount { // the rest of a later group is not worth a burst
+		t.round.remaining &^= due &^ firstGroup
 	}
 	if t.round.remaining &^= canaries; t.round.rank == 0 {
 		t.round.rank = 1 << (t.record.RoundCount * renewalRankShift)
-		t.record.RoundCount++
-	}
-	for index := range t.record.Channels {
-		if canaries>>index&1 != 0 {
-			t.record.Channels[index].RelayedAt = t.Pool.Anchor.Convert(now)
-		}
+		t.record.RoundCount, t.hasInjected = t.record.RoundCount+1, true
 	}
 	b := t.addBurst(canaries, startAt)
-	b.release.LastEchoAt, t.record.IsInjecting = startAt.Add(timing.WaveTime), true
+	b.release.LastEchoAt, t.record.IsInjecting, t.record.HasUnsettledBurst = startAt.Add(timing.WaveTime), true, true
+	t.recordInjection(canaries, b.release.LastEchoAt)
 	for _, source := range selectPeers(t.roles.Sources, canaries) {
 		payload := t.buildPayload(t.roles.Sources[source]&canaries, func(id uint64, index uint8) gossip.Message {
 			return measurement.NewCanaryVersion(id, t.getFirstNumber()+index, source, t.round.rank)
@@ -139,6 +118,7 @@ func (t *CanaryTest) StartBurst(nextBatch measurement.BatchID, startAt, now time
 	}
 	t.saveRecord()
 	t.advanceBurst(b, now)
+	return canaries.Count()
 }
 
 // getFirstNumber returns the number in the versions of the first canary in the latest round.
@@ -157,15 +137,15 @@ func (t *CanaryTest) selectCanaries(due measurement.CanaryMask, startAt time.Tim
 		}
 		return canaries.Count()+backlog[len(backlog)-1] <= t.Guard.Limit
 	}
-	canaries := limitCanaries(due, min(measurement.MaxCanaryBurst, t.Pool.Issuer.GetCommonCapacity(t.Pool.Placement)))
-	for canaries != 0 && !fitsBudget(canaries) {
-		canaries = limitCanaries(canaries, canaries.Count()-1)
+	for due != 0 && !fitsBudget(due) {
+		due = limitCanaries(due, due.Count()-1)
 	}
-	return canaries
+	return due
 }
 
 func (t *CanaryTest) addBurst(canaries measurement.CanaryMask, startAt time.Time) *canaryBurst {
 	b := &canaryBurst{
+		canaries: canaries,
 		release:  &budget.Release{Load: *t.buildLoad(canaries), StartAt: startAt, LastEchoAt: startAt},
 		payloads: map[measurement.PeerIndex]*control.Payload{},
 	}
@@ -187,6 +167,10 @@ func (t *CanaryTest) stepBursts(now time.Time) {
 		t.Guard.Releases = slices.DeleteFunc(t.Guard.Releases, func(release *budget.Release) bool { return isSettled && release == b.release })
 		return isSettled
 	})
+	if t.record.HasUnsettledBurst && len(t.bursts) == 0 {
+		t.record.HasUnsettledBurst = false
+		t.saveRecord()
+	}
 	if t.round == nil || t.round.remaining != 0 {
 		return
 	}
@@ -218,6 +202,13 @@ func (t *CanaryTest) advanceBurst(b *canaryBurst, now time.Time) {
 	})
 	if b.openCount+len(b.waiting) == 0 {
 		b.release.HasSpread, t.record.IsInjecting = true, false
+		b.canaries &= t.record.Injected // the test can have restarted
+		t.recordInjection(b.canaries, b.release.LastEchoAt)
+		for index := range t.record.Channels {
+			if b.canaries>>index&1 != 0 {
+				t.record.Channels[index].RelayedAt = t.Pool.Anchor.Convert(b.release.StartAt)
+			}
+		}
 		if t.saveRecord(); 2*b.lackingCount > b.answerCount { // nothing could leak
 			t.Restart()
 		}

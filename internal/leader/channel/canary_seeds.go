@@ -1,0 +1,91 @@
+package channel
+
+import (
+	"time"
+
+	"gossipmap/internal/leader/state"
+	"gossipmap/internal/measurement"
+)
+
+const (
+	// No seed adds a canary once the first is older than seedingPercent of the shortest expiry.
+	seedingPercent = 40
+	// A test has usualCanaryCount channels. On up to maxIdlePeerCount peers the first minute usually
+	// has idle time, so it has measurement.CanaryCount if the budget allows a whole group in each seed.
+	usualCanaryCount = 16
+	maxIdlePeerCount = 1000
+	// With more than maxUndecidedShare of the pairs undecided, or maxUnknownDegree undiscovered candidates
+	// for each peer, such links would reach nearly all sinks.
+	maxUndecidedShare = 0.3
+	maxUnknownDegree  = 10
+	// Below rareUnknownDegree, hardly any sink has two unknown links, let alone two slow ones.
+	rareUnknownDegree = 0.1
+)
+
+// CountMissingChannels returns the number of channels that seeds have yet to provide.
+// Where the budget cannot seed enough of them in time, the test has fewer.
+func (t *CanaryTest) CountMissingChannels(now time.Time) int {
+	if t.roles != nil || t.record.IsPostponed || len(t.record.Channels) > 0 && t.getAgePercent(now) > seedingPercent {
+		return 0
+	}
+	if t.Pool.Tested.Count() > maxIdlePeerCount || t.Guard.Limit <= measurement.MaxCanaryBurst || t.Guard.PathReserve > 0 {
+		return max(0, usualCanaryCount-len(t.record.Channels))
+	}
+	if count := measurement.CanaryCount - len(t.record.Channels); count >= minCanaryCount {
+		return count
+	}
+	return 0
+}
+
+// AddSeed takes the consecutive channels of a seed that has spread, as many as share a burst. It can be called repeatedly.
+func (t *CanaryTest) AddSeed(seed Relay, channelCount int, releasedAt time.Time) {
+	if first := seed.Slot.Channel; first > t.record.LastSeed && t.roles == nil {
+		if len(t.record.Channels) == 0 {
+			t.record.RefreshedAt = releasedAt
+		}
+		for offset := range uint64(min(channelCount, measurement.MaxCanaryBurst, measurement.CanaryCount-len(t.record.Channels))) {
+			t.record.Channels = append(t.record.Channels, canaryChannel{first + offset, t.Pool.readClock(seed.SpreadEndedAt), releasedAt})
+		}
+		t.record.LastSeed = first
+		t.saveRecord()
+	}
+	for index, c := range t.record.Channels {
+		if endedAt := t.Pool.readClock(seed.WritesEndedAt); c.ID-seed.Slot.Channel < uint64(channelCount) && endedAt > c.RelayedUntil {
+			t.record.Channels[index].RelayedUntil = endedAt
+			t.saveRecord()
+		}
+	}
+}
+
+// GetChannelCount returns the number of canaries that can get members.
+func (t *CanaryTest) GetChannelCount() int { return len(t.record.Channels) }
+
+// NeedsRoles reports whether the members must be chosen now. If the map is not complete
+// enough for that, it discards the canaries, and lets new ones be seeded once the map is further.
+// A renewal at all peers would not do, because it does not refresh them at a keeper.
+func (t *CanaryTest) NeedsRoles(progress *measurement.Progress, now time.Time) bool {
+	peerCount := float64(t.Pool.Tested.Count())
+	undecidedShare := float64(progress.UndecidedPairs) / (peerCount * peerCount / 2)
+	unknownDegree := 2 * float64(progress.CandidateLinks) / peerCount * undecidedShare / (1 - undecidedShare)
+	isMapBehind := func(factor float64) bool {
+		return (undecidedShare > factor*maxUndecidedShare || unknownDegree > factor*factor*maxUnknownDegree) && progress.ProvedTwice == 0
+	}
+	// The second seeds come a little before the map is ready, and the third only once it is.
+	t.record.IsPostponed = t.record.IsPostponed && (isMapBehind(2) || t.record.PostponedCount > 1 && isMapBehind(1))
+	if t.roles != nil || len(t.record.Channels) == 0 || t.getAgePercent(now) < renewalPercent {
+		return false
+	}
+	if t.record.IsMapComplete = unknownDegree < rareUnknownDegree; isMapBehind(1) {
+		t.Restart()
+		t.record.IsPostponed, t.record.PostponedCount = true, t.record.PostponedCount+1
+	}
+	return !t.record.IsPostponed
+}
+
+// SetRoles answers NeedsRoles.
+func (t *CanaryTest) SetRoles(roles *measurement.CanaryRoles) {
+	if len(t.record.Channels) > 0 {
+		t.roles, t.Pool.Issuer.Changes[state.CanaryRolesKey] = roles, roles
+		t.startRound()
+	}
+}

@@ -1,0 +1,75 @@
+package channel
+
+import (
+	"slices"
+	"time"
+
+	"gossipmap/internal/measurement"
+)
+
+// A keeper with a finite expiry loses a canary that is idle for longer. A test that has passed
+// therefore covers only the batches whose channel was once idle for as long as the canaries were.
+
+const (
+	// firstGroup holds the canaries that set that time. The others add only the keepers with few links.
+	firstGroup measurement.CanaryMask = 1<<measurement.MaxCanaryBurst - 1
+	// usualBurstDelay covers the spread of a seed, the wait for a turn and the writes of a burst.
+	usualBurstDelay = 6 * time.Second
+)
+
+// channelUse is the release of an exclusive batch.
+type channelUse struct {
+	// At is a cluster time, and IdleTime was then the channel's Record.LongestIdleTime.
+	At       time.Time
+	IdleTime time.Duration
+}
+
+// getIdleTime returns the longest time for which one of canaries can have been idle at a keeper.
+func (t *CanaryTest) getIdleTime(canaries measurement.CanaryMask, at time.Time) (longest time.Duration) {
+	for index, c := range t.record.Channels {
+		if canaries>>index&1 != 0 {
+			longest = max(longest, t.Pool.Anchor.Convert(at).Sub(c.RelayedAt))
+		}
+	}
+	return longest
+}
+
+// recordInjection takes a burst whose versions have reached their sources by endedAt.
+func (t *CanaryTest) recordInjection(canaries measurement.CanaryMask, endedAt time.Time) {
+	t.record.Injected, t.record.IdleTime = t.record.Injected|canaries, max(t.record.IdleTime, t.getIdleTime(canaries&firstGroup, endedAt))
+}
+
+// getRequiredIdleTime is an estimate until firstGroup has been injected.
+func (t *CanaryTest) getRequiredIdleTime() time.Duration {
+	switch {
+	case !t.IsEnabled:
+		return 0
+	case t.roles == nil || t.getActiveCanaries()&firstGroup&^t.record.Injected != 0:
+		return max(t.record.IdleTime, t.getLifetime()+usualBurstDelay)
+	}
+	return t.record.IdleTime
+}
+
+// CoversBatchesSince reports whether the canaries so far cover every exclusive batch since a cluster time.
+func (t *CanaryTest) CoversBatchesSince(since time.Time) bool {
+	return !slices.ContainsFunc(t.Pool.record.Uses, func(use channelUse) bool { return use.IdleTime < t.record.IdleTime && !use.At.Before(since) })
+}
+
+// getIdleWait returns the time from at until the canaries cover a batch on c.
+func (p *Pool) getIdleWait(c *Channel, at poolTime) time.Duration {
+	required := p.Canaries.getRequiredIdleTime()
+	switch {
+	case c.LongestIdleTime >= required:
+		return 0
+	case c.IsRelaying:
+		return required
+	}
+	return max(0, c.RelayedUntil+required-at)
+}
+
+// recordUse ends an idle period of c.
+func (p *Pool) recordUse(c *Channel, now time.Time) {
+	c.LongestIdleTime = max(c.LongestIdleTime, p.readClock(now)-c.RelayedUntil)
+	p.record.Uses = slices.DeleteFunc(p.record.Uses, func(use channelUse) bool { return use.IdleTime >= c.LongestIdleTime })
+	p.record.Uses = append(p.record.Uses, channelUse{p.Anchor.Convert(now), c.LongestIdleTime})
+}

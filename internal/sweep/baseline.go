@@ -1,0 +1,101 @@
+package sweep
+
+import (
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/pairs"
+	"gossipmap/internal/sweep/plan"
+)
+
+// Reused channels exclude every keeper that had a link during their fill. One that joins later
+// cannot have carried a probe before the fills. A sweep therefore decides its pairs before the
+// fills, in its baseline, and publishes only the links that the baseline allows.
+
+const (
+	// A baseline is complete with one undecided or unconfirmed pair for every baselineLinkCount candidates,
+	// or once baselineStallCount batches have not lowered their number by a hundredth.
+	baselineLinkCount  = 16
+	baselineStallCount = 40
+	// A sweep measures once more if joined keepers would take over maxJoinerRiskShare of max_false_links.
+	maxJoinerRiskShare = 0.1
+	// A map is degraded if the baseline allows less than minAllowedShare of its links.
+	minAllowedShare = 0.95
+)
+
+// baselineProgress follows the progress of an engine whose only result is a baseline.
+type baselineProgress struct {
+	// pairCount is the result of countOpenPairs after batchCount batches, when it last fell.
+	pairCount  int64
+	batchCount int
+	isComplete bool
+}
+
+func (t *baselineProgress) recordResult(e *Engine) {
+	count := e.countOpenPairs()
+	if t.batchCount == 0 || count < t.pairCount-t.pairCount/100 {
+		t.pairCount, t.batchCount = count, e.state.GetBatchCount()
+	}
+	t.isComplete = t.isComplete || e.isBaselineComplete(count) || e.state.GetBatchCount() > t.batchCount+baselineStallCount
+}
+
+// countOpenPairs returns the pairs of measurable peers that are neither candidates nor confirmed absent.
+func (e *Engine) countOpenPairs() int64 {
+	return e.state.GetTable().CountUndecidedWithin(e.selectMappedPeers()) + e.state.CountUnconfirmedPairs()
+}
+
+func (e *Engine) isBaselineComplete(openPairCount int64) bool {
+	return baselineLinkCount*openPairCount < int64(e.state.GetTable().GetCandidateCount())
+}
+
+// baseline holds the states and delays of the pairs before the fills.
+type baseline struct {
+	// previous is nil for the first baseline of a sweep.
+	previous *baseline
+	table    *pairs.Table
+	timing   plan.Timing
+	// peers holds those with mostly decided pairs.
+	peers pairs.Set
+	// falseLinkCount caches estimateFalseLinks after estimatedBatchCount later batches.
+	falseLinkCount      float64
+	estimatedBatchCount int
+}
+
+// newBaseline takes over the table of e. A pair that has failed once is absent in it.
+func newBaseline(e *Engine, previous *baseline) *baseline {
+	b := &baseline{
+		previous: previous, table: new(*e.state.GetTable()), timing: e.timing, peers: e.selectDecidedPeers(e.selectMappedPeers()),
+	}
+	for history := range e.state.Histories() {
+		if history.IsReopened() || !history.IsOpen() && e.state.GetPairState(history.A, history.B) == pairs.Absent {
+			b.table.SetState(history.A, history.B, pairs.Absent)
+		}
+	}
+	return b
+}
+
+// selectDecidedPeers returns the members of peers whose pairs with the others are mostly decided.
+func (e *Engine) selectDecidedPeers(peers pairs.Set) pairs.Set {
+	count := peers.Count()
+	return e.state.SelectPeers(func(peer measurement.PeerIndex) bool {
+		return peers.Contains(peer) && 2*e.state.GetTable().CountUndecidedAmong(peer, peers) < count
+	})
+}
+
+// getCount counts b, which may be nil, and the baselines before it.
+func (b *baseline) getCount() int {
+	if b == nil {
+		return 0
+	}
+	return 1 + b.previous.getCount()
+}
+
+func (b *baseline) allowsPair(first, second measurement.PeerIndex) bool {
+	return b == nil || b.peers.Contains(first) && b.peers.Contains(second) && b.table.GetState(first, second) != pairs.Absent && b.previous.allowsPair(first, second)
+}
+
+// needsSuccessor reports whether the finished measurement of e should become a further baseline. A false
+// link then needs another keeper that joins between the same peers.
+func (b *baseline) needsSuccessor(e *Engine) bool {
+	settings := &e.record.Settings
+	return b.previous == nil && e.checkAssumptions() == nil && e.state.GetTime().Sub(e.record.StartedAt) < settings.MaxWindow/3 &&
+		b.estimateFalseLinks(e) > maxJoinerRiskShare*settings.MaxFalseLinks
+}

@@ -1,0 +1,86 @@
+package sweep
+
+import (
+	"math"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/pairs"
+)
+
+// A link that the baseline allows is still false if one relay carried it then, and a keeper that
+// has joined since the fills carries it now. This file estimates that risk for each link.
+
+const (
+	// falseLinkShare is the share of a keeper's links that pass as links of the peer that it copies.
+	falseLinkShare = 0.3
+	// priorJoinCount allows for a network that is too small to show its churn.
+	priorJoinCount = 0.25
+	// priorLinkCount true links are expected with a change of delay that no other link has.
+	priorLinkCount = 0.1
+	// pairSampleCount is the number of pairs in measureAllowedShare.
+	pairSampleCount = 200000
+)
+
+// delayChangeShares holds the chances that two paths between the same peers differ by up to 2, 4, 8 and 16 ms, and by more.
+// The last is for a pair without both delays.
+var delayChangeShares = [...]float64{0.1, 0.1, 0.15, 0.2, 0.35, 0.1}
+
+// restrictMap returns the links of proved that the baseline allows, with the risk of a joined keeper added.
+func (b *baseline) restrictMap(e *Engine, proved provedMap) *provedMap {
+	links := slices.DeleteFunc(slices.Clone(proved.links), func(link provedLink) bool { return !b.allowsPair(link.A, link.B) })
+	changes, falseCount := make([]int, len(links)), b.estimateFalseLinks(e)
+	var linkCounts [len(delayChangeShares)]float64
+	for index, link := range links {
+		changes[index] = len(delayChangeShares) - 1
+		if difference, found := b.timing.CompareDelay(&e.timing, measurement.Probe{Source: link.A, Sink: link.B}); found {
+			changes[index] = min(bits.Len(uint(difference/2)), len(delayChangeShares)-2)
+		}
+		linkCounts[changes[index]]++
+	}
+	for index, change := range changes {
+		// Only the other links show how many true ones have such a change.
+		expectedCount := falseCount * delayChangeShares[change]
+		links[index].risk += min(1, expectedCount/(linkCounts[change]-1+priorLinkCount))
+	}
+	proved.links, proved.candidateCount = links, proved.candidateCount-len(proved.links)+len(links)
+	return &proved
+}
+
+// estimateFalseLinks assumes that any hidden peer keeps channels, and that they are replaced as often as listed peers.
+func (b *baseline) estimateFalseLinks(e *Engine) float64 {
+	if batchCount := e.state.GetBatchCount(); batchCount != b.estimatedBatchCount {
+		mapped := e.selectMappedPeers()
+		peerCount, relayCount := float64(max(1, mapped.Count())), max(1, e.state.EstimateRelayCount(mapped))
+		joinCount := float64(e.countPeers(func(peer measurement.PeerIndex) bool {
+			return mapped.Contains(peer) && int(peer) >= b.table.GetPeerCount()
+		}))
+		// A false link that has survived is not among the sampled pairs, so the share counts one more pair.
+		allowedShare := b.measureAllowedShare(e) + 1/max(1, (peerCount-joinCount)*(peerCount-joinCount)/2)
+		b.falseLinkCount = relayCount * (joinCount + priorJoinCount) / peerCount * e.getMeanDegree() * falseLinkShare * allowedShare
+		// A joiner can also take over the neighbors of the relay that it replaces, after each baseline.
+		b.falseLinkCount += relayCount * math.Pow(joinCount/peerCount*falseLinkShare, float64(b.getCount()))
+		b.estimatedBatchCount = batchCount
+	}
+	return b.falseLinkCount
+}
+
+// measureAllowedShare samples two neighbors of a peer, as those of a keeper would be. It returns the
+// share of the pairs that have no link and that the baseline allows.
+func (b *baseline) measureAllowedShare(e *Engine) float64 {
+	random, count, allowedCount := rand.New(rand.NewPCG(0, 0)), 1.0, 0.0 // a snapshot depends only on the events
+	for index := range pairSampleCount {
+		neighbors := e.state.GetTable().GetNeighbors(measurement.PeerIndex(index % e.state.GetPeerCount()))
+		if len(neighbors) < 2 {
+			continue
+		}
+		if first, second := neighbors[random.IntN(len(neighbors))], neighbors[random.IntN(len(neighbors))]; first != second {
+			if count++; b.allowsPair(first, second) && e.state.GetPairState(first, second) != pairs.Candidate {
+				allowedCount++
+			}
+		}
+	}
+	return allowedCount / count
+}
