@@ -50,7 +50,7 @@ func (r *sweepRun) superviseCanaries(supervisor *sweep.Supervisor, test *channel
 		r.saveAlarm(&measurement.Alarm{At: r.readClusterTime(now), Reason: reason}, now)
 		return true
 	}
-	if instant, hasInstant := supervisor.GetInstant(); hasInstant && !test.CoversBatchesSince(instant) {
+	if test.SetInstant(supervisor.GetInstant()); !test.CoversSecondProofs() {
 		r.runtime.Logger.Warn("the canaries were idle for longer than a channel of the second proofs; repeating those", "sweep", r.record.ID)
 		r.view.step = sweep.StepCommitInstant
 		return false

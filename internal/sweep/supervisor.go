@@ -87,8 +87,8 @@ func (s *Supervisor) IsBaselineDue() bool {
 	return s.needsBaseline() && (s.baselineProgress.isComplete || s.GetStep() == StepCommitInstant)
 }
 
-// GetInstant returns the instant of the second proofs, or false if there is none.
-func (s *Supervisor) GetInstant() (time.Time, bool) { return s.state.GetInstant(), s.hasInstant() }
+// GetInstant returns the instant of the second proofs, or zero if there is none.
+func (s *Supervisor) GetInstant() time.Time { return s.sequencer.getObjective().instant }
 
 // BuildSnapshot is Engine.BuildSnapshot, without the links that a baseline does not allow.
 func (s *Supervisor) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {

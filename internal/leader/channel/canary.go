@@ -53,7 +53,8 @@ type CanaryTest struct {
 	Guard     *budget.Guard
 	IsEnabled bool
 
-	record canaryRecord
+	record  canaryRecord
+	instant time.Time
 	// roles is nil until the first renewal.
 	roles *measurement.CanaryRoles
 	// renewal is nil unless one is running.

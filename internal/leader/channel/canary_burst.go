@@ -202,6 +202,9 @@ func (t *CanaryTest) advanceBurst(b *canaryBurst, now time.Time) {
 	})
 	if b.openCount+len(b.waiting) == 0 {
 		b.release.HasSpread, t.record.IsInjecting = true, false
+		if b.canaries.Count() > b.release.UnlistedReplacements { // a keeper's links with the sources can all be slow
+			b.release.QuietUntil = b.release.LastEchoAt.Add(t.Guard.Lateness + t.Guard.Spacing)
+		}
 		b.canaries &= t.record.Injected // the test can have restarted
 		t.recordInjection(b.canaries, b.release.LastEchoAt)
 		for index := range t.record.Channels {

@@ -18,6 +18,8 @@ const (
 	// for each peer, such links would reach nearly all sinks.
 	maxUndecidedShare = 0.3
 	maxUnknownDegree  = 10
+	// The second seeds come below reseedUndecidedShare, and the third only once the map is ready.
+	reseedUndecidedShare = 0.7
 	// Below rareUnknownDegree, hardly any sink has two unknown links, let alone two slow ones.
 	rareUnknownDegree = 0.1
 )
@@ -67,15 +69,12 @@ func (t *CanaryTest) NeedsRoles(progress *measurement.Progress, now time.Time) b
 	peerCount := float64(t.Pool.Tested.Count())
 	undecidedShare := float64(progress.UndecidedPairs) / (peerCount * peerCount / 2)
 	unknownDegree := 2 * float64(progress.CandidateLinks) / peerCount * undecidedShare / (1 - undecidedShare)
-	isMapBehind := func(factor float64) bool {
-		return (undecidedShare > factor*maxUndecidedShare || unknownDegree > factor*factor*maxUnknownDegree) && progress.ProvedTwice == 0
-	}
-	// The second seeds come a little before the map is ready, and the third only once it is.
-	t.record.IsPostponed = t.record.IsPostponed && (isMapBehind(2) || t.record.PostponedCount > 1 && isMapBehind(1))
+	isMapBehind := (undecidedShare > maxUndecidedShare || unknownDegree > maxUnknownDegree) && progress.ProvedTwice == 0
+	t.record.IsPostponed = t.record.IsPostponed && isMapBehind && (undecidedShare > reseedUndecidedShare || t.record.PostponedCount > 1)
 	if t.roles != nil || len(t.record.Channels) == 0 || t.getAgePercent(now) < renewalPercent {
 		return false
 	}
-	if t.record.IsMapComplete = unknownDegree < rareUnknownDegree; isMapBehind(1) {
+	if t.record.IsMapComplete = unknownDegree < rareUnknownDegree; isMapBehind {
 		t.Restart()
 		t.record.IsPostponed, t.record.PostponedCount = true, t.record.PostponedCount+1
 	}

@@ -14,7 +14,7 @@ const (
 	// firstGroup holds the canaries that set that time. The others add only the keepers with few links.
 	firstGroup measurement.CanaryMask = 1<<measurement.MaxCanaryBurst - 1
 	// usualBurstDelay covers the spread of a seed, the wait for a turn and the writes of a burst.
-	usualBurstDelay = 6 * time.Second
+	usualBurstDelay = 3500 * time.Millisecond
 )
 
 // channelUse is the release of an exclusive batch.
@@ -39,20 +39,21 @@ func (t *CanaryTest) recordInjection(canaries measurement.CanaryMask, endedAt ti
 	t.record.Injected, t.record.IdleTime = t.record.Injected|canaries, max(t.record.IdleTime, t.getIdleTime(canaries&firstGroup, endedAt))
 }
 
-// getRequiredIdleTime is an estimate until firstGroup has been injected.
+// getRequiredIdleTime is an estimate until firstGroup has been injected. Only the second proofs wait for that.
 func (t *CanaryTest) getRequiredIdleTime() time.Duration {
-	switch {
-	case !t.IsEnabled:
-		return 0
-	case t.roles == nil || t.getActiveCanaries()&firstGroup&^t.record.Injected != 0:
+	if t.IsEnabled && !t.instant.IsZero() && (t.roles == nil || t.getActiveCanaries()&firstGroup&^t.record.Injected != 0) {
 		return max(t.record.IdleTime, t.getLifetime()+usualBurstDelay)
 	}
 	return t.record.IdleTime
 }
 
-// CoversBatchesSince reports whether the canaries so far cover every exclusive batch since a cluster time.
-func (t *CanaryTest) CoversBatchesSince(since time.Time) bool {
-	return !slices.ContainsFunc(t.Pool.record.Uses, func(use channelUse) bool { return use.IdleTime < t.record.IdleTime && !use.At.Before(since) })
+// SetInstant takes the cluster time after which exclusive batches are second proofs, or zero if there is none.
+func (t *CanaryTest) SetInstant(instant time.Time) { t.instant = instant }
+
+// CoversSecondProofs reports whether the canaries so far cover every exclusive batch since the instant.
+func (t *CanaryTest) CoversSecondProofs() bool {
+	return t.instant.IsZero() ||
+		!slices.ContainsFunc(t.Pool.record.Uses, func(use channelUse) bool { return use.IdleTime < t.record.IdleTime && !use.At.Before(t.instant) })
 }
 
 // getIdleWait returns the time from at until the canaries cover a batch on c.

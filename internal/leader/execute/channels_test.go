@@ -138,7 +138,7 @@ func (s *script) delayCanaries(duration time.Duration) {
 func TestChannelIsUsedOnlyOnceItHasBeenIdleAsLongAsTheCanaries(t *testing.T) {
 	for _, delay := range []time.Duration{0, 45 * time.Second} {
 		s, test := startCanaryScript(t)
-		startedAt := s.anchor.Convert(s.now)
+		test.SetInstant(s.anchor.Convert(s.now))
 		s.delayCanaries(delay)
 		s.sweep.Settings.Canaries = true
 		minIdleTime, used := max(gossip.ChannelExpiry, gossip.ChannelExpiry*72/100+delay), map[uint64]bool{}
@@ -149,25 +149,46 @@ func TestChannelIsUsedOnlyOnceItHasBeenIdleAsLongAsTheCanaries(t *testing.T) {
 			}
 		}
 		require.NotEmpty(t, used)
-		require.True(t, test.CoversBatchesSince(startedAt))
+		require.True(t, test.CoversSecondProofs())
 		require.Zero(t, test.CountMissingChannels(s.now), "late canaries need no new seeds")
 	}
 }
 
 func TestLateCanariesDoNotCoverEarlierBatches(t *testing.T) {
 	s, test := startCanaryScript(t)
-	startedAt := s.anchor.Convert(s.now)
+	instant := s.anchor.Convert(s.now)
+	test.SetInstant(instant)
 	s.delayCanaries(32 * time.Second)
 	require.True(t, slices.ContainsFunc(s.runBatches(5*time.Second), func(b *batch) bool { return b.channel != nil }))
 	s.delayCanaries(10 * time.Second)
-	require.True(t, test.CoversBatchesSince(startedAt))
+	require.True(t, test.CoversSecondProofs())
 	s.changeLeader()
 	s.advanceTime(10 * time.Second)
-	require.False(t, s.GetCanaryTest().CoversBatchesSince(startedAt))
+	test = s.GetCanaryTest()
+	test.SetInstant(instant)
+	require.False(t, test.CoversSecondProofs())
 
-	injectedAt := s.anchor.Convert(s.now)
+	test.SetInstant(s.anchor.Convert(s.now))
 	require.True(t, slices.ContainsFunc(s.runBatches(20*time.Second), func(b *batch) bool { return b.channel != nil }))
-	require.True(t, s.GetCanaryTest().CoversBatchesSince(injectedAt))
+	require.True(t, test.CoversSecondProofs())
+}
+
+// A keeper gets a burst only from its neighbors among the sources, and all of those links can be slow.
+func TestReleaseAfterACanaryBurstWaitsForTheSlowestLink(t *testing.T) {
+	const lateness = 2 * time.Second
+	s, test := startCanaryScript(t)
+	test.SetRoles(&measurement.CanaryRoles{Sources: []measurement.CanaryMask{0b111, 0}, Sinks: []measurement.CanaryMask{0, 1}})
+	s.record.Tail.RecordHit(1, lateness, s.now)
+	for _, isDue := range []bool{true, false} {
+		for test.IsBurstDue(s.now.Add(time.Second)) != isDue {
+			s.advanceTime(timing.LeaderTick)
+		}
+	}
+	startedAt := s.now
+	s.advanceTime(time.Second)
+	earliest, isKnown := s.guard.GetBurstTime()
+	require.True(t, isKnown)
+	require.Greater(t, earliest.Sub(startedAt), lateness+gossip.FloodWindow)
 }
 
 func TestNewLeaderReportsACompleteRoundWithoutAnInjection(t *testing.T) {
