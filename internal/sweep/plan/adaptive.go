@@ -39,7 +39,7 @@ func (a *adaptivePlanner) PlanLayers(request *Request) []measurement.Layer {
 	b.fillLayers(func() measurement.Layer {
 		orders = append(orders, chooseOrdering(b, &a.backlog, prices))
 		layer := orders[len(orders)-1].buildLayer()
-		a.backlog.dropIdleSources(&layer)
+		a.backlog.dropIdleSources(&layer, b.IsDiscovery)
 		a.backlog.removeLayer(&layer, likelyHit)
 		return layer
 	})

@@ -34,7 +34,7 @@ func (s *arrivalSorter) sortByArrival(b *batch, sink peerIndex, options []option
 	for index := range options {
 		o := &options[index]
 		o.arrival = interval{b.relays[sink].earliest, never}
-		if link, found := b.Timing.findLink(measurement.Probe{Source: o.source, Sink: sink}); found && !link.hasFailed {
+		if link, found := b.Timing.findLink(measurement.Probe{Source: o.source, Sink: sink}); found && !link.hasFailed && !o.hasFailed {
 			o.arrival = interval{max(o.arrival.earliest, b.relays[o.source].earliest+link.delay), b.relays[o.source].latest + link.delay}
 		}
 	}

@@ -33,7 +33,7 @@ type backlogRow struct {
 func (l *backlog) loadPairs(b *batch, likelyHit pairs.Set) {
 	l.clearRows(b.peerCount)
 	pairCount := b.Table.CountUndecidedWithin(b.usable) + int64(len(b.Doubtful))
-	if l.isTail = float64(pairCount) <= tailPairCount; !b.Discover || pairCount == 0 {
+	if l.isTail = float64(pairCount) <= max(tailPairCount, float64(len(b.neighbors))); !b.Discover || pairCount == 0 {
 		return
 	}
 	inFlight, sampleOffset := b.predictInFlight(likelyHit), b.random.IntN(b.peerCount)
@@ -123,22 +123,24 @@ func (r *backlogRow) samplePairs(b *batch, words iter.Seq2[int, uint64], tested 
 }
 
 // dropIdleSources turns into blockers the sources of layer that serve no target and
-// test no backlog pair. They could only hit a sink through an unknown link.
-func (l *backlog) dropIdleSources(layer *measurement.Layer) {
+// test no backlog pair. They could only hit a sink through an unknown link. In discovery, a pair with
+// the sink of a target counts too: its marker either finds a link or becomes overdue.
+func (l *backlog) dropIdleSources(layer *measurement.Layer, isDiscovery bool) {
 	isNeeded := make([]bool, len(l.rows))
 	for _, target := range layer.Targets {
 		isNeeded[target.Source] = true
 	}
-	if len(layer.Targets) < len(layer.Sinks) {
-		sinks, levels := findDiscoverySinks(len(l.rows), layer), layer.GetLevels(len(l.rows))
-		splitRange(len(layer.Sources), func(first, end int) {
-			for _, source := range layer.Sources[first:end] {
-				row := &l.rows[source]
-				isSampled := row.scale > 1
-				isNeeded[source] = isNeeded[source] || isSampled || row.hasPairUpTo(levels[source], sinks, levels)
-			}
-		})
+	sinks, levels := findDiscoverySinks(len(l.rows), layer), layer.GetLevels(len(l.rows))
+	if isDiscovery {
+		sinks = pairs.NewSet(len(l.rows), layer.Sinks...)
 	}
+	splitRange(len(layer.Sources), func(first, end int) {
+		for _, source := range layer.Sources[first:end] {
+			row := &l.rows[source]
+			isSampled := row.scale > 1 && len(layer.Targets) < len(layer.Sinks)
+			isNeeded[source] = isNeeded[source] || isSampled || row.hasPairUpTo(levels[source], sinks, levels)
+		}
+	})
 	keepSources(layer, func(source peerIndex) bool { return isNeeded[source] })
 }
 

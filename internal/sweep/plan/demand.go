@@ -16,8 +16,8 @@ type option struct {
 	arrival interval
 	// rivalCount is the number of the sink's first neighbors whose markers could be as
 	// early. It includes source.
-	rivalCount int32
-	strict     bool
+	rivalCount        int32
+	strict, hasFailed bool
 }
 
 // demand prices a batch's proof requests. A price or value estimates the share of a
@@ -124,11 +124,11 @@ func (d *demand) listOptions(b *batch, proofs []Proof) {
 		}
 		d.meanValue, maxWeight = d.meanValue+value/float32(len(proofs)), max(maxWeight, proof.Weight)
 		value *= cmp.Or(proof.Weight, 1)
-		d.options[proof.Sink] = append(d.options[proof.Sink], option{source: proof.Source, value: value, strict: proof.Strict})
+		d.options[proof.Sink] = append(d.options[proof.Sink], option{source: proof.Source, value: value, strict: proof.Strict, hasFailed: proof.HasFailed})
 		if proof.Direction == DirectionPreferred {
 			value *= float32(reversedProofShare)
 		}
-		d.options[proof.Source] = append(d.options[proof.Source], option{source: proof.Sink, value: value, strict: proof.Strict})
+		d.options[proof.Source] = append(d.options[proof.Source], option{source: proof.Sink, value: value, strict: proof.Strict, hasFailed: proof.HasFailed})
 	}
 	d.meanValue *= maxWeight
 	splitRange(b.peerCount, func(first, end int) {

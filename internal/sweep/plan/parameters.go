@@ -9,8 +9,8 @@ const (
 	samplePairLimit = 256
 	// Sampling also stops after scanWordLimit words that have undecided pairs.
 	scanWordLimit = 256
-	// The tail of discovery starts at tailPairCount pairs. Finding a link there is worth linkValue
-	// absences, and so is a first proof.
+	// The tail of discovery starts at tailPairCount pairs, or two for each link if that is more.
+	// Finding a link there is worth linkValue absences, and so is a first proof.
 	tailPairCount = 30000.0
 	linkValue     = 40.0
 	// exactLevelPeerCount is the number of peers from which predictions merge levels.
@@ -55,6 +55,8 @@ const (
 	// its mean error, on each side.
 	marginFactor = 2.2
 	minMargin    = 1.0
+	// A marker is overdue overdueFactor mean errors of a delay after its predicted arrival.
+	overdueFactor = 3.0
 	// In the last lastBatchCount batches of a pass, a failed probe delays its end. Their
 	// margins are lastMarginScale times as wide.
 	lastBatchCount  = 2.0

@@ -17,6 +17,8 @@ type Proof struct {
 	// Strict requires that the marker can reach no other sink over a known link.
 	// Otherwise the probe may be part of a star.
 	Strict bool
+	// HasFailed is true if a probe in flight has failed. The next does not rely on the link's delay.
+	HasFailed bool
 	// Direction states whether the direction of Probe matters.
 	Direction Direction
 }
@@ -52,6 +54,8 @@ type Request struct {
 	// IsDiscovery is true while links are still being found. The last undecided pairs then do not
 	// displace the proofs of the highest weight. Later they go first, because they need a horizon.
 	IsDiscovery bool
+	// IsRecheck is true if most undecided pairs have been shown absent before, so that hits are rare.
+	IsRecheck bool
 	// Proofs holds at most one request for each link. The caller leaves out the
 	// requests that a target of an in-flight plan already serves.
 	Proofs []Proof

@@ -35,6 +35,12 @@ func (h *hitHistory) predictHits(b *batch) pairs.Set {
 	}
 	likelyHit := pairs.NewFullSet(b.peerCount)
 	likelyHit.Subtract(h.missed)
+	blockedCount := b.Blocked.Count()  // most are dead entries, whose pairs are all undecided
+	for peer := range b.usable.All() { // a second test of its few pairs in flight would find the same link
+		if b.Table.GetUndecidedCount(peer)-blockedCount+len(b.doubtful[peer]) < len(b.getNeighbors(peer)) {
+			likelyHit.Remove(peer)
+		}
+	}
 	return likelyHit
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/pairs"
 )
 
 // milliseconds is a duration, or a time relative to the mean relay of a release.
@@ -46,6 +47,8 @@ type timedLink struct {
 	delay    milliseconds
 	// hasFailed is true if the latest planned probe of the link did not hit its sink.
 	hasFailed bool
+	// isOverdue is true if, since its latest hit, a marker could have crossed the link and a later one hit the sink.
+	isOverdue bool
 }
 
 // AddResult learns from a valid result.
@@ -64,6 +67,7 @@ func (t *Timing) AddResult(result *measurement.Result) {
 			}
 		}
 	}
+	t.markOverdueLinks(result.Batch, relayTimes, hits)
 	var errorSum, errorCount milliseconds
 	for _, hit := range hits {
 		if relayTimes[hit.Source] == never {
@@ -79,9 +83,33 @@ func (t *Timing) AddResult(result *measurement.Result) {
 	t.delayError = (priorSampleCount*t.delayError + errorSum) / (priorSampleCount + errorCount)
 }
 
+// markOverdueLinks compares each hit with the markers that should have reached its sink earlier.
+func (t *Timing) markOverdueLinks(batch *measurement.Batch, relayTimes []milliseconds, hits []timedHit) {
+	sources, levels := make([]pairs.Set, len(batch.Layers)), make([][]uint8, len(batch.Layers))
+	for index, layer := range batch.Layers {
+		sources[index], levels[index] = pairs.NewSet(batch.PeerCount, layer.Sources...), layer.GetLevels(batch.PeerCount)
+	}
+	for _, hit := range hits {
+		for _, link := range t.getLinks(hit.Sink) {
+			canHit := sources[hit.layer].Contains(link.neighbor) && levels[hit.layer][link.neighbor] >= levels[hit.layer][hit.Sink]
+			if canHit && relayTimes[link.neighbor] < hit.at-link.delay-float32(overdueFactor)*t.delayError {
+				link.isOverdue = true
+				t.setLink(measurement.Probe{Source: link.neighbor, Sink: hit.Sink}, link)
+			}
+		}
+	}
+}
+
+// IsOverdue reports whether a marker has failed to cross link within its measured delay, and none has crossed it since.
+func (t *Timing) IsOverdue(link measurement.Probe) bool {
+	timed, _ := t.findLink(link)
+	return timed.isOverdue
+}
+
 type timedHit struct {
 	measurement.Probe
-	at milliseconds
+	at    milliseconds
+	layer uint8
 }
 
 // readTimes returns when each peer relayed the release, and each distinct hit. Noise only
@@ -102,7 +130,7 @@ func readTimes(result *measurement.Result) (relayTimes []milliseconds, hits []ti
 		}
 		for _, hit := range observation.Hits {
 			if isKnown(hit.Peer) && isKnown(hit.Source) && int(hit.Layer) < layerCount {
-				hits = append(hits, timedHit{measurement.Probe{Source: hit.Source, Sink: hit.Peer}, offsets[hit.Peer] + milliseconds(hit.At)/1000})
+				hits = append(hits, timedHit{measurement.Probe{Source: hit.Source, Sink: hit.Peer}, offsets[hit.Peer] + milliseconds(hit.At)/1000, hit.Layer})
 			}
 		}
 	}

@@ -122,3 +122,26 @@ func TestMarginsFollowTheNoise(t *testing.T) {
 		require.Less(t, failureCount, 4000/20, "relay noise of %g ms", relayNoise)
 	}
 }
+
+func TestLinkIsOverdueOnlyIfALaterMarkerWins(t *testing.T) {
+	timing, link := &Timing{}, measurement.Probe{Source: 0, Sink: 2}
+	addHit := func(source peerIndex, at measurement.Microseconds, firstSourceLevel uint8) {
+		layer := measurement.Layer{Sources: []peerIndex{0, 1}, SourceLevels: []uint8{firstSourceLevel, 1}, Sinks: []peerIndex{2}, SinkLevels: []uint8{1}}
+		timing.AddResult(&measurement.Result{
+			Batch: &measurement.Batch{Plan: measurement.Plan{Layers: []measurement.Layer{layer}}, PeerCount: 3},
+			Observations: []*measurement.Observation{{
+				Peers: []measurement.PeerRecord{{Peer: 0, EchoAt: 1}, {Peer: 1, EchoAt: 1}, {Peer: 2, EchoAt: 1}},
+				Hits:  []measurement.Hit{{Peer: 2, Source: source, At: at}},
+			}},
+		})
+	}
+	addHit(0, 50_000, 1)
+	addHit(1, 20_000, 1)
+	require.False(t, timing.IsOverdue(link), "an earlier marker won")
+	addHit(1, 90_000, 0)
+	require.False(t, timing.IsOverdue(link), "the source's level was too low")
+	addHit(1, 90_000, 1)
+	require.True(t, timing.IsOverdue(link))
+	addHit(0, 50_000, 1)
+	require.False(t, timing.IsOverdue(link), "a marker has crossed it since")
+}
