@@ -55,6 +55,22 @@ func TestStarsAreUsedOnlyForHubs(t *testing.T) {
 	assert.Less(t, run.Elapsed, strictRun.Elapsed-30*time.Second)
 }
 
+// A silent peer has no decided pair, so it voids every proof from its departure to its exclusion.
+func TestVoidedBatchesDoNotEndTheStars(t *testing.T) {
+	t.Parallel()
+	network := sweeptest.NewRandomNetwork(200, 400, 1)
+	network.Peers[0].Silent = true
+	for hub := range uint64(8) {
+		network.AddPeer(sweeptest.Peer{Region: "region-0"}, 20*time.Millisecond, rand.New(rand.NewPCG(hub, 1)).Perm(200)[:170]...)
+	}
+	run := startRunWithSettings(t, network, keepSettings)
+	advanceToInstant(t, run)
+	network.Peers[0].Delisted = sweeptest.Interval{Start: run.Elapsed, End: sweeptest.Forever}
+	result := finishRun(t, run)
+	assert.InDelta(t, 1, checkMap(t, network, result), 0)
+	assert.Greater(t, countRecheckedStars(result), 8*140)
+}
+
 func TestIdleTimeRefreshesTheFirstProofs(t *testing.T) {
 	t.Parallel()
 	result := finishRun(t, startRunWithSettings(t, sweeptest.NewRandomNetwork(40, 80, 1), keepSettings))

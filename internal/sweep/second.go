@@ -51,8 +51,10 @@ func newStarPhase(s *sequencer) *starPhase {
 	return &starPhase{loadLimit: max(strictLoadLimit, passLayerCount/2)}
 }
 
+// chooseNext outlasts a few batches without gain, which one vanished member can cause. Rechecks
+// beside most of the stars would take several times as long.
 func (p *starPhase) chooseNext(s *sequencer) phase {
-	if p.loadLimit > 0 && !s.stall.isBlocked() && !s.stall.isStalled() && !s.work.hasManyLateLinks() {
+	if p.loadLimit > 0 && !s.stall.isStagnant() && !s.work.hasManyLateLinks() {
 		if _, starCount := allowStars(s, p.loadLimit); float64(starCount) > recheckStartShare*float64(len(s.work.recheckLinks)) {
 			return nil
 		}

@@ -73,7 +73,7 @@ func (d *stallDetector) recordWork(measured *pace, current *work, receiptProgres
 }
 
 func (d *stallDetector) updateExclusionWait(vanishedMembers []measurement.PeerIndex) {
-	if d.gainTime <= stallTimeout/3 {
+	if !d.isStagnant() {
 		d.vanishedMembers, d.exclusionWait = slices.Clone(vanishedMembers), 0
 		return
 	}
@@ -104,11 +104,14 @@ func (d *stallDetector) isStalled() bool {
 // isSlow reports whether even the batches that were planned after the latest gain have had none.
 func (d *stallDetector) isSlow() bool { return d.gainTime > 2*resultDelay }
 
+// isStagnant reports whether there has been no gain for longer than a vanished member usually voids proofs.
+func (d *stallDetector) isStagnant() bool { return d.gainTime > stallTimeout/3 }
+
 func (d *stallDetector) isBlocked() bool {
 	return d.batchCount-d.progressBatchCount >= blockedBatchCount
 }
 
 // needsPerturbation reports whether the latest batch had no progress, or the progress is being retracted.
 func (d *stallDetector) needsPerturbation() bool {
-	return d.batchCount > d.progressBatchCount || d.gainTime > stallTimeout/3
+	return d.batchCount > d.progressBatchCount || d.isStagnant()
 }
