@@ -108,6 +108,8 @@ func (e *Engine) Apply(event measurement.Event) {
 	switch {
 	case event.Calibration != nil:
 		e.planner.budget = cmp.Or(event.Calibration.Budget, e.planner.budget)
+	case event.Instant != nil:
+		e.markBatchesBeforeInstant()
 	case event.Result != nil:
 		e.inFlight = slices.DeleteFunc(e.inFlight, func(planned plannedBatch) bool { return planned.id <= event.Result.Batch.ID })
 		e.receipts.AddResult(event.Result)

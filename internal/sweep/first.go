@@ -1,6 +1,7 @@
 package sweep
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -13,6 +14,8 @@ const (
 	instantLeadTime = 1200 * time.Millisecond
 	// resultDelay is the usual time from a plan to its result.
 	resultDelay = 3500 * time.Millisecond
+	// settledRiskShare is the relative change of the risk within resultDelay below which a refresh ends.
+	settledRiskShare = 0.08
 )
 
 // discoveryPhase decides the pairs and proves each link once. If a relay is detected while no
@@ -25,13 +28,13 @@ func (*discoveryPhase) chooseNext(s *sequencer) phase {
 	if s.stall.isStalled() {
 		return instantPhase{}
 	}
-	missingCount := s.pace.estimateMissedLinks(s.work, s.stall.isSlow()) + float64(s.work.unfinishedCount-s.work.expectedCount)
+	missingCount := s.pace.estimateMissedLinks(s.work, s.stall.isSlow()) + float64(s.work.unfinishedCount-s.work.expectedCount) - s.work.falseCandidateCount
 	// A joiner voids recent open proofs, for good if it cannot be mapped.
 	if hasJoiners := s.state.GetPeerCount() > s.surveyor.corePeerCount && !s.needsExclusiveProofs(); hasJoiners || s.work.isSmallNetwork {
 		missingCount = s.work.countUnfinished()
 	}
 	isCalibrating := !s.pace.hasProbed() && s.state.GetPeerCount() > 0 // no peer is awaited yet
-	if isCalibrating || !s.work.canLeaveOver(missingCount, s.stall.isBlocked()) {
+	if isCalibrating || !s.work.canLeaveOver(missingCount, s.stall.isBlocked() || s.pace.isTailSlow()) {
 		return nil
 	}
 	return &waitPhase{}
@@ -77,20 +80,33 @@ func (p *waitPhase) listDemand(s *sequencer) demand {
 // one that closes and reopens between its two proofs can be false.
 type refreshPhase struct {
 	startedAt time.Duration
+	// risk is the forecast at the probing time sampledAt, or 0 at first.
+	risk      float64
+	sampledAt time.Duration
 }
 
-// chooseNext ends the phase once a channel is exclusive, and either the risk is low or a whole
+// chooseNext ends the phase once a channel is exclusive, and the risk is low, has stopped falling, or a whole
 // pass has ended. Further passes would only hold the risk where it is.
 func (p *refreshPhase) chooseNext(s *sequencer) phase {
 	passTime := s.estimatePassTime() + resultDelay
 	switch {
 	case s.channelWait > 2*passTime: // the channel expiry is longer than estimated
 		return &waitPhase{}
-	case s.channelWait <= instantLeadTime && (!s.forecast.isRiskHigh(s) || s.pace.probingTime-p.startedAt > passTime):
+	case s.channelWait <= instantLeadTime && (!s.forecast.isRiskHigh(s) || p.hasRiskSettled(s) || s.pace.probingTime-p.startedAt > passTime):
 		return instantPhase{}
 	default:
 		return nil
 	}
+}
+
+// hasRiskSettled samples the risk once in each resultDelay. Most of a pass can precede the phase.
+func (p *refreshPhase) hasRiskSettled(s *sequencer) bool {
+	if s.pace.probingTime-max(p.startedAt, p.sampledAt) < resultDelay {
+		return false
+	}
+	previousRisk := p.risk
+	p.risk, p.sampledAt = s.forecast.estimateRisk(s), s.pace.probingTime
+	return math.Abs(previousRisk-p.risk) < settledRiskShare*p.risk
 }
 
 func (*refreshPhase) listDemand(s *sequencer) demand {

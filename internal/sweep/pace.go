@@ -60,7 +60,7 @@ func (p *pace) addBatch(batch *measurement.Batch, needsExclusiveBatch bool) {
 }
 
 func (p *pace) recordWork(current *work, isRestart bool) {
-	sample := workSample{p.probingTime, float64(current.linkCount), float64(current.undecidedPairCount), current.countUnfinished()}
+	sample := workSample{p.probingTime, float64(current.linkCount) - current.falseCandidateCount, float64(current.undecidedPairCount), current.countUnfinished()}
 	if isRestart {
 		p.first, p.recent = sample, nil
 	}
@@ -69,6 +69,11 @@ func (p *pace) recordWork(current *work, isRestart bool) {
 }
 
 func (p *pace) getLatest() workSample { return p.recent[len(p.recent)-1] }
+
+// isTailSlow reports whether the remaining work has not halved in the last trendBatchCount/2 batches, as among hubs.
+func (p *pace) isTailSlow() bool {
+	return 2*p.getLatest().remainingCount > p.recent[len(p.recent)/2].remainingCount
+}
 
 // estimatePassTime returns the time that one proof of every link takes.
 func (s *sequencer) estimatePassTime() time.Duration {

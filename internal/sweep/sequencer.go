@@ -100,6 +100,7 @@ func (s *sequencer) updateWork() {
 		}
 	}
 	s.work = s.surveyor.surveyWork(s, isRestart)
+	s.work.falseCandidateCount = s.estimateFalseCandidates()
 	s.pace.recordWork(s.work, isRestart)
 	s.stall.recordWork(&s.pace, s.work, s.receipts.GetProgress())
 }

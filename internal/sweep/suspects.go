@@ -6,6 +6,8 @@ import (
 )
 
 const (
+	// doubtfulLinkChance is the assumed chance that a doubtful candidate is a link.
+	doubtfulLinkChance = 0.25
 	// minLinkChance is the chance of being a link below which a suspect gets no probe of its own.
 	minLinkChance = 0.5
 	// priorTargetCount is the weight, in probes, of the pass rate of all peers in that of one.
@@ -21,8 +23,6 @@ type suspectTracker struct {
 	targets []*infer.History
 	total   passCount
 	peers   []passCount
-	// missed holds the suspects whose probe has not hit its sink.
-	missed map[*infer.History]bool
 }
 
 // passCount counts the exclusive probes of suspects, and those that hit.
@@ -50,9 +50,7 @@ func (t *suspectTracker) recordTargets(state *infer.State, batch *measurement.Ba
 }
 
 func (t *suspectTracker) recordOutcomes(state *infer.State) {
-	if t.peers = append(t.peers, make([]passCount, state.GetPeerCount()-len(t.peers))...); t.missed == nil {
-		t.missed = make(map[*infer.History]bool)
-	}
+	t.peers = append(t.peers, make([]passCount, state.GetPeerCount()-len(t.peers))...)
 	for _, link := range t.targets {
 		isHit := link.HasExclusiveTrial()
 		for _, count := range [...]*passCount{&t.total, &t.peers[link.A], &t.peers[link.B]} {
@@ -60,17 +58,29 @@ func (t *suspectTracker) recordOutcomes(state *infer.State) {
 				count.hitCount++
 			}
 		}
-		if !isHit && link.IsOpen() {
-			t.missed[link] = true
-		}
 	}
 }
 
-// isDoubtful reports whether suspect is more probably a path through a relay than a link.
-func (t *suspectTracker) isDoubtful(suspect *infer.History) bool {
-	if int(suspect.B) >= len(t.peers) {
-		return false
-	}
+// hasLowPassRate reports whether most suspects at one end of suspect have failed their probes.
+func (t *suspectTracker) hasLowPassRate(suspect *infer.History) bool {
 	rate := t.total.estimateRate(1)
-	return t.missed[suspect] || suspect.IsReopened() || min(t.peers[suspect.A].estimateRate(rate), t.peers[suspect.B].estimateRate(rate)) < minLinkChance
+	return int(suspect.B) < len(t.peers) && min(t.peers[suspect.A].estimateRate(rate), t.peers[suspect.B].estimateRate(rate)) < minLinkChance
+}
+
+// isDoubtful reports whether the pair of a request for a first proof is probably no link.
+func (e *Engine) isDoubtful(r *request) bool {
+	if r.isIndirect || r.suspect == nil {
+		return r.isIndirect
+	}
+	return e.timing.IsOverdue(r.Probe) || e.state.IsRelayDetected() && (r.suspect.IsReopened() || e.planner.suspects.hasLowPassRate(r.suspect))
+}
+
+// estimateFalseCandidates returns the expected number of unfinished candidates that are no links.
+func (e *Engine) estimateFalseCandidates() (count float64) {
+	for index := range e.work.requests {
+		if r := &e.work.requests[index]; r.isFirstProof && e.work.awaited.Contains(r.Source) && e.work.awaited.Contains(r.Sink) && e.isDoubtful(r) {
+			count += 1 - doubtfulLinkChance
+		}
+	}
+	return count
 }

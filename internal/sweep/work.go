@@ -31,6 +31,8 @@ type request struct {
 	needsExclusiveBatch bool
 	// isVoided is true if the pair has passed, and only an unaccounted peer keeps that from being a proof.
 	isVoided bool
+	// isFirstProof is true if discovery waits for the request. isIndirect is then the result of State.IsProbablyIndirect.
+	isFirstProof, isIndirect bool
 	// suspect is the pair if only open batches, which a hidden relay can deceive, have shown it.
 	suspect *infer.History
 }
@@ -45,6 +47,8 @@ type work struct {
 	undecidedPairCount int64
 	// unconfirmedPairCount bounds the absences that await their horizon.
 	unconfirmedPairCount int64
+	// falseCandidateCount estimates the unfinished candidates that are no links.
+	falseCandidateCount float64
 	// missingEndCount counts the ends of candidate links at awaited peers that are missing.
 	missingEndCount int
 	linkCount       int
@@ -83,11 +87,11 @@ func (w *linkWork) addWork(other *linkWork) {
 	w.isRequired = w.isRequired || other.isRequired
 }
 
-// canLeaveOver reports whether the phase may end with pairCount pairs unfinished.
-func (w *work) canLeaveOver(pairCount float64, isBlocked bool) bool {
+// canLeaveOver reports whether the phase may end with pairCount pairs unfinished. isCostly doubles that number.
+func (w *work) canLeaveOver(pairCount float64, isCostly bool) bool {
 	linkCount := float64(w.linkCount)
 	allowedCount := leftoverShare * linkCount
-	if isBlocked {
+	if isCostly {
 		allowedCount *= 2
 	}
 	if remainingCount := maxLostShare*linkCount - float64(w.lateCount); remainingCount >= 0 {

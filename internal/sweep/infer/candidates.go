@@ -101,3 +101,12 @@ func (s *State) HasExpectedPass(link *History, usable pairs.Set, exclusiveOnly b
 	}
 	return false
 }
+
+// IsProbablyIndirect reports whether, in each trial of link, a holder that is a candidate
+// neighbor of the sink echoed the marker earlier. That guides planning only.
+func (s *State) IsProbablyIndirect(link *History) bool {
+	return !slices.ContainsFunc(link.current.trials, func(tested trial) bool {
+		earlier := tested.marker.holders[:slices.Index(tested.marker.holders, tested.sink)]
+		return !slices.ContainsFunc(earlier, func(holder measurement.PeerIndex) bool { return s.isOpen(tested.sink, holder) })
+	})
+}
