@@ -111,7 +111,7 @@ func (p *Prober) sendDueQueries(c *runningCheck, now time.Duration) {
 }
 
 func (c *runningCheck) needsQuery(peer *peerConnection) bool {
-	return !c.isQueried.Test(uint(peer.index)) && c.batch.hasPeer(peer.index)
+	return !c.isQueried.Test(uint(peer.index)) && c.batch.hasPeer(peer.slot)
 }
 
 // sendFrame sends a frame of w, together with a check that peer still needs. With an Indexer,
@@ -133,9 +133,9 @@ func (p *Prober) sendFrame(w *write, peer *peerConnection, messages, query []gos
 // buildCheckQuery fills queryBuffer with prefix and then the versions of the check.
 func (p *Prober) buildCheckQuery(batch *batchRecorder, peer *peerConnection, prefix []gossip.Message) *checkQuery {
 	query := &checkQuery{batch: batch}
-	p.queryBuffer = batch.appendVersions(append(p.queryBuffer[:0], prefix...), peer.index)
+	p.queryBuffer = batch.appendVersions(append(p.queryBuffer[:0], prefix...), peer.index, peer.slot)
 	for recordIndex, other := range batch.horizonBatches {
-		for layerIndex, rank := range other.ranks[peer.index] {
+		for layerIndex, rank := range other.getPeer(peer.slot).ranks {
 			if rank < measurement.BlockerRank && len(p.queryBuffer)-len(prefix) < gossip.MaxVersionsPerQuery {
 				p.queryBuffer = append(p.queryBuffer, other.NewRankedVersion(layerIndex, peer.index, rank))
 				query.decoys = append(query.decoys, horizonDecoy{recordIndex, layerIndex})

@@ -51,7 +51,8 @@ func (p *Prober) applyScope(scope control.Scope) {
 			peer.removeFromProber()
 		}
 		p.dials = newDialScheduler()
-		clear(p.windows) // the leader waits for the credits of an earlier sweep
+		clear(p.slotIndexes)
+		p.slots, p.batches, p.checks = nil, nil, nil // the leader waits for the credits of an earlier sweep
 		p.peers, p.writes, p.usable, p.updates = nil, nil, bitset.New(0), updateLog{}
 		if p.Configurer != nil && scope.Sweep != 0 {
 			p.logProtocolError(p.Configurer.ConfigureSweep(scope.Parameters))
@@ -98,16 +99,16 @@ func (p *Prober) applyShard(shard *bitset.BitSet) {
 func (p *Prober) applyWatch(watch *control.Watch) {
 	batch := p.findBatch(watch.Batch)
 	if batch == nil {
-		batch = newBatchRecorder(watch, p.Runtime.ReadClock())
+		batch = newBatchRecorder(watch, len(p.slots), p.Runtime.ReadClock())
 		p.batches = append(p.batches, batch)
 	}
 	for index, peer := range watch.Peers {
-		batch.ranks[peer] = watch.Ranks[index*watch.LayerCount:][:watch.LayerCount]
+		batch.getPeer(p.getSlotIndex(peer)).ranks = watch.Ranks[index*watch.LayerCount:][:watch.LayerCount]
 	}
 	if p.Indexer != nil {
 		versions := []gossip.Message{batch.NewRelease()}
 		for _, peer := range watch.Peers {
-			versions = append(versions, batch.appendVersions(nil, peer)[1:]...)
+			versions = append(versions, batch.appendVersions(nil, peer, p.getSlotIndex(peer))[1:]...)
 		}
 		p.logProtocolError(p.Indexer.IndexVersions(batch.Channel, versions))
 	}

@@ -9,10 +9,14 @@ import (
 	"gossipmap/internal/measurement"
 )
 
-// listGrantedMessages returns the messages of write, which belongs to grant.
-func (b *batchRecorder) listGrantedMessages(grant *control.Grant, write control.Write) []gossip.Message {
-	messages := b.listMessages(write)
-	if marker, isMarker := grant.Markers[write.Peer]; isMarker {
+// listMessages returns all messages of w. They are valid until the next call for any write.
+func (w *write) listMessages() []gossip.Message {
+	if w.batch == nil {
+		return w.grant.Payloads[w.PayloadIndex].Messages
+	}
+	messages := w.batch.appendMessages(w.prober.messageBuffer[:0], w)
+	w.prober.messageBuffer = messages
+	if marker, isMarker := w.grant.Markers[w.Peer]; isMarker {
 		for index := range messages {
 			messages[index].Rank = measurement.RoleSource.Rank(gossip.Rules{}, marker.Level)
 		}

@@ -16,20 +16,22 @@ import (
 type peerConnection struct {
 	prober *Prober
 	index  measurement.PeerIndex
-	entry  gossip.DirectoryEntry
+	// slot is valid once the entry is live.
+	slot slotIndex
+	// stream is the current connection or connection attempt, or nil.
+	stream *Stream
 	// isAssigned is false once the peer has left the shard. The connection then
 	// stays open until lastBatch is observed.
 	isAssigned bool
 	lastBatch  *batchRecorder
 
-	// stream is the current connection or connection attempt, or nil.
-	stream         *Stream
 	dialClass      dialClass
 	nextDialAt     time.Duration
 	redialInterval time.Duration
 	// dialFailureCount selects the address. dialError is empty after a successful dial.
 	dialFailureCount int
 	dialError        string
+	entry            gossip.DirectoryEntry
 }
 
 func (c *peerConnection) isUsable() bool {
@@ -59,6 +61,7 @@ func (c *peerConnection) runTimers(now time.Duration) {
 func (c *peerConnection) startDial(now time.Duration) *Stream {
 	c.prober.streamCount++
 	c.stream = &Stream{peer: c, number: c.prober.streamCount, lastSentAt: now}
+	c.stream.pending, c.stream.answerTimes = c.stream.initialPending[:0], c.stream.initialAnswerTimes[:0]
 	c.prober.Runtime.DialPeer(c.entry.SelectAddress(c.dialFailureCount), c.stream)
 	return c.stream
 }
@@ -68,6 +71,8 @@ func (c *peerConnection) markLive() {
 	if c.dialClass != dialLive {
 		c.prober.peers, c.nextDialAt, c.redialInterval = append(c.prober.peers, c), 0, 0
 		c.prober.dials.scheduleDial(c, dialLive)
+		c.slot = c.prober.getSlotIndex(c.index)
+		c.prober.slots[c.slot].peer = c
 	}
 }
 
@@ -96,7 +101,9 @@ func (c *peerConnection) disconnect() {
 
 func (c *peerConnection) removeFromProber() {
 	c.closeStream()
-	c.isAssigned = false
+	if c.isAssigned = false; c.dialClass == dialLive {
+		c.prober.slots[c.slot].peer = nil
+	}
 	c.prober.dials.setError(c, "")
 	delete(c.prober.peersByIndex, c.index)
 }

@@ -85,16 +85,16 @@ type Prober struct {
 	// checks have not been submitted.
 	checks []*runningCheck
 	// tickQuota is the number of paced requests that may still start in this tick.
-	tickQuota int
-	// windows outlast the connections, and even the shard membership, of their peers.
-	windows   map[measurement.PeerIndex]*creditWindow
-	dials     dialScheduler
-	anomalies control.Anomalies
+	tickQuota   int
+	slots       []peerSlot
+	slotIndexes map[measurement.PeerIndex]slotIndex
+	dials       dialScheduler
+	anomalies   control.Anomalies
 	// nextIndexAt is when the Indexer gets scope.StagedVersions again.
 	nextIndexAt time.Duration
-	// queryBuffer is reused for each request.
-	queryBuffer    []gossip.Message
-	unacknowledged []*measurement.Observation
+	// These buffers are reused for each request.
+	messageBuffer, queryBuffer []gossip.Message
+	unacknowledged             []*measurement.Observation
 }
 
 // New returns a prober without a session.
@@ -102,7 +102,7 @@ func New(config Config) *Prober {
 	config.Hello.NeedsAllRanks = config.Indexer != nil
 	return &Prober{
 		Config: config, peersByIndex: map[measurement.PeerIndex]*peerConnection{}, slowPeers: map[measurement.PeerIndex]uint8{},
-		usedGrants: map[control.GrantID]time.Duration{}, windows: map[measurement.PeerIndex]*creditWindow{}, dials: newDialScheduler(),
+		usedGrants: map[control.GrantID]time.Duration{}, slotIndexes: map[measurement.PeerIndex]slotIndex{}, dials: newDialScheduler(),
 		tickQuota: minTickQuota,
 	}
 }

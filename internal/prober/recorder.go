@@ -1,7 +1,7 @@
 package prober
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,10 +24,10 @@ type batchRecorder struct {
 	measurement.Slot
 	id         measurement.BatchID
 	layerCount int
-	ranks      map[measurement.PeerIndex][]uint32
 	state      recorderState
 	epoch      time.Duration
-	traces     map[measurement.PeerIndex]*peerTrace
+	// peers is indexed by slotIndex.
+	peers []batchPeer
 	// These hold the excess of each injection's round trip over the least of its connection.
 	releaseLags, markerLags []time.Duration
 
@@ -43,7 +43,12 @@ type batchRecorder struct {
 	receiptRecords []measurement.ReceiptRecord
 }
 
-// peerTrace is what one connection has shown.
+type batchPeer struct {
+	ranks []uint32
+	trace peerTrace
+}
+
+// peerTrace is what one connection has shown. Connection is 0 if none has shown anything.
 type peerTrace struct {
 	measurement.PeerRecord
 	hits                              []measurement.Hit
@@ -51,33 +56,39 @@ type peerTrace struct {
 	isEchoInexact, isRoundTripInexact bool
 }
 
-func newBatchRecorder(watch *control.Watch, now time.Duration) *batchRecorder {
+func newBatchRecorder(watch *control.Watch, slotCount int, now time.Duration) *batchRecorder {
 	return &batchRecorder{
 		Slot: watch.Slot, id: watch.Batch, layerCount: watch.LayerCount, receipts: watch.Receipts, epoch: now,
-		ranks:  make(map[measurement.PeerIndex][]uint32, len(watch.Peers)),
-		traces: make(map[measurement.PeerIndex]*peerTrace, len(watch.Peers)),
+		peers: make([]batchPeer, slotCount),
 	}
 }
 
-func (b *batchRecorder) hasPeer(peer measurement.PeerIndex) bool {
-	return len(b.ranks[peer]) == b.layerCount
+// getPeer returns a pointer that is valid until a call with another slot.
+func (b *batchRecorder) getPeer(slot slotIndex) *batchPeer {
+	for int(slot) >= len(b.peers) {
+		b.peers = append(b.peers, batchPeer{})
+	}
+	return &b.peers[slot]
+}
+
+func (b *batchRecorder) hasPeer(slot slotIndex) bool {
+	return len(b.getPeer(slot).ranks) == b.layerCount
 }
 
 // appendVersions appends the release and then the version of peer in each layer.
-func (b *batchRecorder) appendVersions(versions []gossip.Message, peer measurement.PeerIndex) []gossip.Message {
+func (b *batchRecorder) appendVersions(versions []gossip.Message, peer measurement.PeerIndex, slot slotIndex) []gossip.Message {
 	versions = append(versions, b.NewRelease())
-	for layerIndex, rank := range b.ranks[peer] {
+	for layerIndex, rank := range b.getPeer(slot).ranks {
 		versions = append(versions, b.NewRankedVersion(layerIndex, peer, rank))
 	}
 	return versions
 }
 
-// listMessages returns the messages of write, its decoys after the other versions. A partly
+// appendMessages appends the messages of write, its decoys after the other versions. A partly
 // staged peer copies decoys from a neighbor, and must not hold its own too.
-func (b *batchRecorder) listMessages(write control.Write) []gossip.Message {
-	messages := make([]gossip.Message, 0, write.Layers.Count())
+func (b *batchRecorder) appendMessages(messages []gossip.Message, write *write) []gossip.Message {
 	for _, isDecoy := range []bool{false, true} {
-		for layerIndex, rank := range b.ranks[write.Peer] {
+		for layerIndex, rank := range write.ranks {
 			if write.Layers.Contains(layerIndex) && (rank < measurement.BlockerRank) == isDecoy {
 				messages = append(messages, b.NewRankedVersion(layerIndex, write.Peer, rank))
 			}
@@ -92,10 +103,9 @@ func (b *batchRecorder) listMessages(write control.Write) []gossip.Message {
 // getTrace returns the trace of stream's peer. An observation has the times of one
 // connection per peer, so a later connection gets a trace that is discarded.
 func (b *batchRecorder) getTrace(stream *Stream) *peerTrace {
-	trace := b.traces[stream.peer.index]
-	if trace == nil {
-		trace = &peerTrace{PeerRecord: measurement.PeerRecord{Peer: stream.peer.index, Connection: stream.number}}
-		b.traces[trace.Peer] = trace
+	trace := &b.getPeer(stream.peer.slot).trace
+	if trace.Connection == 0 {
+		trace.Peer, trace.Connection = stream.peer.index, stream.number
 	}
 	if trace.Connection != stream.number {
 		return &peerTrace{}
@@ -112,7 +122,7 @@ func (b *batchRecorder) recordEcho(stream *Stream, message *gossip.Message, rece
 	peer, trace := stream.peer.index, b.getTrace(stream)
 	switch owner, hasOwner := measurement.ParseVersionOwner(message); {
 	case layerIndex < 0:
-	case hasOwner && message.Rank >= measurement.MarkerRank && (owner != peer || b.hasDecoy(peer, layerIndex)):
+	case hasOwner && message.Rank >= measurement.MarkerRank && (owner != peer || b.hasDecoy(stream.peer.slot, layerIndex)):
 		if b.recordHit(stream, owner, layerIndex, received); owner == peer {
 			trace.Echoed |= 1 << layerIndex
 		}
@@ -130,8 +140,8 @@ func (b *batchRecorder) recordEcho(stream *Stream, message *gossip.Message, rece
 	}
 }
 
-func (b *batchRecorder) hasDecoy(peer measurement.PeerIndex, layerIndex int) bool {
-	ranks := b.ranks[peer]
+func (b *batchRecorder) hasDecoy(slot slotIndex, layerIndex int) bool {
+	ranks := b.getPeer(slot).ranks
 	return layerIndex < len(ranks) && ranks[layerIndex] < measurement.BlockerRank
 }
 
@@ -163,10 +173,16 @@ func (b *batchRecorder) buildObservation(hello control.Hello, scope control.Scop
 		ReleaseLag: summarizeLags(b.releaseLags), MarkerLag: summarizeLags(b.markerLags),
 		Epoch: b.epoch, EpochTime: scope.ClockOrigin.Add(b.epoch), Horizons: b.horizons, Receipts: b.receiptRecords,
 	}
-	for _, peer := range slices.Sorted(maps.Keys(b.traces)) {
-		if int(peer) < b.check.PeerCount {
-			b.appendTrace(o, b.traces[peer])
+	traces := make([]*peerTrace, 0, len(b.peers))
+	for index := range b.peers {
+		if trace := &b.peers[index].trace; trace.Connection != 0 && int(trace.Peer) < b.check.PeerCount {
+			traces = append(traces, trace)
 		}
+	}
+	slices.SortFunc(traces, func(a, b *peerTrace) int { return cmp.Compare(a.Peer, b.Peer) })
+	o.Peers = slices.Grow(o.Peers, len(traces))
+	for _, trace := range traces {
+		b.appendTrace(o, trace)
 	}
 	return o
 }

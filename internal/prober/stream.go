@@ -44,20 +44,23 @@ type pendingQuery struct {
 // Stream is one connection to a peer. It ignores events once it is no longer the peer's
 // current stream. Its methods correspond to those of protocol.Handler.
 type Stream struct {
-	peer   *peerConnection
-	number uint32
-	// connection is nil during the dial.
-	connection   protocol.Connection
-	requestCount uint32
-	pending      []pendingQuery
-	answerTimes  []time.Duration
-	lastSentAt   time.Duration
+	// connection is nil during the dial. The fields up to minRoundTrip, which maintainPeers reads, fill one cache line.
+	connection protocol.Connection
+	pending    []pendingQuery
+	lastSentAt time.Duration
 	// waitTime is how long requests have been pending without an answer.
 	waitTime time.Duration
-	// backlogUntil covers the frames that arrive behind the answer to a stalled query.
-	backlogUntil time.Duration
 	// minRoundTrip starts as the duration of the dial.
 	minRoundTrip time.Duration
+
+	peer                 *peerConnection
+	number, requestCount uint32
+	answerTimes          []time.Duration
+	// backlogUntil covers the frames that arrive behind the answer to a stalled query.
+	backlogUntil time.Duration
+	// answerTimes and pending start in these arrays.
+	initialAnswerTimes [6]time.Duration
+	initialPending     [2]pendingQuery
 }
 
 func (s *Stream) isCurrent() bool { return s.peer.stream == s }
@@ -118,6 +121,9 @@ func (s *Stream) HandleEcho(messages []gossip.Message, received Timestamp) {
 	}
 	s.recordSeedEcho(messages, received)
 	p := s.peer.prober
+	if s.connection == nil { // an echo can precede HandleDial
+		s.peer.slot = p.getSlotIndex(s.peer.index)
+	}
 	for index := range messages {
 		message := &messages[index]
 		switch {

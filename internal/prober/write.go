@@ -9,35 +9,19 @@ import (
 	"gossipmap/internal/timing"
 )
 
-// creditWindow holds the frames to one peer whose credits are in use.
-type creditWindow []*sentFrame
-
-type sentFrame struct {
-	messageCount int
-	freeAt       time.Duration
-}
-
-func (w *creditWindow) countInUse(now time.Duration) (count int) {
-	*w = slices.DeleteFunc(*w, func(frame *sentFrame) bool { return now > frame.freeAt })
-	for _, frame := range *w {
-		count += frame.messageCount
-	}
-	return count
-}
-
 // write is a granted write that has not ended. It implements request.
 type write struct {
 	control.Write
 	prober *Prober
 	grant  *control.Grant
 	// batch is nil for an exchange.
-	batch  *batchRecorder
-	window *creditWindow
-	unsent []gossip.Message
+	batch       *batchRecorder
+	ranks       []uint32
+	slot        slotIndex
+	hasStarted  bool
+	unsentCount int
 	// dueAt is when the first frame may be sent.
 	dueAt time.Duration
-	// frame is the latest one.
-	frame *sentFrame
 }
 
 func (p *Prober) applyGrant(grant *control.Grant) {
@@ -51,20 +35,18 @@ func (p *Prober) applyGrant(grant *control.Grant) {
 		p.logProtocolError(p.Indexer.IndexVersions(p.scope.StagedVersions[0].Channel, p.scope.StagedVersions))
 	}
 	schedule := sendWindow{max(p.Runtime.ReadClock(), grant.NotBefore), grant.AnswerBy}
-	for _, granted := range grant.Writes {
-		if p.windows[granted.Peer] == nil {
-			p.windows[granted.Peer] = new(creditWindow)
-		}
-		w := &write{Write: granted, prober: p, grant: grant, batch: batch, window: p.windows[granted.Peer]}
-		switch w.dueAt = schedule.getDueTime(p.peersByIndex[w.Peer]); {
-		case batch != nil && batch.hasPeer(w.Peer):
-			w.unsent, w.dueAt = batch.listGrantedMessages(grant, granted), w.dueAt-w.getReleaseLead()
-		case batch == nil && w.PayloadIndex < len(grant.Payloads):
-			w.unsent = grant.Payloads[w.PayloadIndex].Messages
-		default: // a new leader repeats an exchange without its payload
+	writes := make([]write, len(grant.Writes))
+	for index, granted := range grant.Writes {
+		w := &writes[index]
+		*w = write{Write: granted, prober: p, grant: grant, batch: batch, slot: p.getSlotIndex(granted.Peer)}
+		switch w.dueAt = schedule.getDueTime(p.slots[w.slot].peer); {
+		case batch != nil && batch.hasPeer(w.slot):
+			w.ranks, w.dueAt = batch.getPeer(w.slot).ranks, w.dueAt-w.getReleaseLead()
+		case batch != nil || w.PayloadIndex >= len(grant.Payloads): // a new leader repeats an exchange without its payload
 			w.reportFailure()
 			continue
 		}
+		w.unsentCount = len(w.listMessages())
 		w.sendOrQueue()
 	}
 }
@@ -81,23 +63,23 @@ func (p *Prober) advanceWrites(now time.Duration) {
 
 // trySend sends the next frame or ends the write. It returns false if the write must wait.
 func (w *write) trySend() bool {
-	p := w.prober
-	now, peer, count := p.Runtime.ReadClock(), p.peersByIndex[w.Peer], min(len(w.unsent), w.FrameSize)
+	p, slot := w.prober, &w.prober.slots[w.slot]
+	now, peer, count := p.Runtime.ReadClock(), slot.peer, min(w.unsentCount, w.FrameSize)
 	switch {
 	case now >= w.grant.Deadline || peer == nil || !peer.isUsable():
 		w.reportFailure()
 		return true
-	case now < w.dueAt || !isMarkerDue(w.grant, peer.stream, now) || count > 0 && w.window.countInUse(now+peer.stream.getCreditLead())+count > w.Allowance || !peer.stream.canQuery(now):
+	case now < w.dueAt || !isMarkerDue(w.grant, peer.stream, now) || count > 0 && slot.countCreditsInUse(now+peer.stream.getCreditLead())+count > w.Allowance || !peer.stream.canQuery(now):
 		return false
-	case w.frame == nil && !w.Release && w.grant.Markers == nil && !p.takeQuota():
+	case !w.hasStarted && !w.Release && w.grant.Markers == nil && !p.takeQuota():
 		return false
 	}
-	messages, query := w.unsent[:count], []gossip.Message(nil)
-	if w.unsent = w.unsent[count:]; len(w.unsent) == 0 {
+	messages, query := w.listMessages(), []gossip.Message(nil)
+	messages, w.hasStarted = messages[len(messages)-w.unsentCount:][:count], true
+	if w.unsentCount -= count; w.unsentCount == 0 {
 		query = w.buildQuery()
 	}
-	w.frame = &sentFrame{messageCount: count, freeAt: w.grant.Deadline + timing.StalledWriteLifetime + timing.CreditReturn}
-	*w.window = append(*w.window, w.frame)
+	slot.frames = append(slot.frames, sentFrame{w, count, w.grant.Deadline + timing.StalledWriteLifetime + timing.CreditReturn})
 	p.Statistics.MessageCount += count
 	if w.grant.DelaysRelease {
 		peer.stream.delayRelease(w.batch)
@@ -110,7 +92,7 @@ func (w *write) buildQuery() []gossip.Message {
 	if w.batch == nil {
 		return w.grant.Payloads[w.PayloadIndex].Query
 	}
-	w.prober.queryBuffer = w.batch.appendVersions(w.prober.queryBuffer[:0], w.Peer)
+	w.prober.queryBuffer = w.batch.appendVersions(w.prober.queryBuffer[:0], w.Peer, w.slot)
 	return w.prober.queryBuffer
 }
 
@@ -119,7 +101,7 @@ func (w *write) reportFailure() {
 }
 
 func (w *write) handleAnswer(stream *Stream, held []bool, roundTrip time.Duration, received Timestamp) {
-	if w.frame.freeAt = received.At + timing.CreditReturn; len(w.unsent) > 0 {
+	if w.prober.slots[w.slot].returnCredits(w, received.At+timing.CreditReturn); w.unsentCount > 0 {
 		w.sendOrQueue()
 		return
 	}
@@ -147,15 +129,14 @@ func (w *write) handleAnswer(stream *Stream, held []bool, roundTrip time.Duratio
 // it has relayed none of the recent batches on the channel.
 func (w *write) mayFollowGap() bool {
 	return w.batch.ReleaseSequence > 0 && !slices.ContainsFunc(w.prober.batches, func(earlier *batchRecorder) bool {
-		trace := earlier.traces[w.Peer]
-		return earlier.Channel == w.batch.Channel && earlier.ReleaseSequence+gossip.MaxStagedPerChannel/2 > w.batch.ReleaseSequence && trace != nil && trace.EchoAt != 0
+		return earlier.Channel == w.batch.Channel && earlier.ReleaseSequence+gossip.MaxStagedPerChannel/2 > w.batch.ReleaseSequence && earlier.getPeer(w.slot).trace.EchoAt != 0
 	})
 }
 
 // handleLoss ends the write only if the peer closed the connection. Otherwise its frame can still arrive.
 func (w *write) handleLoss(isClosedByPeer bool) {
 	if isClosedByPeer {
-		w.frame.freeAt = w.prober.Runtime.ReadClock() + timing.CreditReturn
+		w.prober.slots[w.slot].returnCredits(w, w.prober.Runtime.ReadClock()+timing.CreditReturn)
 		w.reportFailure()
 	}
 }

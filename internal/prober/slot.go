@@ -1,0 +1,54 @@
+package prober
+
+import (
+	"slices"
+	"time"
+
+	"gossipmap/internal/measurement"
+)
+
+// slotIndex numbers the peers that this prober has served in the sweep, from 0. State that
+// each frame needs is in slices with this index, because a map lookup costs three cache misses.
+type slotIndex int32
+
+// peerSlot outlasts the connections, and even the shard membership, of its peer.
+type peerSlot struct {
+	// peer is nil unless the entry is live and in Prober.peersByIndex.
+	peer *peerConnection
+	// frames holds those whose credits are in use.
+	frames []sentFrame
+}
+
+type sentFrame struct {
+	// write is nil once the frame is answered or lost.
+	write        *write
+	messageCount int
+	freeAt       time.Duration
+}
+
+// getSlotIndex adds a slot if peer has none.
+func (p *Prober) getSlotIndex(peer measurement.PeerIndex) slotIndex {
+	index, isKnown := p.slotIndexes[peer]
+	if !isKnown {
+		index = slotIndex(len(p.slots))
+		p.slots, p.slotIndexes[peer] = append(p.slots, peerSlot{}), index
+	}
+	return index
+}
+
+func (s *peerSlot) countCreditsInUse(now time.Duration) (count int) {
+	s.frames = slices.DeleteFunc(s.frames, func(frame sentFrame) bool { return now > frame.freeAt })
+	for _, frame := range s.frames {
+		count += frame.messageCount
+	}
+	return count
+}
+
+// returnCredits frees the credits of the unanswered frame of w at freeAt.
+func (s *peerSlot) returnCredits(w *write, freeAt time.Duration) {
+	for index := range s.frames {
+		if frame := &s.frames[index]; frame.write == w {
+			frame.write, frame.freeAt = nil, freeAt
+		}
+	}
+}
