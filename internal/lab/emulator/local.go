@@ -13,8 +13,8 @@ import (
 const (
 	// maxPeersPerHost keeps four prober connections for each peer below 16,384 open files.
 	maxPeersPerHost = 4000
-	// minPeersPerHost is the size below which another process reduces lag no further.
-	minPeersPerHost = 500
+	// minPeersPerHost is the size below which the wake-ups of another process cost more than its lower lag gains.
+	minPeersPerHost = 1000
 	loopbackAddress = "127.0.0.1:0"
 )
 

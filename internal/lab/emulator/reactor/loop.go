@@ -18,6 +18,8 @@ import (
 
 const (
 	readBufferSize = 256 << 10
+	// busyTime is how long after its latest input a loop sleeps instead of waiting for input.
+	busyTime = 10 * time.Millisecond
 	// acceptRetryInterval follows an Accept error, such as a full descriptor table.
 	acceptRetryInterval = 500 * time.Millisecond
 	// minRetransmissionTimeout limits the lag that a lost packet adds to an emulated path, which
@@ -28,7 +30,7 @@ const (
 // Loop owns a set of sockets. Post, Adopt and ServeListener may be called from any
 // goroutine. All other methods, those of Socket too, belong to the goroutine that calls Poll.
 type Loop struct {
-	hadInput   bool
+	inputAt    time.Time
 	poller     *poller
 	logger     *slog.Logger
 	sockets    map[int]*Socket
@@ -130,25 +132,27 @@ func (l *Loop) ServeListener(listener net.Listener, newHandler func(*Socket) Han
 
 // Poll waits up to timeout for input, reads every readable socket once, and runs
 // the posted tasks. A timeout below the poller's resolution of 1 ms is always
-// slept in full. So is a short one after a poll with input, which batches the
+// slept in full. So is a short one within busyTime of input, which batches the
 // reads of a busy loop and spares each sender the cost of waking it.
 func (l *Loop) Poll(timeout time.Duration) error {
-	if timeout > 0 && (timeout < time.Millisecond || l.hadInput) {
+	if timeout > 0 && (timeout < time.Millisecond || time.Since(l.inputAt) < busyTime) {
 		rawsocket.SuspendThread(min(timeout, time.Millisecond))
 		timeout = 0
 	}
-	l.hadInput = false
-	hasTasks := false
+	hasInput, hasTasks := false, false
 	err := l.poller.waitForEvents(int(max(timeout, 0).Milliseconds()), len(l.sockets)+1, func(descriptor int) {
 		if socket := l.sockets[descriptor]; socket != nil {
 			socket.flushOutput()
 			socket.readInput()
-			l.hadInput = true
+			hasInput = true
 		}
 		hasTasks = hasTasks || descriptor == l.wakePipe[0]
 	})
 	if err != nil {
 		return fmt.Errorf("poll sockets: %w", err)
+	}
+	if hasInput {
+		l.inputAt = time.Now()
 	}
 	if hasTasks {
 		l.runTasks()
