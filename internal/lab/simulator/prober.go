@@ -79,10 +79,8 @@ func (p *proberProcess) DialPeer(entry gossip.DirectoryEntry, stream *prober.Str
 	p.traffic.passEvent(func() {
 		c.connection = p.network.DialEntry(entry, virtual.Client{
 			Name: p.core.Hello.Name, Region: p.region,
-			HandleOpen: func() { p.receiveEvent(func() { c.finishDial(nil) }) },
-			HandleEcho: func(messages []gossip.Message) {
-				p.receiveEvent(func() { stream.HandleEcho(messages, prober.Timestamp{At: p.ReadClock()}) })
-			},
+			HandleOpen:  func() { p.receiveEvent(func() { c.finishDial(nil) }) },
+			HandleEcho:  func(messages []gossip.Message) { p.receiveEcho(stream, messages) },
 			HandleClose: func(err error) { p.receiveEvent(func() { c.handleClose(err) }) },
 		})
 	})
@@ -115,16 +113,35 @@ func (c *peerConnection) handleClose(err error) {
 }
 
 func (c *peerConnection) Send(request protocol.Request) error {
-	id, messages, query := request.ID, slices.Clone(request.Messages), slices.Clone(request.Query)
-	c.traffic.passEvent(func() {
-		if len(messages) > 0 {
-			c.connection.SendMessages(messages)
-		}
-		c.connection.SendQuery(query, func(held []bool) {
-			c.receiveEvent(func() { c.stream.HandleAnswer(id, held, prober.Timestamp{At: c.ReadClock()}) })
-		})
-	})
+	if c.traffic.closeCount > 0 {
+		delayed := protocol.Request{ID: request.ID, Messages: slices.Clone(request.Messages), Query: slices.Clone(request.Query)}
+		c.traffic.passEvent(func() { _ = c.Send(delayed) })
+		return nil
+	}
+	if len(request.Messages) > 0 {
+		c.connection.SendMessages(request.Messages)
+	}
+	id, p, stream := request.ID, c.proberProcess, c.stream
+	c.connection.SendQuery(request.Query, func(held []bool) { p.receiveAnswer(stream, id, held) })
 	return nil
+}
+
+// receiveAnswer and receiveEcho allocate nothing while the process is running.
+func (p *proberProcess) receiveAnswer(stream *prober.Stream, requestID uint32, held []bool) {
+	if p.canReceive() {
+		stream.HandleAnswer(requestID, held, prober.Timestamp{At: p.ReadClock()})
+		return
+	}
+	retained := slices.Clone(held)
+	p.receiveEvent(func() { stream.HandleAnswer(requestID, retained, prober.Timestamp{At: p.ReadClock()}) })
+}
+
+func (p *proberProcess) receiveEcho(stream *prober.Stream, messages []gossip.Message) {
+	if p.canReceive() {
+		stream.HandleEcho(messages, prober.Timestamp{At: p.ReadClock()})
+		return
+	}
+	p.receiveEvent(func() { stream.HandleEcho(messages, prober.Timestamp{At: p.ReadClock()}) })
 }
 
 // Close lets the backlog arrive, which is the worse case for the budget.

@@ -49,6 +49,10 @@ func (p *process) runEvent(event func()) {
 	}
 }
 
+func (p *process) canReceive() bool {
+	return p.traffic.closeCount == 0 && p.execution.closeCount == 0 && !p.isKilled
+}
+
 // receiveEvent is runEvent for an event that comes over the network.
 func (p *process) receiveEvent(event func()) {
 	if p.traffic.closeCount > 0 {

@@ -49,9 +49,10 @@ type Connection struct {
 
 // endpoint is what an ID leads to. node is nil for a dead entry or an unknown ID.
 type endpoint struct {
-	node    *node
-	region  scenario.Region
-	failure network.Failure
+	node      *node
+	nodeIndex int32
+	region    scenario.Region
+	failure   network.Failure
 }
 
 // DialEntry is Dial for a directory entry. An address other than the listed one refuses the connection.
@@ -74,48 +75,6 @@ func (n *Network) Dial(id string, client Client) *Connection {
 	return c
 }
 
-// SendMessages sends one frame of marked messages, which must not change afterwards.
-func (c *Connection) SendMessages(messages []gossip.Message) {
-	c.sendOn(&c.toPeer, func() {
-		if !c.isAccepted {
-			return
-		}
-		n := c.network
-		c.lastFrameAt = n.now
-		limit := c.node.pool.GetRules().FloodLimit
-		acceptedCount, mustClose := n.meter.AdmitProberMessages(&c.messageLimiter, &c.node.injections, limit, n.now, len(messages))
-		n.receiveFrame(c.node, c.id, messages[:acceptedCount])
-		if mustClose {
-			c.closeForFlooding()
-		}
-	})
-}
-
-// SendQuery sends Has for at most gossip.MaxVersionsPerQuery versions, or Ping if
-// there are none. handleAnswer is not called if the frame is dropped or the connection closes first.
-func (c *Connection) SendQuery(versions []gossip.Message, handleAnswer func(held []bool)) {
-	c.sendOn(&c.toPeer, func() {
-		if !c.isAccepted {
-			return
-		}
-		n := c.network
-		c.lastFrameAt = n.now
-		if isAccepted, mustClose := n.meter.AdmitQuery(&c.queryLimiter, n.now); mustClose {
-			c.closeForFlooding()
-		} else if isAccepted && len(versions) <= gossip.MaxVersionsPerQuery {
-			held := make([]bool, len(versions))
-			for index := range versions {
-				held[index] = c.node.pool.Has(n.now, &versions[index])
-			}
-			c.sendOn(&c.toProber, func() {
-				if c.isAccepted {
-					handleAnswer(held)
-				}
-			})
-		}
-	})
-}
-
 // Close closes the prober's end. The Client's callbacks get no further call.
 func (c *Connection) Close() {
 	c.client = Client{Name: c.client.Name}
@@ -127,11 +86,18 @@ func (c *Connection) sendOn(direction *packetPath, handleArrival func()) {
 }
 
 func (c *Connection) sendEcho(frame []gossip.Message) {
-	c.network.queue.Push(c.drawPacketArrival(&c.toProber), event{connection: c, messages: frame})
+	c.network.queue.Push(c.drawPacketArrival(&c.toProber), event{handler: (*echoReceiver)(c), messages: frame})
 }
 
-// deliverEcho discards a frame that was in flight when the connection closed.
-func (c *Connection) deliverEcho(frame []gossip.Message) {
+// echoReceiver is the prober's end of a Connection.
+type echoReceiver Connection
+
+func (c *echoReceiver) prefetch(_ *Network, next *event) int {
+	return len(c.client.Name) + int(c.lastFrameAt) + int(next.messages[0].Rank)
+}
+
+// handleEvent discards a frame that was in flight when the connection closed.
+func (c *echoReceiver) handleEvent(_ *Network, frame []gossip.Message) {
 	if c.isAccepted && c.client.HandleEcho != nil {
 		c.client.HandleEcho(frame)
 	}

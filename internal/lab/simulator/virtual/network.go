@@ -39,8 +39,9 @@ type Network struct {
 	// deliversAllFrames disables the omission of redundant frames, for tests.
 	deliversAllFrames bool
 	// prefetchSum keeps the compiler from removing prefetching reads.
-	prefetchSum int
-	queue       eventqueue.Queue[event]
+	prefetchSum   int
+	spareRequests []*request
+	queue         eventqueue.Queue[event]
 }
 
 // node is a peer with its connections.
@@ -141,7 +142,7 @@ func (n *Network) addNode(joined network.Peer) {
 	added := &node{index: joined.Index, pool: peer.NewGenerated(&joined), receiver: peer.Receiver{IsHidden: joined.Kind == truth.KindUnreachable}}
 	n.nodes, n.digests = append(n.nodes, added), append(n.digests, peer.Digest{})
 	for _, id := range joined.ListIDs() {
-		n.endpoints[id] = endpoint{node: added, region: joined.Region}
+		n.endpoints[id] = endpoint{node: added, nodeIndex: added.index, region: joined.Region}
 	}
 }
 

@@ -6,14 +6,23 @@ import (
 	"gossipmap/gossip"
 )
 
-// event is an action, an echo that reaches the prober of connection, or else a
-// frame that reaches the end of a link. The last two need no allocation.
+// event is a call of handler or, if that is nil, a frame that reaches the end of a link.
 type event struct {
-	action                   func()
-	connection               *Connection
+	handler                  eventHandler
 	messages                 []gossip.Message
 	receiverIndex, linkIndex int32
 }
+
+type eventHandler interface {
+	handleEvent(n *Network, messages []gossip.Message)
+	// prefetch implements eventqueue.Queue.Prefetch.
+	prefetch(n *Network, next *event) int
+}
+
+type actionHandler func()
+
+func (a actionHandler) handleEvent(*Network, []gossip.Message) { a() }
+func (actionHandler) prefetch(*Network, *event) int            { return 0 }
 
 // GetTime returns the virtual time since the start of the network.
 func (n *Network) GetTime() time.Duration { return n.now }
@@ -24,7 +33,7 @@ func (n *Network) ScheduleAfter(delay time.Duration, action func()) {
 }
 
 func (n *Network) scheduleAt(at time.Duration, action func()) {
-	n.queue.Push(at, event{action: action})
+	n.queue.Push(at, event{handler: actionHandler(action)})
 }
 
 // AdvanceTime runs all events of the next duration. An event must not call it.
@@ -33,12 +42,9 @@ func (n *Network) AdvanceTime(duration time.Duration) {
 	n.scheduleChurn(until)
 	for at, due, isDue := n.queue.PopDue(until); isDue; at, due, isDue = n.queue.PopDue(until) {
 		n.now = max(n.now, at)
-		switch {
-		case due.action != nil:
-			due.action()
-		case due.connection != nil:
-			due.connection.deliverEcho(due.messages)
-		default:
+		if due.handler != nil {
+			due.handler.handleEvent(n, due.messages)
+		} else {
 			n.deliverLinkFrame(&due)
 		}
 	}
@@ -46,12 +52,9 @@ func (n *Network) AdvanceTime(duration time.Duration) {
 }
 
 func (n *Network) prefetchEvent(next *event) int {
-	switch {
-	case next.action != nil:
-		return 0
-	case next.connection != nil:
-		return len(next.connection.client.Name) + int(next.connection.lastFrameAt) + int(next.messages[0].Rank)
-	default:
-		return n.nodes[next.receiverIndex].pool.PrefetchFrame(next.messages)
+	if next.handler != nil {
+		return next.handler.prefetch(n, next)
 	}
+	receiver := n.nodes[next.receiverIndex]
+	return receiver.pool.PrefetchFrame(next.messages) + len(receiver.links)
 }
