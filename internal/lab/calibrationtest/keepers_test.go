@@ -1,6 +1,7 @@
 package calibrationtest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -85,12 +86,12 @@ func TestKeepersThatJoinAfterTheFillsLeaveNoFalseLink(t *testing.T) {
 	}
 }
 
-// The pause follows the first exclusive batch that the expiry allows, and precedes the canaries.
+// The pause delays the canaries beyond the expiry of the keepers.
 func TestKeepersWithASlightlyLongerExpiryLeaveNoFalseLink(t *testing.T) {
-	for _, expiry := range []string{"63500ms", "68s"} {
-		t.Run(expiry, func(t *testing.T) {
-			requireMapConditions(t, runSmallNetwork(t, simulator.Options{}, "network.peer_classes=[{share: 1, unreachable_only: true, channel_expiry: "+expiry+"}]",
-				"mapper.probers=4", "mapper.max_link_delay=1s", "faults=[{at: 64500ms, action: pause, target: prober, count: 4, duration: 6s}]").Sweeps[0])
+	for _, seed := range []string{"seed=4", "seed=7"} {
+		t.Run(seed, func(t *testing.T) {
+			requireMapConditions(t, runSmallNetwork(t, simulator.Options{}, "network.peer_classes=[{share: 1, unreachable_only: true, channel_expiry: 66s}]", seed,
+				"mapper.probers=4", "mapper.max_link_delay=1s", "faults=[{at: 66s, action: pause, target: prober, count: 4, duration: 5s}]").Sweeps[0])
 		})
 	}
 }
@@ -112,4 +113,14 @@ func TestCanarySeedsDoNotStarveASweepWithALowBudgetAndAShortExpiry(t *testing.T)
 		"network.delay={spread: 0.4, jitter: 2ms, slow_link_fraction: 0.15, slow_link_max: 1s}", "faults=[{at: 28s, action: kill, target: prober, duration: 3s}]")
 	requireMapConditions(t, result.Sweeps[0])
 	require.Less(t, result.Sweeps[0].DurationSeconds, 600.0)
+}
+
+func TestJoinersDoNotDelayTheMeasuredExpiry(t *testing.T) {
+	t.Parallel()
+	config := parseScenario(t, "seed=5", "network.peers=200", "network.links=600", "network.unreachable_fraction=0.1", "network.churn.peers_per_hour=12")
+	result, err := simulator.Run(t.Context(), config, simulator.Options{TimeLimit: 64 * time.Second})
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(result.Sweeps[0].Events, func(event measurement.Event) bool {
+		return event.Calibration != nil && event.Calibration.LongestExpiry > 0
+	}))
 }

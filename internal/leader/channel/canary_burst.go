@@ -36,13 +36,14 @@ type canaryRound struct {
 type canaryBurst struct {
 	canaries measurement.CanaryMask
 	release  *budget.Release
-	payloads map[measurement.PeerIndex]*control.Payload
+	// round is nil if an earlier leader started the burst.
+	round *canaryRound
 	// waiting holds the sources without an open or answered write.
 	waiting []measurement.PeerIndex
 	// openCount counts the writes that have neither ended nor stalled.
 	openCount int
-	// answerCount sources have answered, of which lackingCount lacked the seed of their first canary.
-	answerCount, lackingCount int
+	// Of sourceCount sources, answerCount have answered, and lackingCount of those lacked the seed of their first canary.
+	sourceCount, answerCount, lackingCount int
 }
 
 // getLifetime is the time from a seed until a canary is due. It needs no reserve for slow
@@ -91,7 +92,7 @@ func (t *CanaryTest) StartBurst(startAt, now time.Time) int {
 	if due == 0 || !isKnown || startAt.Before(earliest) || !t.Pool.Placement.IsStable(now) {
 		return 0
 	}
-	due = limitCanaries(due, min(measurement.MaxCanaryBurst, t.Pool.Issuer.GetCommonCapacity(t.Pool.Placement)))
+	due = limitCanaries(due, min(measurement.MaxCanaryBurst, t.Guard.Limit))
 	canaries := t.selectCanaries(due, startAt)
 	// A small burst costs as much time as a full one, so it first waits for late hits to end.
 	if 2*canaries.Count() <= due.Count() {
@@ -109,13 +110,8 @@ func (t *CanaryTest) StartBurst(startAt, now time.Time) int {
 	b := t.addBurst(canaries, startAt)
 	b.release.LastEchoAt, t.record.IsInjecting, t.record.HasUnsettledBurst = startAt.Add(timing.WaveTime), true, true
 	t.recordInjection(canaries, b.release.LastEchoAt)
-	for _, source := range selectPeers(t.roles.Sources, canaries) {
-		payload := t.buildPayload(t.roles.Sources[source]&canaries, func(id uint64, index uint8) gossip.Message {
-			return measurement.NewCanaryVersion(id, t.getFirstNumber()+index, source, t.round.rank)
-		})
-		payload.Query = []gossip.Message{measurement.Slot{Channel: payload.Messages[0].Channel}.NewRelease()}
-		b.payloads[source], b.waiting = payload, append(b.waiting, source)
-	}
+	b.round, b.waiting = t.round, selectPeers(t.roles.Sources, canaries)
+	b.sourceCount = len(b.waiting)
 	t.saveRecord()
 	t.advanceBurst(b, now)
 	return canaries.Count()
@@ -147,7 +143,6 @@ func (t *CanaryTest) addBurst(canaries measurement.CanaryMask, startAt time.Time
 	b := &canaryBurst{
 		canaries: canaries,
 		release:  &budget.Release{Load: *t.buildLoad(canaries), StartAt: startAt, LastEchoAt: startAt},
-		payloads: map[measurement.PeerIndex]*control.Payload{},
 	}
 	for _, earlier := range t.bursts {
 		if t.record.IsMapComplete {
@@ -190,30 +185,52 @@ func (t *CanaryTest) hasBurstWithin(age time.Duration, now time.Time) bool {
 }
 
 // advanceBurst repeats a stalled write through another prober, so that it can deliver only duplicates.
+// A source gets only the versions for which stalled writes leave credits, and may then relay those of others.
 func (t *CanaryTest) advanceBurst(b *canaryBurst, now time.Time) {
 	group := t.Pool.Issuer.NewGroup(0, b.applyResult, now)
 	group.NotBefore = b.release.StartAt
 	b.waiting = slices.DeleteFunc(b.waiting, func(peer measurement.PeerIndex) bool {
-		if t.Pool.grantExchange(group, peer, b.payloads[peer]) {
-			b.openCount++
+		switch {
+		case b.round != t.round, t.Pool.Issuer.GetCapacity(peer) == 0, now.Sub(b.release.StartAt) > timing.ReconnectTimeout:
 			return true
+		case !t.Pool.Placement.IsAvailable(peer):
+			return t.Pool.Placement.IsStable(now)
+		case !t.Pool.grantExchange(group, peer, t.buildVersions(peer, limitCanaries(t.roles.Sources[peer]&b.canaries, t.Pool.Issuer.GetCapacity(peer)))):
+			return false
 		}
-		return !t.Pool.Placement.IsAvailable(peer) && t.Pool.Placement.IsStable(now) || now.Sub(b.release.StartAt) > timing.ReconnectTimeout
+		b.openCount++
+		return true
 	})
 	if b.openCount+len(b.waiting) == 0 {
-		b.release.HasSpread, t.record.IsInjecting = true, false
-		if b.canaries.Count() > b.release.UnlistedReplacements { // a keeper's links with the sources can all be slow
-			b.release.QuietUntil = b.release.LastEchoAt.Add(t.Guard.Lateness + t.Guard.Spacing)
-		}
-		b.canaries &= t.record.Injected // the test can have restarted
+		t.endBurst(b)
+	}
+}
+
+func (t *CanaryTest) buildVersions(source measurement.PeerIndex, canaries measurement.CanaryMask) *control.Payload {
+	payload := t.buildPayload(canaries, func(id uint64, index uint8) gossip.Message {
+		return measurement.NewCanaryVersion(id, t.getFirstNumber()+index, source, t.round.rank)
+	})
+	payload.Query = []gossip.Message{measurement.Slot{Channel: payload.Messages[0].Channel}.NewRelease()}
+	return payload
+}
+
+func (t *CanaryTest) endBurst(b *canaryBurst) {
+	b.release.HasSpread, t.record.IsInjecting = true, false
+	if b.canaries.Count() > b.release.UnlistedReplacements { // a keeper's links with the sources can all be slow
+		b.release.QuietUntil = b.release.LastEchoAt.Add(t.Guard.Lateness + t.Guard.Spacing)
+	}
+	switch t.saveRecord(); {
+	case b.round == nil, b.round != t.round:
+	case 2*b.answerCount < b.sourceCount: // an outage
+		t.round.remaining |= b.canaries
+	case 2*b.lackingCount > b.answerCount: // nothing could leak
+		t.Restart()
+	default:
 		t.recordInjection(b.canaries, b.release.LastEchoAt)
 		for index := range t.record.Channels {
 			if b.canaries>>index&1 != 0 {
 				t.record.Channels[index].RelayedAt = t.Pool.Anchor.Convert(b.release.StartAt)
 			}
-		}
-		if t.saveRecord(); 2*b.lackingCount > b.answerCount { // nothing could leak
-			t.Restart()
 		}
 	}
 }

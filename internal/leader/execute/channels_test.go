@@ -191,6 +191,19 @@ func TestReleaseAfterACanaryBurstWaitsForTheSlowestLink(t *testing.T) {
 	require.Greater(t, earliest.Sub(startedAt), lateness+gossip.FloodWindow)
 }
 
+func TestBurstThatReachesNoSourceIsRepeated(t *testing.T) {
+	s, test := startCanaryScript(t)
+	s.advanceTime(10 * time.Second)
+	s.disconnected.Set(0)
+	s.advanceTime(30 * time.Second)
+	report, _ := test.TakeReport(s.now)
+	require.False(t, report.IsRoundComplete)
+	s.disconnected.Clear(0)
+	s.advanceTime(15 * time.Second)
+	report, _ = test.TakeReport(s.now)
+	require.True(t, report.IsRoundComplete)
+}
+
 func TestNewLeaderReportsACompleteRoundWithoutAnInjection(t *testing.T) {
 	s, test := startCanaryScript(t)
 	s.advanceTime(35 * time.Second)

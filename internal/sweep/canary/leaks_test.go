@@ -48,6 +48,15 @@ func newRound(unobserved ...measurement.PeerIndex) measurement.CanaryReport {
 	}
 }
 
+// addRetestedRound adds a complete round whose leak had no known link.
+func addRetestedRound(review *Review) {
+	report := newRound()
+	report.IsRoundComplete = false
+	review.AddReport(report)
+	review.Update(fixedEvidence{}, allPeers)
+	review.AddReport(measurement.CanaryReport{IsRoundComplete: true})
+}
+
 func TestLeakIsConfirmedOnlyIfItRecurs(t *testing.T) {
 	for _, recurs := range []bool{false, true} {
 		var review Review
@@ -90,11 +99,7 @@ func TestUndecidedPairDelaysTheVerdict(t *testing.T) {
 
 func TestPairThatPassesItsRetestAndThenFailsIsSuspectAgain(t *testing.T) {
 	var review Review
-	report := newRound()
-	report.IsRoundComplete = false
-	review.AddReport(report)
-	review.Update(fixedEvidence{}, allPeers)
-	review.AddReport(measurement.CanaryReport{IsRoundComplete: true})
+	addRetestedRound(&review)
 	review.Update(fixedEvidence{{0, 2}: pairs.Candidate}, allPeers)
 	require.True(t, review.HasPassed())
 	require.NotZero(t, review.Update(fixedEvidence{}, allPeers))
@@ -104,21 +109,14 @@ func TestLeakThatRecursIsConfirmedAlthoughItsPairThenPasses(t *testing.T) {
 	var review Review
 	review.AddReport(newRound())
 	require.NotZero(t, review.Update(fixedEvidence{}, allPeers))
-	report := newRound()
-	report.IsRoundComplete = false
-	review.AddReport(report)
-	review.Update(fixedEvidence{}, allPeers)
+	addRetestedRound(&review)
 	review.Update(fixedEvidence{{0, 2}: pairs.Candidate}, allPeers)
 	require.NotNil(t, review.GetConfirmedLeak())
 }
 
 func TestPairThatHasFailedBeforeExplainsALeakOnlyAfterSeveralPasses(t *testing.T) {
 	var review Review
-	report := newRound()
-	report.IsRoundComplete = false
-	review.AddReport(report)
-	review.Update(fixedEvidence{}, allPeers)
-	review.AddReport(measurement.CanaryReport{IsRoundComplete: true})
+	addRetestedRound(&review)
 	for passCount := 1; passCount <= erraticPassCount; passCount++ {
 		review.Update(erraticEvidence{fixedEvidence{{0, 2}: pairs.Candidate}, passCount}, allPeers)
 		batch := measurement.BatchID(passCount)
