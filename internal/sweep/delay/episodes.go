@@ -30,28 +30,30 @@ type episodeFinder struct {
 	// levels holds the noise of a sample in each period, relative to a quiet one.
 	levels []float32
 	pairs  []periodPair
+	// residuals is the buffer of refineLevels for each period.
+	residuals [][]float64
 }
 
 // periodPair is a samplePair with the periods of each sample's echoes.
 type periodPair struct {
-	periods  [2][2]int
-	residual float64
+	periods  [2][2]uint16
+	residual float32
 }
 
-func (e *episodeFinder) listPeriods(timing *sample) [2]int {
+func (e *episodeFinder) listPeriods(timing *sample) [2]uint16 {
 	source, _ := slices.BinarySearch(e.boundaries, timing.relayedAt)
 	sink, _ := slices.BinarySearch(e.boundaries, timing.relayedAt+float32(timing.transit))
-	return [2]int{source, sink}
+	return [2]uint16{uint16(source), uint16(sink)}
 }
 
-func (e *episodeFinder) getLevel(periods [2]int) float32 {
+func (e *episodeFinder) getLevel(periods [2]uint16) float32 {
 	return max(e.levels[periods[0]], e.levels[periods[1]])
 }
 
 // findEpisodes sets sample.episodeLevel in all samples of class. It lowers the jitter to what the quiet periods of marker windows allow.
 func (f *offsetFit) findEpisodes(class sampleClass) {
 	var pairs []samplePair
-	for pair := range f.iteratePairs(f.links, 1+len(f.links)/(8*pairsPerPeriod*maxPeriodCount)) {
+	for pair := range f.iteratePairs(f.links, 1+countPairs(f.links)/(16*pairsPerPeriod*maxPeriodCount)) {
 		if pair.first.class == class && pair.second.class == class {
 			pairs = append(pairs, pair)
 		}
@@ -86,14 +88,14 @@ func newEpisodeFinder(pairs []samplePair, periodCount int) *episodeFinder {
 		}
 	}
 	slices.Sort(times)
-	finder := &episodeFinder{levels: slices.Repeat([]float32{1}, periodCount)}
+	finder := &episodeFinder{levels: slices.Repeat([]float32{1}, periodCount), residuals: make([][]float64, periodCount)}
 	for period := 1; period < periodCount; period++ {
 		finder.boundaries = append(finder.boundaries, times[period*len(times)/periodCount])
 	}
 	finder.pairs = make([]periodPair, len(pairs))
 	parallel.ProcessRanges(len(pairs), linksPerTask, func(start, end int) {
 		for index, pair := range pairs[start:end] {
-			finder.pairs[start+index] = periodPair{[2][2]int{finder.listPeriods(pair.first), finder.listPeriods(pair.second)}, math.Abs(pair.computeResidual())}
+			finder.pairs[start+index] = periodPair{[2][2]uint16{finder.listPeriods(pair.first), finder.listPeriods(pair.second)}, float32(math.Abs(pair.computeResidual()))}
 		}
 	})
 	return finder
@@ -103,18 +105,20 @@ func newEpisodeFinder(pairs []samplePair, periodCount int) *episodeFinder {
 // and returns the noise of a quiet period.
 func (e *episodeFinder) refineLevels() (quietNoise float64) {
 	const maxPartnerRatio = 1.3
-	residuals := make([][]float64, len(e.levels))
+	for period := range e.residuals { // each pair has four echoes
+		e.residuals[period] = slices.Grow(e.residuals[period][:0], 4*len(e.pairs)/len(e.levels))
+	}
 	for _, pair := range e.pairs {
 		for index, periods := range pair.periods {
 			for _, period := range periods {
 				if ratio := float64(e.getLevel(pair.periods[1-index]) / e.levels[period]); ratio <= maxPartnerRatio {
-					residuals[period] = append(residuals[period], pair.residual*math.Sqrt(2/(1+min(1, ratio*ratio))))
+					e.residuals[period] = append(e.residuals[period], float64(pair.residual)*math.Sqrt(2/(1+min(1, ratio*ratio))))
 				}
 			}
 		}
 	}
-	noises := make([]float64, len(residuals))
-	parallel.ProcessIndexes(len(noises), func(period int) { noises[period] = computeQuantile(residuals[period], periodNoiseFraction) })
+	noises := make([]float64, len(e.levels))
+	parallel.ProcessIndexes(len(noises), func(period int) { noises[period] = computeQuantile(e.residuals[period], periodNoiseFraction) })
 	quietNoise = max(computeQuantile(noises, quietPeriodFraction), minJitter)
 	for period, noise := range noises {
 		e.levels[period] = float32(max(1, noise/quietNoise))
