@@ -4,8 +4,11 @@ package state
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"gossipmap/internal/platform/codec"
+	"gossipmap/internal/platform/parallel"
 )
 
 // The keys and key prefixes. Each contains the version of its format.
@@ -34,6 +37,8 @@ const (
 	ObsoleteCanaryRolesKey = "execute/v3/canary-roles"
 )
 
+const valuesPerTask = 8
+
 // MakeKey returns a key that sorts by id.
 func MakeKey[T ~uint64](prefix string, id T) string { return fmt.Sprintf("%s%020d", prefix, id) }
 
@@ -43,16 +48,25 @@ type Changes map[string]any
 
 // TakeEncoded returns the changes in the form of leader.Store.SaveState, and clears them.
 func (c Changes) TakeEncoded() (map[string][]byte, error) {
-	encoded := make(map[string][]byte, len(c))
-	for key, value := range c {
-		data, isEncoded := value.([]byte)
-		if value != nil && !isEncoded {
-			var err error
-			if data, err = codec.Marshal(value); err != nil {
-				return nil, fmt.Errorf("encode state %q: %w", key, err)
+	keys := slices.Collect(maps.Keys(c))
+	values, errs := make([][]byte, len(keys)), make([]error, len(keys))
+	parallel.ProcessRanges(len(keys), valuesPerTask, func(start, end int) { // the event loop waits, and grants have a write for each peer
+		for index := start; index < end; index++ {
+			switch value := c[keys[index]].(type) {
+			case nil:
+			case []byte:
+				values[index] = value
+			default:
+				values[index], errs[index] = codec.Marshal(value)
 			}
 		}
-		encoded[key] = data
+	})
+	encoded := make(map[string][]byte, len(keys))
+	for index, key := range keys {
+		if errs[index] != nil {
+			return nil, fmt.Errorf("encode state %q: %w", key, errs[index])
+		}
+		encoded[key] = values[index]
 	}
 	clear(c)
 	return encoded, nil
