@@ -22,7 +22,7 @@ type Engine interface {
 	AbandonBatch(id measurement.BatchID)
 	ChooseInstant(now time.Time) time.Time
 	BuildSnapshot(end time.Time) (*snapshot.Snapshot, error)
-	// GetSupervisor is called only if the sweep has canaries or reuses channels.
+	// GetSupervisor may return nil only if the engine never publishes.
 	GetSupervisor() *sweep.Supervisor
 }
 

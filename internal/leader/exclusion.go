@@ -13,11 +13,14 @@ import (
 // superviseExclusion runs the defenses against peers that keep channels. The engine must be
 // idle. It reports whether the engine's next step must wait.
 func (r *sweepRun) superviseExclusion(now time.Time) bool {
-	if r.record.ReusesChannels() {
-		return r.superviseReuse(r.engine.GetSupervisor(), now)
+	switch supervisor, test := r.engine.GetSupervisor(), r.executor.GetCanaryTest(); {
+	case supervisor == nil:
+		return false
+	case r.record.ReusesChannels():
+		return r.superviseReuse(supervisor, now)
+	default:
+		return test != nil && r.superviseCanaries(supervisor, test, now)
 	}
-	test := r.executor.GetCanaryTest()
-	return test != nil && r.superviseCanaries(r.engine.GetSupervisor(), test, now)
 }
 
 // superviseReuse ends the baseline, and then starts the fills.

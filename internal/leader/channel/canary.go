@@ -33,7 +33,7 @@ type canaryRecord struct {
 	HasUnsettledBurst bool
 	// IsMapComplete is true if the roles were chosen below rareUnknownDegree.
 	IsMapComplete bool
-	// Injected holds the canaries that have had a burst. IdleTime is the longest time for which
+	// Injected holds the canaries that a burst has had or left out. IdleTime is the longest time for which
 	// one of firstGroup can have been idle at a keeper before a burst.
 	Injected measurement.CanaryMask
 	IdleTime time.Duration

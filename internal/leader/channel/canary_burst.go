@@ -1,7 +1,6 @@
 package channel
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -18,8 +17,8 @@ const (
 	allCanaries measurement.CanaryMask = 1<<measurement.CanaryCount - 1
 	// The versions of each round replace those of the one before at any bump, and none replaces the blocker of a fill.
 	maxRoundCount = 20 / renewalRankShift
-	// maxBurstDelay is how long a round waits for room for full bursts.
-	maxBurstDelay = 4 * time.Second
+	// maxBurstDelay is how long a burst waits for room for half of its canaries.
+	maxBurstDelay = 2 * time.Second
 )
 
 // canaryRound gives each source of its canaries one version.
@@ -28,8 +27,6 @@ type canaryRound struct {
 	remaining    measurement.CanaryMask
 	rank         uint32
 	isRepetition bool
-	// blockedAt is when the round first lacked the room for a full burst, or zero.
-	blockedAt time.Time
 }
 
 // canaryBurst takes the turn of a release. A hidden peer that keeps channels relays one message for each of its canaries.
@@ -48,10 +45,18 @@ type canaryBurst struct {
 
 // getLifetime is the time from a seed until a canary is due. It needs no reserve for slow
 // links: a source's version takes the same link to a neighbor as its seed did.
-func (t *CanaryTest) getLifetime() time.Duration { return t.Pool.getLifetime() - t.Pool.HitReserve }
+func (t *CanaryTest) getLifetime() time.Duration {
+	return t.Pool.getLifetime() - t.Pool.HitReserve - t.Pool.EchoUncertainty
+}
 
-// IsBurstDue reports whether a burst takes the turn of a release at the given time.
-func (t *CanaryTest) IsBurstDue(at time.Time) bool { return t.getDueCanaries(at) != 0 }
+// IsBurstDue reports whether a burst takes the turn of a release at the given time. The first
+// takes the turn before it too, so that hardly any late hit needs room beside it.
+func (t *CanaryTest) IsBurstDue(at time.Time) bool {
+	if t.record.Injected == 0 {
+		at = at.Add(t.Guard.Spacing)
+	}
+	return t.getDueCanaries(at) != 0
+}
 
 // getDueCanaries returns the remaining canaries of the round that have expired at all ordinary peers but their members.
 func (t *CanaryTest) getDueCanaries(at time.Time) (due measurement.CanaryMask) {
@@ -95,13 +100,11 @@ func (t *CanaryTest) StartBurst(startAt, now time.Time) int {
 	due = limitCanaries(due, min(measurement.MaxCanaryBurst, t.Guard.Limit))
 	canaries := t.selectCanaries(due, startAt)
 	// A small burst costs as much time as a full one, so it first waits for late hits to end.
-	if 2*canaries.Count() <= due.Count() {
-		if t.round.blockedAt = cmp.Or(t.round.blockedAt, now); canaries == 0 || now.Sub(t.round.blockedAt) < maxBurstDelay {
-			return 0
-		}
-	}
-	if !t.round.isRepetition && canaries.Count() >= minCanaryCount { // the rest of a later group is not worth a burst
-		t.round.remaining &^= due &^ firstGroup
+	switch delay := startAt.Sub(earliest); {
+	case canaries == 0, 2*canaries.Count() <= due.Count() && delay < maxBurstDelay, canaries != due && t.record.Injected == 0 && delay < t.Guard.Spacing:
+		return 0
+	case !t.round.isRepetition && canaries.Count() >= minCanaryCount: // the rest is not worth a burst
+		t.round.remaining, t.record.Injected = t.round.remaining&^due, t.record.Injected|due
 	}
 	if t.round.remaining &^= canaries; t.round.rank == 0 {
 		t.round.rank = 1 << (t.record.RoundCount * renewalRankShift)
@@ -217,7 +220,7 @@ func (t *CanaryTest) buildVersions(source measurement.PeerIndex, canaries measur
 func (t *CanaryTest) endBurst(b *canaryBurst) {
 	b.release.HasSpread, t.record.IsInjecting = true, false
 	if b.canaries.Count() > b.release.UnlistedReplacements { // a keeper's links with the sources can all be slow
-		b.release.QuietUntil = b.release.LastEchoAt.Add(t.Guard.Lateness + t.Guard.Spacing)
+		b.release.QuietUntil = b.release.StartAt.Add(timing.WaveTime/2 + t.Guard.Lateness + t.Guard.Spacing)
 	}
 	switch t.saveRecord(); {
 	case b.round == nil, b.round != t.round:

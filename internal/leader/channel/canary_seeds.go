@@ -40,13 +40,13 @@ func (t *CanaryTest) CountMissingChannels(now time.Time) int {
 }
 
 // AddSeed takes the consecutive channels of a seed that has spread, as many as share a burst. It can be called repeatedly.
-func (t *CanaryTest) AddSeed(seed Relay, channelCount int, releasedAt time.Time) {
+func (t *CanaryTest) AddSeed(seed Relay, channelCount int, releasedAt, now time.Time) {
 	if first := seed.Slot.Channel; first > t.record.LastSeed && t.roles == nil {
 		if len(t.record.Channels) == 0 {
 			t.record.RefreshedAt = releasedAt
 		}
 		for offset := range uint64(min(channelCount, measurement.MaxCanaryBurst, measurement.CanaryCount-len(t.record.Channels))) {
-			t.record.Channels = append(t.record.Channels, canaryChannel{first + offset, t.Pool.readClock(seed.SpreadEndedAt), releasedAt})
+			t.record.Channels = append(t.record.Channels, canaryChannel{first + offset, t.Pool.readClock(now), releasedAt})
 		}
 		t.record.LastSeed = first
 		t.saveRecord()

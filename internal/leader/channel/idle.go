@@ -51,8 +51,9 @@ func (t *CanaryTest) getRequiredIdleTime() time.Duration {
 func (t *CanaryTest) SetInstant(instant time.Time) { t.instant = instant }
 
 // CoversSecondProofs reports whether the canaries so far cover every exclusive batch since the instant.
+// It is true during a burst, whose end can lengthen their idle time again.
 func (t *CanaryTest) CoversSecondProofs() bool {
-	return t.instant.IsZero() ||
+	return t.instant.IsZero() || t.record.IsInjecting ||
 		!slices.ContainsFunc(t.Pool.record.Uses, func(use channelUse) bool { return use.IdleTime < t.record.IdleTime && !use.At.Before(t.instant) })
 }
 

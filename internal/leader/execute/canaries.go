@@ -30,7 +30,7 @@ func (e *Executor) stepCanaries(now time.Time) {
 			}
 			seed := b.describeRelay()
 			seed.Slot.Channel += uint64(firstOffset)
-			test.AddSeed(seed, min(b.SeedCount, e.rules.budget)-firstOffset, b.Batch.ReleasedAt)
+			test.AddSeed(seed, min(b.SeedCount, e.rules.budget)-firstOffset, b.Batch.ReleasedAt, now)
 		}
 	}
 	if len(e.listUnreleased()) > 0 {

@@ -120,7 +120,7 @@ func startCanaryScript(t *testing.T) (*script, *channel.CanaryTest) {
 	s.changeLeader()
 	test := s.GetCanaryTest()
 	for id := uint64(1); test.CountMissingChannels(s.now) > 0; id += measurement.MaxCanaryBurst {
-		test.AddSeed(channel.Relay{Slot: measurement.Slot{Channel: id}, SpreadEndedAt: s.now}, measurement.MaxCanaryBurst, s.anchor.Convert(s.now))
+		test.AddSeed(channel.Relay{Slot: measurement.Slot{Channel: id}}, measurement.MaxCanaryBurst, s.anchor.Convert(s.now), s.now)
 	}
 	for !test.NeedsRoles(&measurement.Progress{}, s.now) {
 		s.runBatches(time.Second)
