@@ -19,6 +19,7 @@ type randomEngine struct {
 func (randomEngine) Apply(measurement.Event)                               {}
 func (randomEngine) AddEarlyHits(measurement.BatchID, []measurement.Probe) {}
 func (randomEngine) AbandonBatch(measurement.BatchID)                      {}
+func (randomEngine) GetSupervisor() *sweep.Supervisor                      { return nil }
 func (randomEngine) GetStep() sweep.Step                                   { return sweep.StepProbe }
 func (randomEngine) NeedsExclusiveBatches() bool                           { return true }
 
