@@ -34,7 +34,7 @@ func (*discoveryPhase) chooseNext(s *sequencer) phase {
 		missingCount = s.work.countUnfinished()
 	}
 	isCalibrating := !s.pace.hasProbed() && s.state.GetPeerCount() > 0 // no peer is awaited yet
-	if isCalibrating || !s.work.canLeaveOver(missingCount, s.stall.isBlocked() || s.pace.isTailSlow()) {
+	if isCalibrating || !s.work.canLeaveOver(missingCount, s.stall.isBlocked()) {
 		return nil
 	}
 	return &waitPhase{}

@@ -48,7 +48,7 @@ func (f *riskForecast) update(s *sequencer) {
 		previousRate := f.rates.closureRate
 		f.rates, f.links = estimateChurnRates(&s.state, f.exclusiveOnly), listCandidates(&s.state)
 		// During a pass the rate seems to fall, because a closure shows later than a proof.
-		f.rates.closureRate = max(f.rates.closureRate, math.Sqrt(f.rates.closureRate*previousRate))
+		f.rates.closureRate = max(f.rates.closureRate, math.Sqrt(f.rates.closureRate*previousRate), s.knownClosureRate)
 		f.returnRates = f.rates.listReturnRates(f.links)
 	}
 }
@@ -94,7 +94,11 @@ func (f *riskForecast) estimateRefreshedRisk(s *sequencer) float64 {
 }
 
 func (f *riskForecast) isRiskHigh(s *sequencer) bool {
-	return f.estimateRisk(s) > min(highRisk, s.record.Settings.MaxFalseLinks*2/3)
+	return f.estimateRisk(s) > s.getHighRisk()
+}
+
+func (e *Engine) getHighRisk() float64 {
+	return max(math.SmallestNonzeroFloat64, min(highRisk, e.record.Settings.MaxFalseLinks*2/3))
 }
 
 func (f *riskForecast) isRiskNegligible(s *sequencer) bool {
@@ -126,19 +130,16 @@ func (f *riskForecast) weighExposure(index int) float32 {
 }
 
 // orderSecondProofs returns the plan.Proof.Weight of each link's second proof. It must be called at
-// the instant. The riskiest links go first, unless the risk is negligible, because that order costs layers.
+// the instant. The riskiest links go first. That order costs layers, so its strength follows the risk.
 func (f *riskForecast) orderSecondProofs(s *sequencer) func(*infer.History) float32 {
-	isNegligible := f.isRiskNegligible(s)
+	exponent := min(1, f.estimateRisk(s)/s.getHighRisk())
 	atInstant := *f
 	return func(link *infer.History) float32 {
-		if isNegligible {
-			return 1
-		}
 		index, found := slices.BinarySearchFunc(atInstant.links, link, func(a, b *infer.History) int { return int(cmp.Or(a.A-b.A, a.B-b.B)) })
 		if !found || atInstant.getAge(link) == 0 {
 			return 1
 		}
-		return atInstant.weighExposure(index)
+		return float32(math.Pow(float64(atInstant.weighExposure(index)), exponent))
 	}
 }
 

@@ -35,8 +35,8 @@ type pace struct {
 }
 
 type workSample struct {
-	at                                            time.Duration
-	linkCount, undecidedPairCount, remainingCount float64
+	at                                                          time.Duration
+	linkCount, historyCount, undecidedPairCount, remainingCount float64
 }
 
 // hasProbed reports whether a batch with a layer has a result. Calibration precedes that.
@@ -60,7 +60,7 @@ func (p *pace) addBatch(batch *measurement.Batch, needsExclusiveBatch bool) {
 }
 
 func (p *pace) recordWork(current *work, isRestart bool) {
-	sample := workSample{p.probingTime, float64(current.linkCount) - current.falseCandidateCount, float64(current.undecidedPairCount), current.countUnfinished()}
+	sample := workSample{p.probingTime, float64(current.linkCount), float64(current.historyCount), float64(current.undecidedPairCount), current.countUnfinished()}
 	if isRestart {
 		p.first, p.recent = sample, nil
 	}
@@ -69,11 +69,6 @@ func (p *pace) recordWork(current *work, isRestart bool) {
 }
 
 func (p *pace) getLatest() workSample { return p.recent[len(p.recent)-1] }
-
-// isTailSlow reports whether the remaining work has not halved in the last trendBatchCount/2 batches, as among hubs.
-func (p *pace) isTailSlow() bool {
-	return 2*p.getLatest().remainingCount > p.recent[len(p.recent)/2].remainingCount
-}
 
 // estimatePassTime returns the time that one proof of every link takes.
 func (s *sequencer) estimatePassTime() time.Duration {
@@ -93,7 +88,7 @@ func (p *pace) estimateMissedLinks(current *work, isSlow bool) float64 {
 		return latest.undecidedPairCount
 	}
 	meanDensity := latest.linkCount / float64(max(1, countPairs(current.awaited.Count())))
-	return latest.undecidedPairCount * min(1, max(meanDensity, linkDensityMargin*(latest.linkCount-oldest.linkCount)/max(1, decidedCount)))
+	return latest.undecidedPairCount * min(1, max(meanDensity, linkDensityMargin*(latest.historyCount-oldest.historyCount)/max(1, decidedCount)))
 }
 
 // estimateDiscoverySeconds returns the time until the remaining work is a leftover, or

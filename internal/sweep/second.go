@@ -107,9 +107,6 @@ func (*secondProofPhase) chooseNext(s *sequencer) phase {
 	case s.work.hasManyLateLinks() && s.rejectInstant():
 		return nil
 	case areSecondProofsOver(s):
-		if isLaterInstantSafer(s) && s.rejectInstant() {
-			return nil
-		}
 		return &finishPhase{}
 	default:
 		return nil
@@ -149,7 +146,8 @@ func (*finishPhase) chooseNext(s *sequencer) phase {
 	if !areSecondProofsOver(s) { // a retraction has voided proofs meanwhile
 		return &secondProofPhase{}
 	}
-	if s.work.isSmallNetwork && isLaterInstantSafer(s) && s.rejectInstant() { // one more closure can decide that
+	if isLaterInstantSafer(s) && s.rejectInstant() {
+		s.knownClosureRate = s.proved.churn.closureRate
 		return nil
 	}
 	return publishPhase{}

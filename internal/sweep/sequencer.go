@@ -46,6 +46,8 @@ type sequencer struct {
 	channelWait time.Duration
 	// rejectedInstant is the one instant that the sweep has given up, or zero.
 	rejectedInstant time.Time
+	// knownClosureRate is that of the map at rejectedInstant. The exclusive passes alone would not show it yet.
+	knownClosureRate float64
 	// The next four fields are up to date while work is not nil.
 	objective objective
 	phase     phase

@@ -136,6 +136,7 @@ func (v *surveyor) surveyWork(s *sequencer, isNewObjective bool) *work {
 		unconfirmedPairCount: state.CountUnconfirmedPairs(),
 		missingEndCount:      missingEndCount,
 		isSmallNetwork:       state.IsChurnRare(),
+		historyCount:         state.CountHistories(),
 		linkCount:            table.GetCandidateCount(),
 	}
 }

@@ -9,7 +9,7 @@ const (
 	// doubtfulLinkChance is the assumed chance that a doubtful candidate is a link.
 	doubtfulLinkChance = 0.25
 	// minLinkChance is the chance of being a link below which a suspect gets no probe of its own.
-	minLinkChance = 0.5
+	minLinkChance = 0.3
 	// priorTargetCount is the weight, in probes, of the pass rate of all peers in that of one.
 	priorTargetCount = 3.0
 )
@@ -20,9 +20,16 @@ const (
 // many others, and no longer keeps its ends apart.
 type suspectTracker struct {
 	// targets holds the suspects among the targets of the result that is being applied.
-	targets []*infer.History
+	targets []suspectTarget
 	total   passCount
 	peers   []passCount
+	// missed holds the suspects whose deferred marker has not hit its sink. No other marker can have preceded it.
+	missed map[*infer.History]bool
+}
+
+type suspectTarget struct {
+	*infer.History
+	isDeferred bool
 }
 
 // passCount counts the exclusive probes of suspects, and those that hit.
@@ -43,16 +50,21 @@ func (t *suspectTracker) recordTargets(state *infer.State, batch *measurement.Ba
 				continue
 			}
 			if link := state.GetHistory(target.Source, target.Sink); link != nil && link.IsOpen() && !link.HasExclusiveTrial() {
-				t.targets = append(t.targets, link)
+				t.targets = append(t.targets, suspectTarget{link, layer.IsDeferred})
 			}
 		}
 	}
 }
 
 func (t *suspectTracker) recordOutcomes(state *infer.State) {
-	t.peers = append(t.peers, make([]passCount, state.GetPeerCount()-len(t.peers))...)
+	if t.peers = append(t.peers, make([]passCount, state.GetPeerCount()-len(t.peers))...); t.missed == nil {
+		t.missed = make(map[*infer.History]bool)
+	}
 	for _, link := range t.targets {
 		isHit := link.HasExclusiveTrial()
+		if !isHit && link.isDeferred {
+			t.missed[link.History] = true
+		}
 		for _, count := range [...]*passCount{&t.total, &t.peers[link.A], &t.peers[link.B]} {
 			if count.targetCount++; isHit {
 				count.hitCount++
@@ -72,7 +84,8 @@ func (e *Engine) isDoubtful(r *request) bool {
 	if r.isIndirect || r.suspect == nil {
 		return r.isIndirect
 	}
-	return e.timing.IsOverdue(r.Probe) || e.state.IsRelayDetected() && (r.suspect.IsReopened() || e.planner.suspects.hasLowPassRate(r.suspect))
+	return e.timing.IsOverdue(r.Probe) || e.planner.suspects.missed[r.suspect] ||
+		e.state.IsRelayDetected() && (r.suspect.IsReopened() || e.planner.suspects.hasLowPassRate(r.suspect))
 }
 
 // estimateFalseCandidates returns the expected number of unfinished candidates that are no links.

@@ -52,7 +52,9 @@ type work struct {
 	// missingEndCount counts the ends of candidate links at awaited peers that are missing.
 	missingEndCount int
 	linkCount       int
-	isSmallNetwork  bool
+	// historyCount counts the pairs that have ever been a candidate.
+	historyCount   int
+	isSmallNetwork bool
 }
 
 // linkWork is the part of a work that concerns candidate links.
@@ -87,11 +89,11 @@ func (w *linkWork) addWork(other *linkWork) {
 	w.isRequired = w.isRequired || other.isRequired
 }
 
-// canLeaveOver reports whether the phase may end with pairCount pairs unfinished. isCostly doubles that number.
-func (w *work) canLeaveOver(pairCount float64, isCostly bool) bool {
+// canLeaveOver reports whether the phase may end with pairCount pairs unfinished.
+func (w *work) canLeaveOver(pairCount float64, isBlocked bool) bool {
 	linkCount := float64(w.linkCount)
 	allowedCount := leftoverShare * linkCount
-	if isCostly {
+	if isBlocked {
 		allowedCount *= 2
 	}
 	if remainingCount := maxLostShare*linkCount - float64(w.lateCount); remainingCount >= 0 {

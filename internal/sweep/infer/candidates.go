@@ -110,3 +110,12 @@ func (s *State) IsProbablyIndirect(link *History) bool {
 		return !slices.ContainsFunc(earlier, func(holder measurement.PeerIndex) bool { return s.isOpen(tested.sink, holder) })
 	})
 }
+
+// CountHistories returns the number of pairs that have had a trial.
+func (s *State) CountHistories() int {
+	endCount := 0
+	for index := range s.peers {
+		endCount += len(s.peers[index].histories)
+	}
+	return endCount / 2
+}

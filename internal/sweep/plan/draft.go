@@ -33,8 +33,6 @@ type draft struct {
 	// closedLevels holds, for each closed peer, the lowest level that it must not
 	// replace. It is 0 for a sink or a blocker.
 	closedLevels []int16
-	// adjacentSinkCounts holds, for each peer, the sinks of which it is a rival.
-	adjacentSinkCounts []int32
 	// free holds the participants that are neither a sink nor the source of a target.
 	free pairs.Set
 	// windows holds, for each peer, when it may relay a marker of the current level
@@ -55,7 +53,6 @@ func newDraft(b *batch, participants []peerIndex) draft {
 		open:               pairs.NewSet(b.peerCount, participants...),
 		rivals:             pairs.NewSet(b.peerCount),
 		openCount:          len(participants),
-		adjacentSinkCounts: make([]int32, b.peerCount),
 		closedLevels:       make([]int16, b.peerCount),
 		free:               pairs.NewSet(b.peerCount, participants...),
 		windows:            slices.Repeat([]interval{{-never, never}}, b.peerCount),
@@ -79,15 +76,14 @@ func (d *draft) isFull() bool { return len(d.layer.Sinks) >= d.sinkQuota }
 
 func (d *draft) canBeSink(peer peerIndex) bool { return d.free.Contains(peer) && d.sinkRoles[peer] > 0 }
 
-// canDiscover reports whether hardly any marker can reach sink through an adjacent sink. In a
-// recheck, each sink may have one earlier adjacent sink: a rare hit then spreads only within a small tree.
+// canDiscover reports whether no marker can reach sink through an adjacent sink.
 func (d *draft) canDiscover(sink peerIndex) bool {
-	return (d.open.Contains(sink) || d.IsRecheck && d.adjacentSinkCounts[sink] <= 1) && d.windows[sink].latest == never
+	return d.open.Contains(sink) && d.windows[sink].latest == never
 }
 
 // canServe reports whether sink can be the target of served, as far as its source and the times decide.
 func (d *draft) canServe(sink peerIndex, served *option) bool {
-	return d.open.Contains(served.source) && d.windows[sink].earliest < never && served.arrival.earliest >= d.windows[sink].earliest &&
+	return d.open.Contains(served.source) && served.arrival.earliest >= d.windows[sink].earliest &&
 		served.arrival.latest <= d.windows[sink].latest && (!served.strict || !d.starSources.Contains(served.source))
 }
 
@@ -157,7 +153,6 @@ func (d *draft) addSink(sink peerIndex, served *option) {
 	for index, neighbor := range d.getNeighbors(sink)[:served.rivalCount] {
 		if neighbor != served.source {
 			d.closePeer(neighbor, d.level)
-			d.adjacentSinkCounts[neighbor]++
 			d.windows[neighbor].earliest = max(d.windows[neighbor].earliest, served.arrival.latest-delays[index])
 		}
 	}

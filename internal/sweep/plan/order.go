@@ -102,9 +102,6 @@ func (o *ordering) rankSinks(openWeight float32) {
 	o.queue = o.queue[:len(o.candidates)]
 	splitRange(len(o.candidates), func(first, end int) {
 		for index := first; index < end; index++ {
-			if peer := o.candidates[index]; !o.open.Contains(peer) && o.pairCounts[peer] > 0 && o.canDiscover(peer) {
-				o.recountPairs(peer)
-			}
 			o.queue[index] = o.scoreSink(o.candidates[index])
 		}
 	})
@@ -141,7 +138,7 @@ func (o *ordering) updateWeights() float32 {
 // scoreSink returns the best use of peer as the next sink. Its score is 0 if there is none.
 func (o *ordering) scoreSink(peer peerIndex) scoredSink {
 	best := scoredSink{peer: peer}
-	if !o.canBeSink(peer) || o.windows[peer].earliest == never && !o.canDiscover(peer) {
+	if !o.canBeSink(peer) || o.windows[peer].earliest == never {
 		return best
 	}
 	neighbors, options := o.getNeighbors(peer), o.demand.options[peer]
@@ -176,17 +173,14 @@ func (o *ordering) sumWeights(peers []peerIndex) (sum float32) {
 // recountPairs updates the counts and the gain of peer. A hub probably has a link among its
 // pairs, which voids the rest, so it is better as a source.
 func (o *ordering) recountPairs(peer peerIndex) {
-	var sourcePairCount float32
-	if row := &o.backlog.rows[peer]; o.backlog.isTail {
-		o.pairCounts[peer], sourcePairCount, o.gains[peer] = row.weighPairs(o.open, o.discoverySinks)
-	} else {
-		o.pairCounts[peer], sourcePairCount = row.countPairsWithEach(o.open, o.discoverySinks)
-		linkShare := float32(max(0, len(o.getNeighbors(peer))-o.hubDegree)) / float32(o.peerCount)
-		o.gains[peer] = o.pairCounts[peer] / (1 + float32(hubSaturation)*linkShare*o.pairCounts[peer])
+	row := &o.backlog.rows[peer]
+	if o.backlog.isTail {
+		o.pairCounts[peer], o.sourcePairCounts[peer], o.gains[peer] = row.weighPairs(o.open, o.discoverySinks)
+		return
 	}
-	if o.open.Contains(peer) { // a closed source tests no later sink
-		o.sourcePairCounts[peer] = sourcePairCount
-	}
+	o.pairCounts[peer], o.sourcePairCounts[peer] = row.countPairsWithEach(o.open, o.discoverySinks)
+	linkShare := float32(max(0, len(o.getNeighbors(peer))-o.hubDegree)) / float32(o.peerCount)
+	o.gains[peer] = o.pairCounts[peer] / (1 + float32(hubSaturation)*linkShare*o.pairCounts[peer])
 }
 
 // updateScore returns entry for the sinks added since its ranking. It reads the neighbors
@@ -194,7 +188,7 @@ func (o *ordering) recountPairs(peer peerIndex) {
 func (o *ordering) updateScore(entry scoredSink) scoredSink {
 	sink := entry.peer
 	switch options := o.demand.options[sink]; {
-	case !o.canBeSink(sink) || o.windows[sink].earliest == never && !o.canDiscover(sink):
+	case !o.canBeSink(sink) || o.windows[sink].earliest == never:
 		return scoredSink{}
 	case entry.optionIndex < 0:
 		if o.pairCounts[sink] > stablePairCount && o.canDiscover(sink) {
@@ -224,22 +218,13 @@ func (o *ordering) trySink(entry scoredSink) (closedWeight float32) {
 	case !o.makeLevelSafe(sink, &served):
 		return 0
 	case current.optionIndex < 0:
-		o.addDiscoverySink(sink, &served)
+		o.addSink(sink, &served)
+		o.discoverySinks.Add(sink)
 	default:
 		o.addTarget(sink, &served)
 	}
 	o.value += current.score / o.tieBreaks[sink] * (o.roleCost + current.closedWeight)
 	return current.closedWeight
-}
-
-func (o *ordering) addDiscoverySink(sink peerIndex, served *option) {
-	for _, neighbor := range o.getNeighbors(sink) {
-		if o.IsRecheck && o.open.Contains(neighbor) { // it can still become a sink, at the loss of its pairs as a source
-			o.recountPairs(neighbor)
-		}
-	}
-	o.addSink(sink, served)
-	o.discoverySinks.Add(sink)
 }
 
 type scoredSink struct {

@@ -54,8 +54,6 @@ type Request struct {
 	// IsDiscovery is true while links are still being found. The last undecided pairs then do not
 	// displace the proofs of the highest weight. Later they go first, because they need a horizon.
 	IsDiscovery bool
-	// IsRecheck is true if most undecided pairs have been shown absent before, so that hits are rare.
-	IsRecheck bool
 	// Proofs holds at most one request for each link. The caller leaves out the
 	// requests that a target of an in-flight plan already serves.
 	Proofs []Proof

@@ -188,24 +188,6 @@ func TestStarsProveAHubInFewBatches(t *testing.T) {
 	require.LessOrEqual(t, runProofPass(t, newProofRequest(generateNetwork(3000, 0, 1, 1), false)), 1)
 }
 
-func TestRechecksUseAdjacentSinksButNoCycleOfThem(t *testing.T) {
-	request := newDecidedRequest(200, 2000)
-	for peer := range peerIndex(100) {
-		if request.Table.GetState(peer, peer+100) == pairs.Absent {
-			request.Table.SetState(peer, peer+100, pairs.Undecided)
-		}
-	}
-	request.Shape.LayerCount = 1
-	independentCount := len(planRequest(t, request)[0].Sinks)
-	request.IsRecheck = true
-	sinks := planRequest(t, request)[0].Sinks
-
-	require.Greater(t, len(sinks), independentCount)
-	for index, sink := range sinks {
-		require.LessOrEqual(t, pairs.NewSet(200, sinks[:index]...).CountCommon(pairs.NewSet(200, request.Table.GetNeighbors(sink)...)), 1)
-	}
-}
-
 func TestNewPeerIsDecidedDuringAProofPass(t *testing.T) {
 	const peerCount = 1000
 	request := newProofRequest(generateNetwork(peerCount, 8000, 0, 1), false)
