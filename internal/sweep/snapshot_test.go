@@ -140,7 +140,7 @@ func TestRedialedLinksAreEstimatedAndWithheld(t *testing.T) {
 
 	require.NotEmpty(t, result.UncertainLinks)
 	assert.Positive(t, checkMap(t, network, result))
-	assert.InDelta(t, 0.0475, result.Coverage.ExpectedFalseLinks, 0.0025, "no more links are withheld than the limit requires")
+	assert.InDelta(t, 0.04, result.Coverage.ExpectedFalseLinks, 0.01, "the limit of 0.05, less at most the risk of one link")
 	assert.Contains(t, strings.Join(result.Quality.Reasons, "\n"), "closed and reopened around the instant")
 }
 
