@@ -28,7 +28,7 @@ const minMargin = 0.05
 const widthPerPositiveThreshold = 4
 
 // A growing queue can lengthen a transit without limit, but a draining queue can
-// shorten it at most to 0. Jitter alone shows as a backlog of up to its mean, which the upper margin leaves out.
+// shorten it at most to 0.
 // journal/delay-bounds.md and journal/delay-episodes.md have the calibration.
 const (
 	lowerMarginPerBacklog = 2.5
@@ -143,6 +143,7 @@ func (c boundsCalculator) combineSamples(link *linkSamples, samples []*sample) (
 	}
 	// No equation determines the rate error that all clocks share.
 	offsetMargin = math.Hypot(offsetMarginPerDeviation*c.computeOffsetDeviation(samples), minMargin+clockRateDeviation*estimate)
+	offsetMargin = math.Hypot(offsetMargin, c.computeQueueMargin())
 	if samples[0].class == deferredClass {
 		excessLag := noise.computeLagMargin(minLevel) - marginPerJitter*max(c.jitter, minAccuracy)
 		offsetMargin = math.Hypot(offsetMargin, sharedMarginPerLag*max(0, excessLag)+sharedMarginPerLegBias*max(0, c.model.meanLegBias-c.jitter/2))
@@ -152,8 +153,20 @@ func (c boundsCalculator) combineSamples(link *linkSamples, samples []*sample) (
 	return interval{
 		estimate:    estimate,
 		lowerMargin: math.Hypot(c.sizeFactor*(estimate-lower), lowerMarginPerBacklog*backlog),
-		upperMargin: math.Hypot(c.sizeFactor*(upper-mean+jitterError), upperMarginPerBacklog*max(0, backlog-c.jitter)),
+		upperMargin: math.Hypot(c.sizeFactor*(upper-mean+jitterError), upperMarginPerBacklog*c.excludeJitter(backlog)),
 	}, c.sizeFactor * offsetMargin
+}
+
+// excludeJitter returns the part of backlog that a queue has caused. Jitter alone shows as a backlog of up to its mean.
+func (c boundsCalculator) excludeJitter(backlog float64) float64 {
+	return math.Sqrt(max(0, backlog*backlog-c.jitter*c.jitter))
+}
+
+// computeQueueMargin covers the small errors that queues leave in all samples of a link and in its legs, even in
+// quiet periods. The margins for a jitter of minAccuracy hide them.
+func (c boundsCalculator) computeQueueMargin() float64 {
+	lag := c.noise[waveClass].computeLagMargin(1) + c.excludeJitter(c.backlog)
+	return 2 * min(lag, max(0, minAccuracy-c.jitter))
 }
 
 // newDelay rounds to microseconds and enforces 0 <= lower <= estimate <= upper.

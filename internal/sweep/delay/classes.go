@@ -34,7 +34,7 @@ func (b *batchReadings) getClass(layer int) sampleClass {
 
 func (p samplePair) getKind() int { return int(p.first.class + p.second.class) }
 
-// mergeRareClass gives all samples waveClass if too few links have two deferred ones to show their noise.
+// mergeRareClass gives all samples waveClass if too few links have two deferred ones to show their noise and its episodes.
 func mergeRareClass(links []linkSamples) {
 	pairCount := 0
 	for _, link := range selectEvenly(links) {
@@ -42,7 +42,7 @@ func mergeRareClass(links []linkSamples) {
 			pairCount++
 		}
 	}
-	if pairCount >= 2*minClassResidualCount {
+	if pairCount >= minPeriodCount*pairsPerPeriod {
 		return
 	}
 	for _, link := range links {

@@ -152,3 +152,24 @@ func TestFewDeferredSamplesKeepTheCoverage(t *testing.T) {
 		assert.GreaterOrEqual(t, sweep.measureAccuracy(sweep.estimateDelays(t)).coverage, 0.95, "timingBatchCount %d", timingBatchCount)
 	}
 }
+
+func TestShortQueuesKeepTheCoverageWithoutJitter(t *testing.T) {
+	t.Parallel()
+	for _, model := range []sweepModel{newSweepModel(), newTimingModel()} {
+		model.jitter, model.hostLag, model.proberLag = 0, 0, 0
+		sweep := generateSweep(model, 1)
+		sweep.addQueues(0.04, func(int) int { return 0 })
+		measured := sweep.measureAccuracy(sweep.estimateDelays(t))
+		assert.GreaterOrEqual(t, measured.coverage, 0.99, "timingBatchCount %d", model.timingBatchCount)
+	}
+}
+
+func TestQuietPeriodsOfWavesGiveNarrowBounds(t *testing.T) {
+	t.Parallel()
+	model := newSweepModel()
+	model.releaseWork = 70
+	sweep := generateSweep(model, 1)
+	measured := sweep.measureAccuracy(sweep.estimateDelays(t))
+	assert.GreaterOrEqual(t, measured.coverage, 0.95)
+	assert.Less(t, measured.medianHalfWidth, 6.0)
+}
