@@ -37,8 +37,8 @@ type timingTask struct {
 	// deadline is zero until the proofs are complete. The map then waits for finalSampleCount samples for each link.
 	deadline         time.Time
 	finalSampleCount float64
-	// isDone is true once the missing samples no longer fill a batch, or an estimation has found none missing.
-	isDone bool
+	// isNarrow is true once an estimation has met the limit, and isExhausted once further samples cannot help.
+	isNarrow, isExhausted bool
 }
 
 // canDeferMarkers is false for small networks, whose waves cause no load, and for protocols whose
@@ -56,7 +56,7 @@ func (t *timingTask) applyEvent(e *Engine, event measurement.Event) {
 	case event.Roster != nil && len(event.Roster.Left) > 0:
 		t.lastDepartureAt = e.state.GetTime()
 	case event.Instant != nil: // a sweep can commit a second one
-		t.deadline, t.finalSampleCount, t.isDone = time.Time{}, 0, false
+		t.deadline, t.finalSampleCount, t.isNarrow, t.isExhausted = time.Time{}, 0, false, false
 	case event.Result != nil:
 		if hasLagged := t.lag.AddResult(event.Result); event.Result.Batch.HasDeferredLayers() {
 			t.samples.AddResult(event.Result, hasLagged)
@@ -71,11 +71,11 @@ func (t *timingTask) planBatch(e *Engine, slot batchSlot) (measurement.Plan, boo
 	case !canDeferMarkers(e):
 		return measurement.Plan{}, false
 	case slot.idleTime == unlimitedIdleTime:
-		if t.isDone || t.getMeanSampleCount(e) >= t.finalSampleCount {
+		if t.isNarrow || t.isExhausted || t.getMeanSampleCount(e) >= t.finalSampleCount {
 			return measurement.Plan{}, false
 		}
 		planned, isUseful := t.planSamples(e, slot, t.finalSampleCount)
-		t.isDone = !isUseful
+		t.isExhausted = !isUseful
 		return planned, isUseful
 	case hasManyUndecidedPairs(e) && !slices.ContainsFunc(e.inFlight, func(planned plannedBatch) bool { return !planned.plan.IsTiming() }):
 	case slot.idleTime > deferred.MinWindow:
@@ -171,26 +171,29 @@ func (t *timingTask) buildRequest(e *Engine, slot batchSlot) *deferred.Request {
 
 func (t *timingTask) isFinished(e *Engine) bool {
 	now := e.state.GetTime()
-	if t.deadline.IsZero() {
+	isFirstCall := t.deadline.IsZero()
+	if isFirstCall {
 		t.deadline = now.Add(now.Sub(e.record.StartedAt) / 2)
 	}
 	if !canDeferMarkers(e) || now.After(t.deadline) {
 		return true
 	}
 	isIdle := len(listDeferredPlans(e.inFlight)) == 0
-	if isIdle && !t.isDone && t.getMeanSampleCount(e) >= t.finalSampleCount {
+	if isFirstCall || isIdle && !t.isNarrow && !t.isExhausted && t.getMeanSampleCount(e) >= t.finalSampleCount {
 		t.reviewBounds(e)
 	}
-	return isIdle && t.isDone
+	return t.isNarrow || isIdle && t.isExhausted
 }
 
-// reviewBounds estimates the delays, and either raises finalSampleCount or sets isDone.
+// reviewBounds estimates the delays, and sets finalSampleCount unless they are narrow.
 func (t *timingTask) reviewBounds(e *Engine) {
-	if proved, err := e.collectProvedMap(); err == nil && proved.delays.HalfWidth > acceptedWidth*proved.delays.HalfWidthLimit { // BuildSnapshot reports an error
-		extrapolated := t.lag.ExtrapolateSampleCount(t.getMeanSampleCount(e), proved.delays.HalfWidth, proved.delays.HalfWidthLimit)
-		t.finalSampleCount = max(extrapolated, t.lag.PredictSampleCount())
+	proved, err := e.collectProvedMap()
+	if t.isNarrow = err != nil || proved.delays.HalfWidth <= acceptedWidth*proved.delays.HalfWidthLimit; t.isNarrow { // BuildSnapshot reports an error
+		return
 	}
-	t.isDone = t.getMeanSampleCount(e) >= t.finalSampleCount
+	sampleCount := float64(t.sampleCount) / float64(e.state.GetTable().GetCandidateCount())
+	t.finalSampleCount = max(t.lag.ExtrapolateSampleCount(sampleCount, proved.delays.HalfWidth, proved.delays.HalfWidthLimit), t.lag.PredictSampleCount())
+	t.isExhausted = sampleCount >= t.finalSampleCount
 }
 
 // lacksSamples ignores a small deficit once sampling has stopped, because each change between kinds of batch costs layers.

@@ -22,7 +22,7 @@ type peerIndex = measurement.PeerIndex
 type linkTally struct {
 	// failureCount counts the probes since the latest hit.
 	sampleCount, failureCount uint8
-	// isDoubtful is true if an understated delay cannot explain one of those failures, so the pair may be no link.
+	// isDoubtful is true if no marker at all reached the sink in one of those probes, so the pair may be no link.
 	isDoubtful bool
 	// delay is that of the latest sample, in ms. Its clocks are not fitted, but it is free of the wave's lag.
 	delay uint16
@@ -47,14 +47,18 @@ func (t *Tally) getLink(a, b peerIndex) linkTally {
 func (t *Tally) AddResult(result *measurement.Result, hasLagged bool) {
 	relays := listRelays(result)
 	for layerIndex := result.Batch.CountOrdinaryLayers(); layerIndex < len(result.Batch.Layers); layerIndex++ {
+		var otherHolderCounts map[peerIndex]int
+		if result.Batch.Members == nil { // a hidden relay can have carried such a marker, so the estimator discards its hits
+			otherHolderCounts = countOtherHolders(relays, result.Batch.Layers[layerIndex].Targets, uint8(layerIndex))
+		}
 		for _, target := range result.Batch.Layers[layerIndex].Targets {
 			link, source, sink := t.getLink(target.Source, target.Sink), relays[relayKey{target.Source, uint8(layerIndex)}], relays[relayKey{target.Sink, uint8(layerIndex)}]
 			switch {
 			case source.exists && !source.hasMarker(target.Source): // another star has overtaken the source
 			case !source.exists || !sink.hasMarker(target.Source):
 				link.failureCount = min(link.failureCount+1, maxFailureCount)
-				link.isDoubtful = link.isDoubtful || !sink.exists || link.sampleCount > 0
-			case !hasLagged:
+				link.isDoubtful = link.isDoubtful || !sink.exists
+			case !hasLagged && otherHolderCounts[target.Source] == 0:
 				link = linkTally{
 					sampleCount: min(link.sampleCount+1, maxSampleCount), delay: uint16(max(0, (sink.at - source.at).Milliseconds())),
 					balance: link.balance + int8(cmp.Compare(target.Sink, target.Source)),
@@ -102,6 +106,22 @@ type relay struct {
 }
 
 func (r relay) hasMarker(source peerIndex) bool { return r.exists && r.source == source }
+
+// countOtherHolders returns, for each source of a layer, the peers outside its star that relayed its marker.
+func countOtherHolders(relays map[relayKey]relay, targets []measurement.Probe, layer uint8) map[peerIndex]int {
+	counts := map[peerIndex]int{}
+	for key, relayed := range relays {
+		if key.layer == layer && key.peer != relayed.source {
+			counts[relayed.source]++
+		}
+	}
+	for _, target := range targets {
+		if relays[relayKey{target.Sink, layer}].hasMarker(target.Source) {
+			counts[target.Source]--
+		}
+	}
+	return counts
+}
 
 func listRelays(result *measurement.Result) map[relayKey]relay {
 	relays := map[relayKey]relay{}
