@@ -21,6 +21,10 @@ const (
 	minIdleYield, minReplacingYield, minProofYield = 0.1, 0.35, 0.2
 	// Deferred proofs are not clearly faster than ordinary ones that equal maxRequiredYield.
 	maxRequiredYield = 0.3
+	// A plan takes time for every link, so a rejected mixed one is tried again after mixedRetryInterval batches.
+	mixedRetryInterval = 3
+	// Passes of timing batches can be slower, which multiplies the expected number of reopened links by up to maxRiskGrowth.
+	maxRiskGrowth = 3
 	// A layer takes one message of the budget in its burst, one in its window, and one in the next burst.
 	messagesPerDeferredLayer = 3
 )
@@ -32,6 +36,8 @@ type timingTask struct {
 	samples deferred.Tally
 	// sampleCount is that of the candidate links after the latest result.
 	sampleCount int
+	// nextMixedBatch is the first batch that may be mixed.
+	nextMixedBatch measurement.BatchID
 	// lastDepartureAt is when the directory last dropped a peer, which may still relay.
 	lastDepartureAt time.Time
 	// deadline is zero until the proofs are complete. The map then waits for finalSampleCount samples for each link.
@@ -78,6 +84,7 @@ func (t *timingTask) planBatch(e *Engine, slot batchSlot) (measurement.Plan, boo
 		t.isExhausted = !isUseful
 		return planned, isUseful
 	case hasManyUndecidedPairs(e) && !slices.ContainsFunc(e.inFlight, func(planned plannedBatch) bool { return !planned.plan.IsTiming() }):
+		// Only ordinary layers decide those pairs.
 	case slot.idleTime > deferred.MinWindow:
 		if planned, isUseful := t.planSamples(e, slot, t.lag.GetIdleSampleCount()); isUseful {
 			return planned, true
@@ -127,7 +134,6 @@ func (t *timingTask) planProofs(e *Engine, slot batchSlot) (measurement.Plan, bo
 
 // canSlowProofs takes time for every link.
 func canSlowProofs(e *Engine) bool {
-	const maxRiskGrowth = 3
 	return maxRiskGrowth*e.sequencer.forecast.estimateRefreshedRisk(e.sequencer) < e.record.Settings.MaxFalseLinks
 }
 
@@ -141,14 +147,18 @@ func (t *timingTask) extendPhasePlan(e *Engine, slot batchSlot) (measurement.Pla
 	if len(ordinary.Layers) == 0 || len(ordinary.Layers[0].Sinks) == 0 { // the phase waits for results or for a horizon
 		return t.planSamples(e, slot, sampleCount)
 	}
-	if t.lag.GetLayerTime() > deferred.MinWindow { // the machines have no quiet time between two ordinary batches
+	if t.lag.GetLayerTime() > deferred.MinWindow || slot.Batch < t.nextMixedBatch { // the former leaves no quiet time between two waves
 		return measurement.Plan{}, false
 	}
-	planned := deferred.ExtendPlan(t.buildRequest(e, slot), ordinary)
+	planned, minYield := deferred.ExtendPlan(t.buildRequest(e, slot), ordinary), minReplacingYield
 	if len(planned.Layers) > len(ordinary.Layers) {
-		return planned, hasYield(&planned, countDeferredTargets(&planned), slot, minIdleYield)
+		minYield = minIdleYield
 	}
-	return planned, hasYield(&planned, countDeferredTargets(&planned), slot, minReplacingYield)
+	if !hasYield(&planned, countDeferredTargets(&planned), slot, minYield) {
+		t.nextMixedBatch = slot.Batch + mixedRetryInterval
+		return measurement.Plan{}, false
+	}
+	return planned, true
 }
 
 // buildRequest serves only strict requests after the instant, where a star would need rechecks.
@@ -161,9 +171,16 @@ func (t *timingTask) buildRequest(e *Engine, slot batchSlot) *deferred.Request {
 	if e.hasInstant() {
 		proofs = slices.DeleteFunc(slices.Clone(proofs), func(proof plan.Proof) bool { return !proof.Strict })
 	}
+	var isSuspect func(a, b measurement.PeerIndex) bool
+	if slot.IsExclusive && e.state.IsRelayDetected() {
+		isSuspect = func(a, b measurement.PeerIndex) bool {
+			link := e.state.GetHistory(a, b)
+			return link == nil || !link.HasExclusiveTrial()
+		}
+	}
 	return &deferred.Request{
 		Constraints: slot.Constraints, Table: e.state.GetTable(), Usable: slot.usable, EstimateDelay: e.timing.EstimateDelay,
-		Proofs: proofs, IsStrict: e.hasInstant(),
+		Proofs: proofs, IsStrict: e.hasInstant(), IsSuspect: isSuspect,
 		Samples: &t.samples, InFlight: listDeferredPlans(e.inFlight), LayerTime: t.lag.GetLayerTime(),
 		MaxLayerCount: max(1, (e.planner.budget-1)/messageCount),
 	}

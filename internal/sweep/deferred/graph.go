@@ -86,6 +86,8 @@ func listArcs(request *Request, peer peerIndex) []arc {
 		arcs[index] = arc{neighbor: neighbor, delay: delay, allowance: allowance, weight: 1, isRepetition: int(tally.balance)*cmp.Compare(neighbor, peer) > 0}
 		switch {
 		case tally.failureCount == maxFailureCount || delay > maxDelay:
+		case request.IsSuspect != nil && request.IsSuspect(peer, neighbor):
+			arcs[index].canProve = tally.failureCount == 0
 		case tally.isDoubtful:
 			arcs[index].demand = demand(min(1, maxSampleCount-tally.sampleCount))
 		default:

@@ -21,6 +21,8 @@ type Request struct {
 	Usable pairs.Set
 	// EstimateDelay returns the delay of a link in ms. It is called concurrently.
 	EstimateDelay func(measurement.Probe) float32
+	// IsSuspect, unless nil, selects the candidates that get a probe only for a proof. It is called concurrently.
+	IsSuspect func(a, b peerIndex) bool
 	// Proofs are served first. Links that lack samples fill the remaining roles.
 	Proofs []plan.Proof
 	// IsStrict gives the marker of each proof a single sink.

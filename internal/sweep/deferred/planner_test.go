@@ -250,3 +250,13 @@ func TestRefutedLinksAndUnevenSamplesDoNotCount(t *testing.T) {
 	request.Table.SetState(links[0].Source, links[0].Sink, pairs.Absent)
 	assert.Equal(t, 8, request.Samples.CountSamples(request.Table))
 }
+
+func TestSuspectsAreProbedOnlyForProofs(t *testing.T) {
+	request, links := newRequest(100, 300, 1)
+	request.Proofs, request.IsSuspect = links[:1], func(peerIndex, peerIndex) bool { return true }
+	planned, _ := PlanBatch(request)
+	require.Len(t, planned.Layers, 1)
+	require.Len(t, planned.Layers[0].Targets, 1)
+	target := planned.Layers[0].Targets[0]
+	assert.Equal(t, newLinkKey(links[0].Source, links[0].Sink), newLinkKey(target.Source, target.Sink))
+}

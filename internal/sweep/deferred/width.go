@@ -16,7 +16,7 @@ const (
 	widthPerJitter, widthPerReleaseLag, widthPerMarkerLag = 2.1, 1.6, 0.45
 	// A link's first sample leaves the error of the offsets, and the second cancels it. From a mean of
 	// firstSampleCount on, the median link therefore gains the precision of one for samplesPerPrecision more.
-	firstSampleCount, samplesPerPrecision = 1.15, 0.5
+	firstSampleCount, samplesPerPrecision = 1.25, 0.36
 	// Up to a missing precision of 1/firstSampleSlope, only some links need a first sample.
 	firstSampleSlope = 4
 	// Samples aim at targetWidth times the limit. If two of them leave maxReachableWidth times the limit, a

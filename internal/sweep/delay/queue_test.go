@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/measurement"
 )
@@ -164,12 +165,25 @@ func TestShortQueuesKeepTheCoverageWithoutJitter(t *testing.T) {
 	}
 }
 
-func TestQuietPeriodsOfWavesGiveNarrowBounds(t *testing.T) {
+func TestEpisodesAreFoundInWaves(t *testing.T) {
 	t.Parallel()
+	const laggingBatch = 3
 	model := newSweepModel()
-	model.releaseWork = 70
+	model.batchCount = 10
 	sweep := generateSweep(model, 1)
-	measured := sweep.measureAccuracy(sweep.estimateDelays(t))
-	assert.GreaterOrEqual(t, measured.coverage, 0.95)
-	assert.Less(t, measured.medianHalfWidth, 6.0)
+	for _, observation := range sweep.results[laggingBatch].Observations {
+		for index := range observation.Hits {
+			observation.Hits[index].At += measurement.Microseconds(sweep.random.IntN(40_000))
+		}
+	}
+	estimator := sweep.buildEstimator()
+	fit, err := estimator.fitOffsets(estimator.collectSamples(sweep.links))
+	require.NoError(t, err)
+	for batch, samples := range fit.batchSamples {
+		var levels []float64
+		for _, timing := range samples {
+			levels = append(levels, float64(timing.episodeLevel))
+		}
+		assert.Equal(t, batch == laggingBatch, computeQuantile(levels, 0.5) > 2, "batch %d", batch)
+	}
 }

@@ -106,3 +106,10 @@ func TestAPeerThatIsAlwaysAnOriginHasUnbiasedLinks(t *testing.T) {
 	}
 	assert.GreaterOrEqual(t, sweep.measureAccuracy(sweep.estimateDelays(t)).coverage, 0.95)
 }
+
+func TestJitterOfTheProbersMachinesDoesNotRaiseTheLimit(t *testing.T) {
+	for _, networkJitter := range []float64{2, 4, 60} {
+		assert.LessOrEqual(t, ComputeHalfWidthLimit(networkJitter+0.7), 3*networkJitter)
+		assert.Greater(t, ComputeHalfWidthLimit(networkJitter), 2.4*networkJitter)
+	}
+}
