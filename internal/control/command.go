@@ -28,6 +28,8 @@ type Command struct {
 	// Rejection explains why the coordinator refuses the connection.
 	Rejection string `cbor:",omitempty"`
 	Scope     *Scope `cbor:",omitempty"`
+	// IsFleetSteady lets a prober leave the queries of Checks to the probers that have staged the peers.
+	IsFleetSteady bool `cbor:",omitempty"`
 	// Assignments describes the peers that are new in the next Shard.
 	Assignments []Assignment `cbor:",omitempty"`
 	// Live names the assigned entries that have accepted a connection of any prober.
@@ -154,7 +156,7 @@ func (c *Command) split() []*Command {
 	for grants := range slices.Chunk(c.Grants, 1) {
 		parts = append(parts, &Command{Grants: grants})
 	}
-	parts = append(parts, &Command{Checks: c.Checks, Acknowledged: c.Acknowledged})
+	parts = append(parts, &Command{IsFleetSteady: c.IsFleetSteady, Checks: c.Checks, Acknowledged: c.Acknowledged})
 	for _, part := range parts {
 		part.Term, part.SentAt = c.Term, c.SentAt
 	}

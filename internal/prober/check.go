@@ -53,7 +53,7 @@ func (r *combinedRequest) handleLoss(isClosedByPeer bool) {
 	r.write.handleLoss(isClosedByPeer)
 }
 
-func (p *Prober) applyCheck(check control.Check) {
+func (p *Prober) applyCheck(check control.Check, isFleetSteady bool) {
 	batch, now := p.findBatch(check.Batch), p.Runtime.ReadClock()
 	if batch == nil || batch.state != recorderWatching {
 		return
@@ -65,9 +65,13 @@ func (p *Prober) applyCheck(check control.Check) {
 			batch.horizons = append(batch.horizons, measurement.HorizonRecord{Batch: id})
 		}
 	}
-	running := &runningCheck{batch: batch, sendWindow: sendWindow{max(now, check.NotBefore), check.AnswerBy}, unsent: make([]scheduledQuery, len(p.peers))}
-	for index, peer := range p.peers {
-		running.unsent[index] = scheduledQuery{peer, running.getDueTime(peer)}
+	running := &runningCheck{batch: batch, sendWindow: sendWindow{max(now, check.NotBefore), check.AnswerBy}, unsent: make([]scheduledQuery, 0, len(p.peers))}
+	for _, peer := range p.peers {
+		if isFleetSteady && batch.omitQuery(peer) {
+			running.isQueried.Set(uint(peer.index))
+		} else {
+			running.unsent = append(running.unsent, scheduledQuery{peer, running.getDueTime(peer)})
+		}
 	}
 	slices.SortFunc(running.unsent, func(a, b scheduledQuery) int { return cmp.Compare(a.dueAt, b.dueAt) })
 	p.checks = append(p.checks, running)

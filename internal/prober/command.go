@@ -35,7 +35,7 @@ func (p *Prober) applyCommand(command *control.Command) {
 		p.applyGrant(grant)
 	}
 	for _, check := range command.Checks {
-		p.applyCheck(check)
+		p.applyCheck(check, command.IsFleetSteady)
 	}
 	for _, id := range command.Acknowledged {
 		p.applyAcknowledgement(id)

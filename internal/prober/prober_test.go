@@ -55,7 +55,7 @@ func (s *script) SpoolObservation(o *measurement.Observation) {
 }
 
 func (s *script) Send(request protocol.Request) error {
-	request.Query = slices.Clone(request.Query)
+	request.Messages, request.Query = slices.Clone(request.Messages), slices.Clone(request.Query)
 	s.requests = append(s.requests, request)
 	return nil
 }

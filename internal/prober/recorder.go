@@ -46,6 +46,8 @@ type batchRecorder struct {
 type batchPeer struct {
 	ranks []uint32
 	trace peerTrace
+	// needsQuery is true if the check must not omit this peer.
+	needsQuery bool
 }
 
 // peerTrace is what one connection has shown. Connection is 0 if none has shown anything.

@@ -81,6 +81,9 @@ func (w *write) trySend() bool {
 	}
 	slot.frames = append(slot.frames, sentFrame{w, count, w.grant.Deadline + timing.StalledWriteLifetime + timing.CreditReturn})
 	p.Statistics.MessageCount += count
+	if w.batch != nil {
+		w.batch.recordWrite(w, peer.stream)
+	}
 	if w.grant.DelaysRelease {
 		peer.stream.delayRelease(w.batch)
 	}

@@ -11,11 +11,15 @@ import (
 
 	"gossipmap/internal/control"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/serve/status"
 	"gossipmap/internal/timing"
 )
 
 const maxProberCount = 1024
+
+// steadyTime is how long after a failure or an overload both probers of a peer check it.
+const steadyTime = 2 * time.Minute
 
 // noPeers is immutable, like every set of a Prober.
 var noPeers = bitset.New(0)
@@ -24,8 +28,10 @@ var noPeers = bitset.New(0)
 type Fleet struct {
 	term      uint64
 	startedAt time.Time
-	Probers   []*Prober
-	byName    map[string]*Prober
+	// unsteadyUntil is the end of steadyTime, or of the silence of a prober.
+	unsteadyUntil time.Time
+	Probers       []*Prober
+	byName        map[string]*Prober
 	// Drained holds the names of the probers that get no peers.
 	Drained map[string]bool
 	// PathEpoch changes when a clock estimate or the assignment of many peers does.
@@ -126,7 +132,7 @@ func (f *Fleet) TakeCommands(now time.Time) iter.Seq2[string, *control.Command] 
 		for _, p := range f.Probers {
 			if p.state != sessionClosed && (p.command != nil || now.Sub(p.commandSentAt) > timing.CommandInterval) {
 				command := p.GetCommand()
-				command.Term = f.term
+				command.Term, command.IsFleetSteady = f.term, len(command.Checks) > 0 && now.After(f.unsteadyUntil)
 				f.SetSendTime(command, now)
 				if p.commandSentAt = now; !yield(p.Name, command) {
 					return
@@ -221,6 +227,13 @@ func (f *Fleet) updateHealth(now time.Time) {
 		p.timeoutExtension = min(timing.MaxTimeoutExtension, overloadFactor*(2*medianLag+max(0, medianSilence-timing.SuspectTimeout)))
 		if p.updateSpeed(medianLag, now); p.speed == 1 && p.IsHeardWithin(timing.TakeoverTimeout, now) {
 			f.MaxRoundTrip, f.MaxLeg = max(f.MaxRoundTrip, p.roundTrip), max(f.MaxLeg, p.Heartbeat.MaxLeg)
+		}
+		switch {
+		case p.ownedCount == 0:
+		case p.speed < 1 || !p.IsHeardWithin(timing.TakeoverTimeout, now):
+			f.unsteadyUntil = now.Add(steadyTime)
+		case !p.IsHeardWithin(timing.SuspectTimeout, now):
+			f.unsteadyUntil = clock.GetLater(f.unsteadyUntil, now.Add(timing.SuspectTimeout))
 		}
 	}
 }
