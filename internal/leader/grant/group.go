@@ -61,7 +61,7 @@ func (g *Group) add(sender *fleet.Prober, write control.Write, messageCount int,
 		grant = g.newGrant(sender)
 		g.grants[sender] = grant
 	}
-	open := grant.newOpenWrite(write, messageCount, len(grant.Writes))
+	open := grant.prepareOpenWrite(write, messageCount)
 	if messageCount > 0 && !i.Ledger.Reserve(write.Peer, &open.Reservation, g.now) {
 		return nil
 	}
@@ -74,7 +74,8 @@ func (g *Group) add(sender *fleet.Prober, write control.Write, messageCount int,
 		payloadIndex, grant.payloads = len(grant.payloads), append(grant.payloads, payload)
 	}
 	write.Allowance, write.PayloadIndex = open.Allowance, max(0, payloadIndex)
-	grant.Writes, grant.MessageCounts, grant.open[write.Peer] = append(grant.Writes, write), append(grant.MessageCounts, uint8(messageCount)), open
+	grant.Writes, grant.MessageCounts = append(grant.Writes, write), append(grant.MessageCounts, uint8(messageCount))
+	grant.open.addPrepared(write.Peer)
 	return grant
 }
 
@@ -84,7 +85,7 @@ func (g *Group) newGrant(sender *fleet.Prober) *Grant {
 			Grant: control.Grant{Batch: g.batch, Deadline: sender.Heartbeat.Time + sender.GetLease()},
 			Sweep: g.issuer.Sweep, Prober: sender.Name, Incarnation: sender.Incarnation, RemainingLease: sender.GetLease(),
 		},
-		leaseEnd: g.now.Add(sender.GetLease()), open: map[measurement.PeerIndex]*openWrite{}, handler: g.handler,
+		leaseEnd: g.now.Add(sender.GetLease()), handler: g.handler,
 	}
 	grant.NotBefore, grant.AnswerBy = sender.ConvertWindow(g.SendWindow, g.now)
 	return grant

@@ -63,14 +63,8 @@ type Grant struct {
 	IsStalled bool
 	payloads  []*control.Payload
 	leaseEnd  time.Time
-	open      map[measurement.PeerIndex]*openWrite
+	open      openWrites
 	handler   Handler
-}
-
-type openWrite struct {
-	budget.Reservation
-	index      int
-	hasStalled bool
 }
 
 // IsHeldBy reports whether the grant was issued to the current incarnation of prober.
@@ -100,19 +94,20 @@ type Issuer struct {
 
 // Restore adds the grant of an earlier leader.
 func (i *Issuer) Restore(record Record, handler Handler, now time.Time) *Grant {
-	g := &Grant{Record: record, leaseEnd: now.Add(record.RemainingLease), open: map[measurement.PeerIndex]*openWrite{}, handler: handler}
+	g := &Grant{Record: record, leaseEnd: now.Add(record.RemainingLease), handler: handler}
 	for index, write := range g.Writes {
-		g.open[write.Peer] = g.newOpenWrite(write, int(g.MessageCounts[index]), index)
-		i.Ledger.Restore(write.Peer, &g.open[write.Peer].Reservation, now)
+		open := g.prepareOpenWrite(write, int(g.MessageCounts[index]))
+		i.Ledger.Restore(write.Peer, &open.Reservation, now)
+		g.open.addPrepared(write.Peer)
 	}
 	i.grants = append(i.grants, g)
 	return g
 }
 
-func (g *Grant) newOpenWrite(write control.Write, messageCount, index int) *openWrite {
-	return &openWrite{index: index, Reservation: budget.Reservation{
+func (g *Grant) prepareOpenWrite(write control.Write, messageCount int) *openWrite {
+	return g.open.prepareWrite(budget.Reservation{
 		Holder: g.Incarnation, MessageCount: messageCount, FrameSize: write.FrameSize, Allowance: write.Allowance, LeaseEnd: g.leaseEnd,
-	}}
+	})
 }
 
 // ApplyUpdate ends the writes of an UpdateAnswered or an UpdateFailed.
@@ -135,10 +130,9 @@ func (i *Issuer) ApplyUpdate(prober *fleet.Prober, update fleet.Update) {
 
 // EndWrite returns the credits of the write to peer, if it is open, and calls its handler.
 func (g *Grant) EndWrite(peer measurement.PeerIndex, result Result) {
-	if write := g.open[peer]; write != nil {
-		delete(g.open, peer)
+	if write, index := g.open.endWrite(peer); write != nil {
 		write.Confirm(result.LatestAt)
-		result.Write, result.Grant, result.HadStalled = g.Writes[write.index], g, write.hasStalled
+		result.Write, result.Grant, result.HadStalled = g.Writes[index], g, write.hasStalled
 		g.handler(result)
 	}
 }
@@ -150,23 +144,23 @@ func (i *Issuer) Update(now time.Time) {
 		holder := i.Fleet.FindProber(g.Prober, g.Incarnation)
 		g.IsStalled = holder == nil || !holder.IsHeardWithin(timing.TakeoverTimeout, now) || now.Sub(g.leaseEnd) > timing.GrantTimeout
 		for index := 0; g.IsStalled && index < len(g.Writes); index++ {
-			switch write := g.Writes[index]; {
-			case g.open[write.Peer] == nil:
+			switch write, open := g.Writes[index], g.open.getWrite(index); {
+			case open.hasEnded:
 			case now.Sub(g.leaseEnd) > timing.StalledWriteLifetime || write.FrameSize == 0:
 				g.EndWrite(write.Peer, Result{Status: Failed, LatestAt: now})
 			default:
-				if i.stalledCredits[write.Peer] += write.FrameSize; !g.open[write.Peer].hasStalled {
-					g.open[write.Peer].hasStalled = true
+				if i.stalledCredits[write.Peer] += write.FrameSize; !open.hasStalled {
+					open.hasStalled = true
 					g.handler(Result{Write: write, Grant: g, Status: Stalled, LatestAt: now})
 				}
 			}
 		}
-		if len(g.open) == 0 && g.hasMessages() {
+		if g.open.count == 0 && g.hasMessages() {
 			i.Changes[state.MakeKey(state.GrantPrefix, g.ID)] = nil
 		} else if g.IsStalled && g.hasMessages() && g.RemainingLease-g.leaseEnd.Sub(now) > timing.Lease {
 			i.saveOpenWrites(g, now)
 		}
-		return len(g.open) == 0
+		return g.open.count == 0
 	})
 }
 
@@ -176,7 +170,7 @@ func (i *Issuer) saveOpenWrites(g *Grant, now time.Time) {
 	record := g.Record
 	record.Writes, record.MessageCounts = nil, nil
 	for index, write := range g.Writes {
-		if g.open[write.Peer] != nil {
+		if !g.open.getWrite(index).hasEnded {
 			record.Writes, record.MessageCounts = append(record.Writes, write), append(record.MessageCounts, g.MessageCounts[index])
 		}
 	}

@@ -13,9 +13,10 @@ func (g *Group) AddMarker(sender *fleet.Prober, write control.Write, marker cont
 	if grant == nil {
 		return nil
 	}
-	open := grant.open[write.Peer]
+	index := len(grant.Writes) - 1
+	open := grant.open.getWrite(index)
 	open.Allowance = min(write.Allowance, g.issuer.Ledger.GetAllowance(write.Peer, sender.Incarnation, g.now))
-	if grant.Writes[open.index].Allowance = open.Allowance; grant.Markers == nil {
+	if grant.Writes[index].Allowance = open.Allowance; grant.Markers == nil {
 		grant.Markers = map[measurement.PeerIndex]control.Marker{}
 	}
 	grant.Markers[write.Peer] = marker
