@@ -47,8 +47,7 @@ func (c *peerConnection) isNeeded() bool {
 func (c *peerConnection) runTimers(now time.Duration) {
 	switch s := c.stream; {
 	case s != nil && len(s.pending) > 0:
-		// Counting calls excludes the time for which this process was paused.
-		if s.waitTime += timing.MaintenanceInterval; s.waitTime > timing.CloseTimeout {
+		if s.waitTime += min(c.prober.unmaintainedTime, now-s.pending[0].sentAt); s.waitTime > timing.CloseTimeout {
 			c.disconnect()
 		}
 	case !c.isNeeded():
@@ -109,7 +108,7 @@ func (c *peerConnection) removeFromProber() {
 }
 
 func (p *Prober) maintainPeers(now time.Duration) {
-	p.nextMaintenanceAt, p.usable, p.maxLeg = now+timing.MaintenanceInterval, bitset.New(0), 0
+	p.usable, p.maxLeg = bitset.New(0), 0
 	clear(p.slowPeers)
 	liveCount := 0
 	for _, peer := range p.peers {
@@ -126,7 +125,7 @@ func (p *Prober) maintainPeers(now time.Duration) {
 		}
 	}
 	p.peers = slices.Delete(p.peers, liveCount, len(p.peers))
-	p.Statistics.ConnectionCount = int(p.usable.Count())
+	p.Statistics.ConnectionCount, p.unmaintainedTime, p.hasConnectionChanged = int(p.usable.Count()), 0, false
 }
 
 func (c *peerConnection) getAddressIndex() int {

@@ -15,6 +15,7 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/control"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/timing"
 	"gossipmap/protocol"
 )
 
@@ -22,6 +23,8 @@ const (
 	// maxLagSample keeps a single pause from dominating the smoothed lag.
 	maxLagSample = 200 * time.Millisecond
 	lagSmoothing = 16
+	// maxMaintenanceInterval replaces timing.MaintenanceInterval while no connection opens, closes or recovers.
+	maxMaintenanceInterval = 5 * timing.MaintenanceInterval
 )
 
 // Runtime provides the clock and performs the I/O. No method blocks or calls the core.
@@ -75,6 +78,9 @@ type Prober struct {
 	usable                    *bitset.BitSet
 	slowPeers                 map[measurement.PeerIndex]uint8
 	maxLeg, nextMaintenanceAt time.Duration
+	// unmaintainedTime is the time since maintainPeers, without that for which this process was paused.
+	unmaintainedTime     time.Duration
+	hasConnectionChanged bool
 	// streamCount numbers the connections of this incarnation.
 	streamCount uint32
 	batches     []*batchRecorder
@@ -112,7 +118,10 @@ func (p *Prober) HandleTick(lag time.Duration) {
 	p.Statistics.Lag += (min(lag, maxLagSample) - p.Statistics.Lag) / lagSmoothing
 	now := p.Runtime.ReadClock()
 	if now >= p.nextMaintenanceAt {
-		p.maintainPeers(now)
+		p.nextMaintenanceAt, p.unmaintainedTime = now+timing.MaintenanceInterval, p.unmaintainedTime+timing.MaintenanceInterval
+		if p.hasConnectionChanged || p.unmaintainedTime >= maxMaintenanceInterval {
+			p.maintainPeers(now)
+		}
 	}
 	p.refillQuota()
 	p.advanceWrites(now)

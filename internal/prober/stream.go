@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"gossipmap/gossip"
+	"gossipmap/internal/timing"
 	"gossipmap/protocol"
 )
 
@@ -103,6 +104,7 @@ func (s *Stream) HandleDial(connection protocol.Connection, err error) {
 		s.connection, s.minRoundTrip = connection, s.peer.prober.Runtime.ReadClock()-s.lastSentAt
 		s.peer.prober.dials.recordSuccess(s.peer)
 		s.peer.markLive()
+		s.peer.prober.hasConnectionChanged = true
 	}
 }
 
@@ -157,6 +159,9 @@ func (s *Stream) HandleAnswer(requestID uint32, held []bool, received Timestamp)
 		s.backlogUntil = received.At + stallTime
 	}
 	s.pending, s.answerTimes = slices.Delete(s.pending, index, index+1), append(s.answerTimes, received.At)
+	if s.waitTime >= timing.AnswerTimeout {
+		s.peer.prober.hasConnectionChanged = true
+	}
 	s.waitTime, s.peer.redialInterval = 0, 0
 	s.minRoundTrip = min(s.minRoundTrip, received.At-answered.sentAt)
 	answered.handleAnswer(s, held, received.At-answered.sentAt, received)
@@ -175,6 +180,7 @@ func (s *Stream) HandleClose(err error) {
 func (s *Stream) close(isClosedByPeer bool) {
 	if s.connection != nil {
 		_ = s.connection.Close()
+		s.peer.prober.hasConnectionChanged = true
 	}
 	for _, lost := range s.pending {
 		lost.handleLoss(isClosedByPeer)
