@@ -32,10 +32,12 @@ type ConnectionID uint32
 type Peer struct {
 	// channels is ordered by expiresAt. Lookups start at the end, where the
 	// active channels are; expiry and eviction remove from the start.
-	channels  []channelEntry
-	rules     scenario.PeerRules
-	isSilent  bool
-	heldCount int
+	channels []channelEntry
+	// No held channel has an ID above maxID, and no ignored one above maxIgnoredID. That spares a new channel both searches.
+	maxID, maxIgnoredID uint64
+	rules               scenario.PeerRules
+	isSilent            bool
+	heldCount           int
 	// now is the latest time that the caller has passed.
 	now time.Duration
 	// nextExpiryAt is a lower bound of the time at which a channel expires.
@@ -124,7 +126,7 @@ func (p *Peer) receiveMessage(sender ConnectionID, message *gossip.Message, rela
 		}
 		channelIndex = len(p.channels)
 		p.channels = append(p.channels, channelEntry{message.Channel, newChannel(message.Channel, p.spare)})
-		p.spare = nil
+		p.spare, p.maxID = nil, max(p.maxID, message.Channel)
 	}
 	channel := p.channels[channelIndex].channel
 	index, isHeld := channel.findSequence(message.Sequence)
@@ -154,6 +156,9 @@ func (p *Peer) receiveMessage(sender ConnectionID, message *gossip.Message, rela
 }
 
 func (p *Peer) findChannel(id uint64) int {
+	if id > p.maxID {
+		return -1
+	}
 	index := len(p.channels) - 1
 	for index >= 0 && p.channels[index].id != id {
 		index--
@@ -186,14 +191,19 @@ func (p *Peer) advanceTime(now time.Duration) {
 		}
 		if oldest.releasedCount > 0 && !p.isSilent {
 			p.ignored = append(p.ignored, ignoredChannel{oldest.id, p.nextExpiryAt + ignoreDuration})
+			p.maxIgnoredID = max(p.maxIgnoredID, oldest.id)
+			p.removeExpiredIgnored()
 		}
 		p.removeOldestChannel()
 	}
 }
 
-func (p *Peer) isIgnored(id uint64) bool {
+func (p *Peer) removeExpiredIgnored() {
 	for len(p.ignored) > 0 && p.ignored[0].until <= p.now {
 		p.ignored = p.ignored[1:]
 	}
-	return slices.ContainsFunc(p.ignored, func(ignored ignoredChannel) bool { return ignored.id == id })
+}
+
+func (p *Peer) isIgnored(id uint64) bool {
+	return id <= p.maxIgnoredID && slices.ContainsFunc(p.ignored, func(ignored ignoredChannel) bool { return ignored.id == id && ignored.until > p.now })
 }
