@@ -19,10 +19,18 @@ func getResolution(kind control.UpdateKind) time.Duration {
 	return timing.ProberTick
 }
 
+// getPathRoundTrip is 0 before the first answer. A dial takes several round trips, which the leader would take for a clock error.
+func (s *Stream) getPathRoundTrip() time.Duration {
+	if int(s.requestCount) == len(s.pending) {
+		return 0
+	}
+	return min(s.minRoundTrip, maxRoundTrip)
+}
+
 // getReleaseLead returns how long before its scheduled time w is sent. A release then reaches near and far origins together.
 func (w *write) getReleaseLead() time.Duration {
 	if peer := w.prober.peersByIndex[w.Peer]; w.Release && peer != nil && peer.isUsable() {
-		return min(peer.stream.minRoundTrip, maxRoundTrip) / 2
+		return peer.stream.getPathRoundTrip() / 2
 	}
 	return 0
 }

@@ -35,7 +35,7 @@ func (s *script) measureSendDelay(grant *control.Grant) time.Duration {
 }
 
 func TestReleaseIsSentHalfARoundTripBeforeItsTime(t *testing.T) {
-	s := newSlowScript(t, 0)
+	s := newSlowScript(t, 1)
 	grant := s.newGrant(control.Write{Release: true, FrameSize: 1, Allowance: 1})
 	grant.NotBefore = s.now + time.Second
 	require.Equal(t, time.Second-slowRoundTrip/2, s.measureSendDelay(grant))

@@ -209,6 +209,10 @@ func (b *batch) recordEchoes(prober *fleet.Prober, update fleet.Update, now time
 // recordRelease notes that peer has relayed the release by at, and reports whether that is new.
 // The earlier of the two probers' reports counts, because each is an upper bound.
 func (b *batch) recordRelease(peer measurement.PeerIndex, at time.Time) bool {
+	// An earlier leader has had the confirmation by its check, however late this one gets it.
+	if checkAt := b.firstEchoAt.Add(b.Batch.CheckedAt.Sub(b.Batch.ReleasedAt)); !b.firstEchoAt.IsZero() && !b.peers[peer].isReleased && b.hasConfirmed(peer) && at.After(checkAt) {
+		at = checkAt
+	}
 	isNew, delay := !b.peers[peer].isReleased, at.Sub(b.release.StartAt)
 	if b.isSilent(peer) {
 		b.peers[peer].isReleased = true

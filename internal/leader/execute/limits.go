@@ -44,6 +44,6 @@ func (s *releaseSchedule) predictDemand(queue []*batch, peerCount, capacity int,
 	return pacing.Demand{
 		FollowsTimingBatch: followsTimingBatch,
 		Backlog:            s.predictBacklog(queue, peerCount, startAt), Overlap: s.guard.CountOverlap(startAt, loads...), SharesWindows: pacing.ShouldShareWindows(&s.guard),
-		MaxLayerCount: max(min(1, capacity), min(capacity-1, max(3, s.guard.Limit-2))), // a renewal and a release need credits too
+		MaxLayerCount: min(capacity, max(3, s.guard.Limit-2)), // a renewal and a release need credits too
 	}
 }

@@ -24,7 +24,7 @@ func (q *batchQueue) findBatch(id measurement.BatchID) *batch {
 	return nil
 }
 
-// listUnreleased returns the staging queue. Only its first batch is being staged.
+// listUnreleased returns the staging queue.
 func (q *batchQueue) listUnreleased() []*batch {
 	return slices.DeleteFunc(slices.Clone(q.batches), func(b *batch) bool { return b.state > batchStaging })
 }

@@ -12,7 +12,7 @@ import (
 	"gossipmap/internal/timing"
 )
 
-// stager writes the versions of the first batch of the staging queue.
+// stager writes the versions of the batches in the staging queue.
 type stager struct {
 	*batchQueue
 	*releaseSchedule
@@ -35,7 +35,15 @@ func (s stager) stageNextBatch(now time.Time) *batch {
 		s.abandonBatch(b, now)
 		return nil
 	}
-	isStaged := s.stagePeers(b, now)
+	isStaged := s.stagePeers(b, nil, now)
+	if len(queue) > 1 && !queue[1].isSeed() {
+		next := queue[1]
+		if !isStaged && next.state == batchQueued && s.issuer.GetCommonCapacity(s.placement) < s.guard.Limit {
+			s.startStaging(next, now)
+		}
+		next.progressAt = now // its timeout starts once it is the first
+		s.stagePeers(next, b, now)
+	}
 	if !s.placement.IsStable(now) {
 		b.progressAt = now
 	} else if isStaged || now.Sub(b.progressAt) > timing.StagingTimeout {
@@ -62,8 +70,9 @@ func (s stager) startStaging(b *batch, now time.Time) {
 	s.hasScopeChanged = true
 }
 
-// stagePeers grants the versions that peers lack, and reports whether no awaited peer does.
-func (s stager) stagePeers(b *batch, now time.Time) bool {
+// stagePeers grants the versions that peers lack, and reports whether no awaited peer does. If previous
+// is still being staged, only its staged peers with stalled writes get any, so that none of their credits is idle.
+func (s stager) stagePeers(b, previous *batch, now time.Time) bool {
 	if len(b.waiting) == 0 {
 		return true
 	}
@@ -78,7 +87,8 @@ func (s stager) stagePeers(b *batch, now time.Time) bool {
 		}
 		if s.placement.IsAvailable(peer) {
 			isStaged = isStaged && s.issuer.GetCapacity(peer) < awaitedCapacity
-			if progress.pending == nil || progress.pending.IsStalled {
+			isDue := previous == nil || previous.hasPeer(peer) && previous.peers[peer].isStaged && s.issuer.GetCapacity(peer) < s.guard.Limit
+			if isDue && (progress.pending == nil || progress.pending.IsStalled) {
 				s.stagePeer(b, near, far, peer, now)
 			}
 		}
@@ -106,6 +116,8 @@ func (s stager) stagePeer(b *batch, group, farGroup *grant.Group, peer measureme
 		write := control.Write{Peer: peer, Layers: b.selectLayers(peer, missing, count), Allowance: max(count, s.issuer.GetOwnerAllowance(peer, s.placement))}
 		if isFar && capacity < s.guard.Limit { // two round trips and a wait for credits can outlast the lease
 			write.FrameSize = count
+		} else if capacity < s.guard.Limit && group != farGroup { // a further stall then leaves more credits
+			write.FrameSize = (count + 2) / 3
 		}
 		if failpoint.IsActive("no-credit-reserve") && len(senders) > 1 && b.grantWrite(group, senders[1:], write) {
 			progress.pending = nil // only the ledger would keep the owner from repeating the write

@@ -180,15 +180,17 @@ func (p *Placement) Update(now time.Time) {
 
 func (p *Placement) assignShards(now time.Time) {
 	var probers []shard.Prober
-	for _, prober := range p.fleet.Probers {
+	for index, prober := range p.fleet.Probers {
 		probers = append(probers, shard.Prober{Region: prober.Region, Capacity: p.fleet.getCapacity(prober, now)})
+		if prober.NeedsState() || probers[index].Capacity > 0 && (index >= len(p.probers) || p.probers[index].Capacity == 0) {
+			p.fleet.PathEpoch++
+		}
 	}
 	hasNewSession := slices.ContainsFunc(p.fleet.Probers, (*Prober).NeedsState)
 	if hasNewSession || !slices.EqualFunc(probers, p.probers, func(a, b shard.Prober) bool { return (a.Capacity > 0) == (b.Capacity > 0) }) {
 		p.proberFailureAt = now
 	}
 	if hasNewSession || !slices.Equal(probers, p.probers) {
-		p.fleet.PathEpoch++
 		p.fleetChangedAt = now
 	} else if !p.hasRosterChanged {
 		return
