@@ -115,7 +115,7 @@ func (r *Review) Update(evidence Evidence, usable pairs.Set) (repetitions measur
 		case slices.ContainsFunc(holders, isUnusable):
 			r.unjudged = append(r.unjudged, s.Leak)
 			return true
-		case s.hasLink(evidence, holders):
+		case len(s.listLinkedHolders(evidence, holders)) > 0:
 			return r.acceptLink(evidence, s, holders)
 		case hasPair(evidence, s.Sink, holders, pairs.Undecided), !s.checkRetest(evidence, holders), !r.isRoundComplete:
 		case r.hasUnobservedCarrier(evidence, s.Sink, holders):
@@ -147,14 +147,14 @@ func (r *Review) acceptLink(evidence Evidence, s *suspect, holders []measurement
 	if evidence.GetPairState(s.Source, s.Sink) == pairs.Candidate && slices.Contains(r.repeated, s.Leak) {
 		r.confirmed = &s.Leak // no link opens, closes and opens again so soon
 	}
-	if !s.isRetested {
-		return true
+	if linked := s.listLinkedHolders(evidence, holders); !slices.ContainsFunc(linked, func(holder measurement.PeerIndex) bool { return isStable(evidence, holder, s.Sink) }) {
+		s.untested, s.isRetested = linked, true
+		return false
 	}
-	s.untested = slices.DeleteFunc(slices.Clone(holders), func(holder measurement.PeerIndex) bool { return !isErratic(evidence, holder, s.Sink) })
-	if len(s.untested) == 0 {
+	if s.isRetested {
 		r.reopened = append(r.reopened, s)
 	}
-	return len(s.untested) == 0
+	return true
 }
 
 func (r *Review) isInconclusive() bool {
@@ -182,21 +182,22 @@ func hasPair(evidence Evidence, peer measurement.PeerIndex, others []measurement
 	return slices.ContainsFunc(others, func(other measurement.PeerIndex) bool { return evidence.GetPairState(peer, other) == state })
 }
 
-// isErratic reports whether a candidate has passed and failed before, and has since passed too few probes to be a link.
-func isErratic(evidence Evidence, a, b measurement.PeerIndex) bool {
+// isStable reports whether a candidate has never failed, or has since passed enough probes to be a link.
+func isStable(evidence Evidence, a, b measurement.PeerIndex) bool {
 	passCount, hasFailed := evidence.CountPassesSinceFailure(a, b)
-	return hasFailed && passCount < erraticPassCount && evidence.GetPairState(a, b) == pairs.Candidate
+	return !hasFailed || passCount >= erraticPassCount
 }
 
-// hasLink reports whether the sink has a candidate link with one of holders that no probe since the leak has refuted.
-func (s *suspect) hasLink(evidence Evidence, holders []measurement.PeerIndex) bool {
-	return slices.ContainsFunc(holders, func(holder measurement.PeerIndex) bool {
-		if evidence.GetPairState(s.Sink, holder) != pairs.Candidate {
-			return false
+// listLinkedHolders returns the holders that have a candidate link with the sink, unless a probe since the leak has refuted it.
+func (s *suspect) listLinkedHolders(evidence Evidence, holders []measurement.PeerIndex) (linked []measurement.PeerIndex) {
+	for _, holder := range holders {
+		if evidence.GetPairState(s.Sink, holder) == pairs.Candidate {
+			if isAbsent, _ := evidence.FindAbsenceSince(holder, s.Sink, s.reportedAt); !isAbsent {
+				linked = append(linked, holder)
+			}
 		}
-		isAbsent, _ := evidence.FindAbsenceSince(holder, s.Sink, s.reportedAt)
-		return !isAbsent
-	})
+	}
+	return linked
 }
 
 // checkRetest reports whether probes after the leak have confirmed the sink's absence with all other holders.

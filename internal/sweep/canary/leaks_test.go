@@ -116,7 +116,7 @@ func TestLeakThatRecursIsConfirmedAlthoughItsPairThenPasses(t *testing.T) {
 
 func TestPairThatHasFailedBeforeExplainsALeakOnlyAfterSeveralPasses(t *testing.T) {
 	var review Review
-	addRetestedRound(&review)
+	review.AddReport(newRound())
 	for passCount := 1; passCount <= erraticPassCount; passCount++ {
 		review.Update(erraticEvidence{fixedEvidence{{0, 2}: pairs.Candidate}, passCount}, allPeers)
 		batch := measurement.BatchID(passCount)
