@@ -50,3 +50,16 @@ func TestCreditIsReusedSoonerOnlyOnAMeasuredPath(t *testing.T) {
 		require.Equal(t, expected, s.measureSendDelay(s.newGrant(stagingWrite)))
 	}
 }
+
+func TestDurationOfTheDialIsNoEstimateOfThePath(t *testing.T) {
+	require.Zero(t, newSlowScript(t, 0).stream.getLeg())
+	require.Positive(t, newSlowScript(t, 1).stream.getLeg())
+}
+
+func TestStagingTakesTheCreditsThatAreFree(t *testing.T) {
+	s := newScript(t)
+	s.sendGrant(s.newGrant(control.Write{Release: true, FrameSize: 1, Allowance: 3}))
+	s.sendGrant(s.newGrant(stagingWrite))
+	require.Len(t, s.requests, 2)
+	require.Len(t, s.requests[1].Messages, 2)
+}

@@ -74,7 +74,7 @@ func (s *Stream) canQuery(now time.Duration) bool {
 
 // getLeg estimates the time from the peer to the prober. It is low enough for most asymmetric
 // paths, and the leader's clock test finds the others.
-func (s *Stream) getLeg() time.Duration { return min(s.minRoundTrip, maxRoundTrip) * 2 / 5 }
+func (s *Stream) getLeg() time.Duration { return s.getPathRoundTrip() * 2 / 5 }
 
 func (s *Stream) wasStalled(at time.Duration) bool {
 	return at < s.backlogUntil || len(s.pending) > 0 && at-s.pending[0].sentAt > stallTime

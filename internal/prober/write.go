@@ -65,11 +65,16 @@ func (p *Prober) advanceWrites(now time.Duration) {
 func (w *write) trySend() bool {
 	p, slot := w.prober, &w.prober.slots[w.slot]
 	now, peer, count := p.Runtime.ReadClock(), slot.peer, min(w.unsentCount, w.FrameSize)
-	switch {
-	case now >= w.grant.Deadline || peer == nil || !peer.isUsable():
+	if now >= w.grant.Deadline || peer == nil || !peer.isUsable() {
 		w.reportFailure()
 		return true
-	case now < w.dueAt || !isMarkerDue(w.grant, peer.stream, now) || count > 0 && slot.countCreditsInUse(now+peer.stream.getCreditLead())+count > w.Allowance || !peer.stream.canQuery(now):
+	}
+	freeCount := w.Allowance - slot.countCreditsInUse(now+peer.stream.getCreditLead())
+	if w.batch != nil && freeCount > 0 { // shorter writes could otherwise take each credit that returns
+		count = min(count, freeCount)
+	}
+	switch {
+	case now < w.dueAt || !isMarkerDue(w.grant, peer.stream, now) || count > max(0, freeCount) || !peer.stream.canQuery(now):
 		return false
 	case !w.hasStarted && !w.Release && w.grant.Markers == nil && !p.takeQuota():
 		return false

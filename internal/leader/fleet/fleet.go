@@ -34,7 +34,7 @@ type Fleet struct {
 	byName        map[string]*Prober
 	// Drained holds the names of the probers that get no peers.
 	Drained map[string]bool
-	// PathEpoch changes when a clock estimate or the assignment of many peers does.
+	// PathEpoch changes when a clock estimate does, and when a prober without peers gets some.
 	PathEpoch int
 	// MaxRoundTrip is the longest one to a responsive prober, and MaxLeg the highest control.Heartbeat.MaxLeg of those.
 	MaxRoundTrip, MaxLeg time.Duration

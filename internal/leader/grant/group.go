@@ -13,7 +13,7 @@ import (
 const maxPayloadCount = 512
 
 // From singleFrameRoundTrip on, in units of control.RoundTripUnit, a second frame would delay every release.
-const singleFrameRoundTrip = 3
+const singleFrameRoundTrip = 5
 
 // Group collects related writes of one step into grants. It takes one write for each peer.
 type Group struct {
