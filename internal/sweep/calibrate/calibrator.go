@@ -59,6 +59,8 @@ const (
 type entry struct {
 	measurement.PeerCalibration
 	stage stage
+	// isJoiner is true if the directory listed the entry after this leader's first claim.
+	isJoiner bool
 	// exchange is the unanswered one, and no other starts before nextExchangeAt.
 	exchange       *exchange
 	nextExchangeAt time.Duration
@@ -77,6 +79,8 @@ type entry struct {
 // census counts the available entries in one step.
 type census struct {
 	availableCount, identifiedCount, untestedCount, missingIdentityCount, sentinelCount, awaitedExpiryCount int
+	// hasStraggler is true if an untested entry is no joiner.
+	hasStraggler bool
 	// hasUnattributedCredits is true if a message can reach an entry whose peer is unknown.
 	hasUnattributedCredits bool
 	// The fields below include unavailable entries. An unprotected peer is tested, and cannot get its claim.
@@ -137,6 +141,7 @@ func (c *Calibrator) addEntries() {
 		c.entries = append(c.entries, &entry{
 			PeerCalibration: measurement.PeerCalibration{Peer: measurement.PeerIndex(index)},
 			bump:            bumpSearch{low: 1, high: maxBumpPercent},
+			isJoiner:        c.identity.buckets != nil,
 		})
 	}
 }
@@ -183,6 +188,7 @@ func (c *Calibrator) stepEntry(e *entry) {
 		}
 		if e.stage < stageTested && e.identity.failureCount == 0 {
 			c.current.untestedCount++
+			c.current.hasStraggler = c.current.hasStraggler || !e.isJoiner
 		}
 		switch {
 		case e.stage < stageBump && !e.openFloodFrameAt.IsZero() && c.now >= e.nextRecoveryAt:

@@ -10,7 +10,7 @@ const (
 	// eventInterval is the shortest time between two events that change no limit.
 	eventInterval = 500 * time.Millisecond
 	// Batches begin when all available peers are tested. They wait stragglerTimeout for the last
-	// 1 in stragglerInverse, whom joiners can keep replacing, and progressTimeout without a result for any number.
+	// 1 in stragglerInverse, unless those are joiners, and progressTimeout without a result for any number.
 	stragglerTimeout = 2 * time.Second
 	stragglerInverse = 200
 	// progressTimeout outlasts a flood cooldown, and the credits of a frame whose fate is unknown.
@@ -63,7 +63,7 @@ func (c *Calibrator) checkReadiness() bool {
 	if counts.availableCount == 0 || counts.untestedCount > counts.availableCount/stragglerInverse {
 		c.events.incompleteAt = c.now
 	}
-	isComplete := counts.untestedCount == 0 || c.now-c.events.incompleteAt > stragglerTimeout
+	isComplete := !counts.hasStraggler && c.events.incompleteAt < c.now || c.now-c.events.incompleteAt > stragglerTimeout
 	hasJitter := c.jitter.hasEstimate() || len(c.bumpCounts) == 0 // a refusal needs none
 	switch {
 	case counts.availableCount == 0:
