@@ -59,7 +59,7 @@ func (g *Guard) countBacklog(peerCount int, excessProbability float64, startAt t
 	open := make(Backlog, peerCount+1)
 	for _, release := range g.predictReleases(startAt, queued) {
 		probability := g.Rates.estimateProbability(windowStart.Sub(release.GetReserveStart()) + g.Slack) // the rates include the jitter
-		if !release.IsTiming { // in a timing batch, a known link delivers a marker to every sink
+		if !release.IsTiming {                                                                           // in a timing batch, a known link delivers a marker to every sink
 			probability = max(probability, minHitProbability)
 		}
 		if probability == 0 || release.LayerCount == 0 || g.IsSettled(release, startAt) {

@@ -19,6 +19,9 @@ import (
 	"gossipmap/internal/timing"
 )
 
+// maxOriginLeg limits the time that the lead of a release takes from staging.
+const maxOriginLeg = timing.WaveTime / 2
+
 // releaseSchedule holds what determines the times of the releases.
 type releaseSchedule struct {
 	guard  budget.Guard
@@ -32,11 +35,6 @@ type releaseSchedule struct {
 }
 
 // releaser injects each release when the guard allows it, and follows its spread.
-//
-// It schedules releases, and times echoes, by estimates of the probers' clocks. On asymmetric
-// paths those have constant errors, which matter only if they let a release reach some peer
-// before its start by the clock of that peer's prober. A clock test measures that for the
-// current paths, by making every peer an origin.
 type releaser struct {
 	*batchQueue
 	*savedState
@@ -57,35 +55,20 @@ type releaser struct {
 	extensionCount int
 }
 
-// A clock test that has found more than toleratedClockError is repeated, at most
-// maxClockRetryCount times: the first round trips of a connection overstate its leg.
-const (
-	toleratedClockError = 10 * time.Millisecond
-	maxClockRetryCount  = 3
-)
-
-// clockTest is the latest test in a fleet.Fleet.PathEpoch.
-type clockTest struct {
-	batch             measurement.BatchID
-	epoch, retryCount int
-	// isComplete is set once a later release has spread too: one release can miss a prober's error.
-	hasSpread, isComplete bool
-	// earliness is the most by which an echo has preceded the start of its release, since the latest retry.
-	earliness time.Duration
-}
-
 // getClockMargin bounds the error of a comparison between an echo and a later start.
 func (r *releaser) getClockMargin() time.Duration {
-	if r.clockTest.isComplete && r.clockTest.epoch == r.fleet.PathEpoch {
-		return r.clockTest.earliness
+	if margin, isTested := r.clockTest.getMargin(r.fleet.PathEpoch); isTested {
+		return margin
 	}
 	return 2 * r.fleet.GetEchoUncertainty()
 }
 
 // getReleaseLead returns the time in which a grant is saved and reaches every prober, and its release every origin.
-func (s *releaseSchedule) getReleaseLead() time.Duration {
+func (s *releaseSchedule) getReleaseLead() time.Duration { return s.getLead(s.originDelay) }
+
+func (s *releaseSchedule) getLead(originDelay time.Duration) time.Duration {
 	controlDelay := s.fleet.MaxRoundTrip / 2
-	return min(max(controlDelay, min(s.originDelay, controlDelay+timing.WaveTime/2))+2*timing.LeaderTick, timing.Lease/4)
+	return min(max(controlDelay, min(originDelay, controlDelay+maxOriginLeg))+2*timing.LeaderTick, timing.Lease/4)
 }
 
 func (r *releaser) releaseIfDue(b *batch, now time.Time) {
@@ -108,6 +91,9 @@ func (r *releaser) releaseIfDue(b *batch, now time.Time) {
 	case !b.isSeed() && r.calibrator.CountMissingFrames() > 0: // the frame before it was abandoned
 		r.abandonBatch(b, now)
 	case guard.CanRelease(&load, startAt):
+		if !b.isSeed() && !r.sweep.Settings.Receipts && r.clockTest.addRelease(b.Batch.ID, r.fleet.PathEpoch) { // a grant that arrives late hides an error
+			startAt = clock.GetLater(startAt, now.Add(r.getLead(maxOriginLeg+r.fleet.MaxRoundTrip/2)))
+		}
 		r.releaseBatch(b, &budget.Release{Load: load, StartAt: startAt, LastEchoAt: startAt}, now)
 	case (&budget.Guard{Limit: r.guard.Limit}).CanRelease(&load, startAt):
 		r.nextGuardAt = now.Add(backlogInterval)
@@ -204,15 +190,10 @@ func (r *releaser) startSpreading(b *batch, release *budget.Release, now time.Ti
 }
 
 func (r *releaser) chooseOrigins(b *batch) []measurement.PeerIndex {
-	switch test := &r.clockTest; {
+	switch {
 	case b.SeedCount > 0:
 		return nil
-	case b.isSeed():
-	case test.epoch != r.fleet.PathEpoch:
-		*test = clockTest{batch: b.Batch.ID, epoch: r.fleet.PathEpoch, earliness: test.earliness}
-		return b.waiting
-	case test.earliness > toleratedClockError && test.retryCount < maxClockRetryCount && b.Batch.ID > test.batch+2<<test.retryCount:
-		test.batch, test.retryCount = b.Batch.ID, test.retryCount+1
+	case b.Batch.ID == r.clockTest.batch:
 		return b.waiting
 	}
 	return slices.DeleteFunc(slices.Clone(b.waiting), func(peer measurement.PeerIndex) bool { return !r.origins.Contains(&b.Batch, peer) })

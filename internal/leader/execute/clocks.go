@@ -1,0 +1,64 @@
+package execute
+
+import (
+	"time"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/timing"
+)
+
+const (
+	// One release can miss an error: a fault delays writes, and a new connection has no round trip yet.
+	clockTestLength = 2
+	// A margin above toleratedClockError is tested again, at doubling intervals and at most
+	// maxClockRetryCount times: the first round trips of a connection overstate its legs.
+	toleratedClockError = 10 * time.Millisecond
+	maxClockRetryCount  = 5
+)
+
+// clockTest measures the error of the estimates by which releases are scheduled and echoes are timed.
+//
+// On asymmetric paths those estimates have constant errors, which matter only if they let a release reach some
+// peer before its start by the clock of that peer's prober. A test makes every peer an origin, and so tries all paths.
+type clockTest struct {
+	// epoch is the fleet.Fleet.PathEpoch of the latest test, and isComplete is true once one has ended in it.
+	epoch      int
+	isComplete bool
+	// batch is the latest release of a test, which still needs missingCount releases.
+	batch                    measurement.BatchID
+	missingCount, retryCount int
+	// earliness is the most by which an echo has preceded the start of its release. A retry replaces it by recentEarliness.
+	earliness, recentEarliness time.Duration
+}
+
+// getMargin bounds the error of a comparison between an echo and a later start, if the clocks of epoch are tested.
+// A prober's tick can have hidden a part of an error.
+func (t *clockTest) getMargin(epoch int) (margin time.Duration, isTested bool) {
+	return t.earliness + min(t.earliness, timing.ProberTick), t.isComplete && t.epoch == epoch
+}
+
+// addRelease reports whether every peer must be an origin of batch.
+func (t *clockTest) addRelease(batch measurement.BatchID, epoch int) bool {
+	switch {
+	case t.epoch != epoch:
+		*t = clockTest{epoch: epoch, missingCount: clockTestLength, earliness: t.earliness, recentEarliness: t.earliness}
+	case t.missingCount > 0:
+	case t.earliness > toleratedClockError && t.retryCount < maxClockRetryCount && batch > t.batch+4<<t.retryCount:
+		t.missingCount, t.retryCount, t.recentEarliness = clockTestLength, t.retryCount+1, 0
+	default:
+		return false
+	}
+	t.batch = batch
+	return true
+}
+
+// recordSpread takes the time by which the first echo of batch has preceded its start.
+func (t *clockTest) recordSpread(batch measurement.BatchID, earliness time.Duration) {
+	t.earliness, t.recentEarliness = max(t.earliness, earliness), max(t.recentEarliness, earliness)
+	if batch != t.batch {
+		return
+	}
+	if t.missingCount--; t.missingCount == 0 {
+		t.isComplete, t.earliness = true, t.recentEarliness
+	}
+}
