@@ -3,6 +3,9 @@ package execute
 import (
 	"time"
 
+	"gossipmap/gossip"
+	"gossipmap/internal/control"
+	"gossipmap/internal/leader/grant"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/timing"
 )
@@ -60,5 +63,17 @@ func (t *clockTest) recordSpread(batch measurement.BatchID, earliness time.Durat
 	}
 	if t.missingCount--; t.missingCount == 0 {
 		t.isComplete, t.earliness = true, t.recentEarliness
+	}
+}
+
+// pingWitnesses lets the witnesses measure their round trips while the network is idle. Most of their
+// later requests are releases, whose answers queue behind the wave.
+func (r *releaser) pingWitnesses(now time.Time) {
+	group, ping := r.issuer.NewGroup(0, func(grant.Result) {}, now), &control.Payload{}
+	group.ReportBy = now.Add(gossip.FloodWindow)
+	for index := range r.placement.Available.EachSet() {
+		if senders := r.placement.ListSenders(measurement.PeerIndex(index)); len(senders) > 1 {
+			group.AddExchange(senders[1], control.Write{Peer: measurement.PeerIndex(index)}, ping)
+		}
 	}
 }
