@@ -44,7 +44,7 @@ So 360 is out of reach with two probers on TCP. The echoes alone are a third of 
 
 | Rejected | Result |
 |---|---|
-| [The witness checks in one batch of eight](paced-requests-owner-check.patch) | `faults`, simulated, 8 seeds: 151 s against 141. A failing owner takes a batch's absences with it. |
+| The witness checks in one batch of eight (later [adopted until a prober fails](lab-cpu.md)) | `faults`, simulated, 8 seeds: 151 s against 141. A failing owner takes a batch's absences with it. |
 | A window of 350 ms, for earlier results | `observatory`, simulated, 8 seeds: 100.2 s against 99.5 |
 | Polls every 20 ms | 9% less prober CPU time, but more frames would share a timestamp |
 | Raw system calls on the control connection | 24.7 against 24.1 CPU-seconds |
