@@ -16,12 +16,15 @@ type item[T any] struct {
 }
 
 // bucket is a list of chunks in the order of insertion. Fixed sizes keep memory proportional to the events.
-type bucket[T any] struct{ first, last *chunk[T] }
+type bucket[T any] struct {
+	first, last *chunk[T]
+	// lastLength is here so that an insertion does not read the chunk. All other chunks are full.
+	lastLength int
+}
 
 type chunk[T any] struct {
-	next   *chunk[T]
-	length int
-	items  [chunkCapacity]item[T]
+	next  *chunk[T]
+	items [chunkCapacity]item[T]
 }
 
 // key refers to an element of Queue.current. index also orders events with equal times.
@@ -74,12 +77,12 @@ func (q *Queue[T]) insertItem(added *item[T]) {
 	if b.last == nil {
 		b.first = q.takeChunk()
 		b.last = b.first
-	} else if b.last.length == chunkCapacity {
+	} else if b.lastLength == chunkCapacity {
 		b.last.next = q.takeChunk()
-		b.last = b.last.next
+		b.last, b.lastLength = b.last.next, 0
 	}
-	b.last.items[b.last.length] = *added
-	b.last.length++
+	b.last.items[b.lastLength] = *added
+	b.lastLength++
 }
 
 func (q *Queue[T]) takeChunk() *chunk[T] {
@@ -121,9 +124,12 @@ func (q *Queue[T]) PopDue(now time.Duration) (at time.Duration, value T, isDue b
 func (q *Queue[T]) loadNextBucket() {
 	q.cursor++
 	b := &q.buckets[q.cursor%bucketCount]
-	next := b.first
+	next, lastLength := b.first, b.lastLength
 	for *b = (bucket[T]{}); next != nil; {
-		loaded, items := next, next.items[:next.length]
+		loaded, items := next, next.items[:]
+		if loaded.next == nil {
+			items = items[:lastLength]
+		}
 		if q.Prefetch != nil {
 			for index := range items {
 				q.Prefetch(&items[index].value)
@@ -133,7 +139,7 @@ func (q *Queue[T]) loadNextBucket() {
 			q.insertItem(&items[index])
 		}
 		clear(items)
-		next, loaded.next, loaded.length, q.spare = loaded.next, q.spare, 0, loaded
+		next, loaded.next, q.spare = loaded.next, q.spare, loaded
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/truth"
 )
@@ -65,6 +67,8 @@ type Network struct {
 	// occupants maps a vertex of the model to the index of its current peer. The
 	// replacement of a departed peer takes over its vertex, region, kind and rules.
 	occupants []int32
+	// closingLinks holds the links whose Down is set. Unlike Links, it fits in the processor cache.
+	closingLinks bitset.BitSet
 }
 
 // New generates the initial network of a valid scenario.
@@ -151,6 +155,7 @@ func (n *Network) openLink(ends vertexPair, at time.Duration) Link {
 // It does not alter the churn stream, which can still name the link as closed.
 func (n *Network) RecordDisconnect(linkIndex int32, at time.Duration) {
 	n.Links[linkIndex].Down = min(n.Links[linkIndex].Down, at)
+	n.closingLinks.Set(uint(linkIndex))
 }
 
 // BuildTruth returns the history up to the offset until, for a network that
@@ -194,4 +199,9 @@ func (n *Network) BuildTruth(start time.Time, until time.Duration) *truth.Truth 
 		})
 	}
 	return history
+}
+
+// IsLinkDown reports whether a closure of the link has been drawn for the time at or earlier.
+func (n *Network) IsLinkDown(linkIndex int32, at time.Duration) bool {
+	return n.closingLinks.Test(uint(linkIndex)) && n.Links[linkIndex].Down <= at
 }

@@ -16,7 +16,7 @@ const digestSequenceCount = 24
 //
 // Invariant: from validFrom until validUntil, the peer holds the sequenceCount
 // sequences from firstSequence, none is staged, and no rank below the
-// corresponding element of minRanks replaces one.
+// corresponding element of minRanks replaces one. Or else it ignores the channel.
 type Digest struct {
 	channel                      uint64
 	validFrom, validUntil        time.Duration
@@ -53,7 +53,13 @@ func (d *Digest) RecordFrame(p *Peer, now, arrival time.Duration, frame []gossip
 	if isCovered && (arrival >= d.validFrom || first.Sequence > d.firstSequence) {
 		return
 	}
-	target := p.predictChannel(now, first.Channel)
+	target, ignoreEnd := p.predictChannel(now, first.Channel)
+	if arrival < ignoreEnd {
+		d.channel, d.validFrom, d.validUntil, d.firstSequence, d.sequenceCount = first.Channel, now, ignoreEnd, first.Sequence, digestSequenceCount
+		for index := range d.minRanks {
+			d.minRanks[index] = math.MaxUint32
+		}
+	}
 	if target == nil || int(first.Sequence) > target.releasedCount {
 		return
 	}
@@ -77,15 +83,18 @@ func (d *Digest) RecordFrame(p *Peer, now, arrival time.Duration, frame []gossip
 }
 
 // predictChannel returns a channel whose versions and expiry time are lower bounds
-// for the future. It returns nil for a channel that is ignored or close to eviction.
-func (p *Peer) predictChannel(now time.Duration, id uint64) *channel {
+// for the future. It returns nil for a channel that is close to eviction, or ignored until ignoreEnd.
+func (p *Peer) predictChannel(now time.Duration, id uint64) (predicted *channel, ignoreEnd time.Duration) {
 	p.advanceTime(now)
 	switch index := p.findChannel(id); {
-	case index < 0 && !p.isIgnored(id):
-		return &channel{expiresAt: p.getExpiryTime()}
-	case index < 0 || p.heldCount > gossip.MaxHeldMessages/2 && index <= len(p.channels)/2:
-		return nil
+	case index < 0:
+		if ignoreEnd = p.getIgnoreEnd(id); p.now < ignoreEnd {
+			return nil, ignoreEnd
+		}
+		return &channel{expiresAt: p.getExpiryTime()}, 0
+	case p.heldCount > gossip.MaxHeldMessages/2 && index <= len(p.channels)/2:
+		return nil, 0
 	default:
-		return p.channels[index].channel
+		return p.channels[index].channel, 0
 	}
 }

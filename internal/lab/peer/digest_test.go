@@ -62,3 +62,11 @@ func TestDigestCoversOnlyItsChannelFromArrivalUntilExpiry(t *testing.T) {
 	assert.False(t, digest.IsRedundant(gossip.ChannelExpiry, versions[30:]))
 	assert.False(t, digest.IsRedundant(time.Second, newSequences(2, 30, 30)))
 }
+
+func TestDigestCoversAnIgnoredChannelUntilThePeerForgetsIt(t *testing.T) {
+	p, versions, digest := newTestPeer(), newSequences(1, 0, 4), Digest{}
+	p.Receive(0, 1, versions[:1])
+	digest.RecordFrame(p, gossip.ChannelExpiry, gossip.ChannelExpiry+time.Second, versions[1:])
+	assert.True(t, digest.IsRedundant(gossip.ChannelExpiry+ignoreDuration-1, versions[1:]))
+	assert.False(t, digest.IsRedundant(gossip.ChannelExpiry+ignoreDuration, versions[1:]))
+}

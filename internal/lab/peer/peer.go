@@ -12,7 +12,6 @@
 package peer
 
 import (
-	"slices"
 	"time"
 
 	"gossipmap/gossip"
@@ -121,7 +120,7 @@ func (p *Peer) PrefetchFrame(messages []gossip.Message) int {
 func (p *Peer) receiveMessage(sender ConnectionID, message *gossip.Message, relay *Relay) {
 	channelIndex := p.findChannel(message.Channel)
 	if channelIndex < 0 {
-		if p.isIgnored(message.Channel) {
+		if p.now < p.getIgnoreEnd(message.Channel) {
 			return
 		}
 		channelIndex = len(p.channels)
@@ -204,6 +203,12 @@ func (p *Peer) removeExpiredIgnored() {
 	}
 }
 
-func (p *Peer) isIgnored(id uint64) bool {
-	return id <= p.maxIgnoredID && slices.ContainsFunc(p.ignored, func(ignored ignoredChannel) bool { return ignored.id == id && ignored.until > p.now })
+// getIgnoreEnd returns when the peer stops ignoring a channel. That has passed if it does not ignore it.
+func (p *Peer) getIgnoreEnd(id uint64) time.Duration {
+	for index := len(p.ignored) - 1; id <= p.maxIgnoredID && index >= 0; index-- {
+		if p.ignored[index].id == id {
+			return p.ignored[index].until
+		}
+	}
+	return 0
 }

@@ -84,7 +84,7 @@ func (n *Network) sendFrame(link *outboundLink, frame []gossip.Message) {
 	if usesDigest && digest.IsRedundant(arrival, frame) {
 		return
 	}
-	if n.scheduleChurn(arrival); n.history.Links[link.linkIndex].Down <= arrival {
+	if n.scheduleChurn(arrival); n.history.IsLinkDown(link.linkIndex, arrival) {
 		return
 	}
 	if usesDigest {
@@ -97,7 +97,7 @@ func (n *Network) sendFrame(link *outboundLink, frame []gossip.Message) {
 }
 
 func (n *Network) deliverLinkFrame(frame *event) {
-	if n.meter.Counters.FloodDisconnects == 0 || n.history.Links[frame.linkIndex].Down > n.now {
+	if n.meter.Counters.FloodDisconnects == 0 || !n.history.IsLinkDown(frame.linkIndex, n.now) {
 		n.receiveFrame(n.nodes[frame.receiverIndex], peer.ConnectionID(frame.linkIndex), frame.messages)
 	}
 }
