@@ -53,7 +53,11 @@ func (r *sweepRun) superviseCanaries(supervisor *sweep.Supervisor, test *channel
 		r.saveAlarm(&measurement.Alarm{At: r.readClusterTime(now), Reason: reason}, now)
 		return true
 	}
-	if test.SetInstant(supervisor.GetInstant()); !test.CoversSecondProofs() {
+	instant := supervisor.GetSecondProofStart()
+	if r.view.step == sweep.StepCommitInstant { // a batch can be released while it is saved
+		instant = r.readClusterTime(now)
+	}
+	if test.SetInstant(instant); !test.CoversSecondProofs() {
 		r.runtime.Logger.Warn("the canaries were idle for longer than a channel of the second proofs; repeating those", "sweep", r.record.ID)
 		r.view.step = sweep.StepCommitInstant
 		return false

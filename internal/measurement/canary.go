@@ -14,6 +14,8 @@ const (
 	CanaryCount = 32
 	// MaxCanaryBurst is the size of the groups of canaries that can share a flood window. A peer is a sink at most once in each.
 	MaxCanaryBurst = 8
+	// Below a mean degree of MaxSparseDegree, keepers with only a few links are common.
+	MaxSparseDegree = 13
 	// canaryTagLength holds the source and a number. It differs from tagLength.
 	canaryTagLength = 4 + 1
 )
@@ -52,7 +54,8 @@ type CanaryReport struct {
 type CanaryVerdict struct {
 	// Repetitions holds the canaries that need another round, because no link explains a leak.
 	Repetitions CanaryMask
-	HasPassed   bool
+	// NeedsSecondTest is true if pairs have failed as those of a keeper do, which new members could show.
+	HasPassed, NeedsSecondTest bool
 }
 
 // Alarm states that some peer keeps channels for longer than exclusive batches assume. The results and

@@ -7,6 +7,7 @@ import (
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/canary"
+	"gossipmap/internal/sweep/infer"
 	"gossipmap/internal/sweep/pairs"
 	"gossipmap/snapshot"
 )
@@ -42,7 +43,7 @@ func NewSupervisor(record measurement.Sweep, previous *snapshot.Snapshot, seed u
 	}
 	if record.Settings.Canaries && !record.Settings.ReusedChannels {
 		s.canaries = &canaryTask{}
-		s.tasks = append(taskList{s.canaries}, s.tasks...)
+		s.tasks = append(taskList{s.canaries, &s.canaries.triangles}, s.tasks...)
 	}
 	return s, nil
 }
@@ -87,8 +88,13 @@ func (s *Supervisor) IsBaselineDue() bool {
 	return s.needsBaseline() && (s.baselineProgress.isComplete || s.GetStep() == StepCommitInstant)
 }
 
-// GetInstant returns the instant of the second proofs, or zero if there is none.
-func (s *Supervisor) GetInstant() time.Time { return s.sequencer.getObjective().instant }
+// GetSecondProofStart returns the earliest release of a second proof, or zero if the sweep has no instant.
+func (s *Supervisor) GetSecondProofStart() time.Time {
+	if !s.hasInstant() {
+		return time.Time{}
+	}
+	return s.state.GetInstant().Add(infer.InstantGuard)
+}
 
 // BuildSnapshot is Engine.BuildSnapshot, without the links that a baseline does not allow.
 func (s *Supervisor) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
@@ -122,13 +128,8 @@ func (s *Supervisor) GetAlarmReason() string {
 		return err.Error()
 	case s.canaries.keeper != nil:
 		return fmt.Sprintf("peer %q keeps idle channels for longer than the others, and hidden peers may do the same", peers[*s.canaries.keeper].ID)
-	case s.GetStep() != StepPublish:
-		return ""
-	case s.proved != nil && s.isExclusionDoubtful(s.proved):
+	case s.GetStep() == StepPublish && s.proved != nil && s.isExclusionDoubtful(s.proved):
 		return "more refuted pairs have passed again in exclusive batches than churn explains"
-	}
-	if peer, found := s.state.FindErraticPeer(); found {
-		return fmt.Sprintf("the pairs of peer %q have passed and failed more often than churn explains", peers[peer].ID)
 	}
 	return ""
 }
@@ -143,7 +144,9 @@ func (s *Supervisor) AddCanaryReport(report measurement.CanaryReport) {
 	if s.canaries == nil {
 		return
 	}
-	s.canaries.review.AddReport(report)
+	if s.canaries.review.AddReport(report); report.IsRestarted && s.sequencer.phase == (publishPhase{}) {
+		s.sequencer.phase = &finishPhase{}
+	}
 	if s.canaries.updateReview(s.Engine); s.work != nil {
 		s.sequencer.advancePhase()
 	}
@@ -153,6 +156,7 @@ func (s *Supervisor) AddCanaryReport(report measurement.CanaryReport) {
 func (s *Supervisor) TakeCanaryVerdict() (verdict measurement.CanaryVerdict) {
 	if t := s.canaries; t != nil {
 		verdict, t.repetitions = measurement.CanaryVerdict{Repetitions: t.repetitions, HasPassed: t.review.HasPassed()}, 0
+		verdict.NeedsSecondTest = slices.ContainsFunc(t.triangles.triangles, infer.Triangle.SuggestsKeeper)
 	}
 	return verdict
 }
@@ -161,6 +165,7 @@ func (s *Supervisor) TakeCanaryVerdict() (verdict measurement.CanaryVerdict) {
 type canaryTask struct {
 	review      canary.Review
 	repetitions measurement.CanaryMask
+	triangles   triangleTask
 	// keeper, if set, is a reachable peer that keeps channels.
 	keeper *measurement.PeerIndex
 }

@@ -31,8 +31,8 @@ type canaryRecord struct {
 	IsInjecting, HasPassed bool
 	// HasUnsettledBurst is true while a burst counts against the budget.
 	HasUnsettledBurst bool
-	// IsMapComplete is true if the roles were chosen below rareUnknownDegree.
-	IsMapComplete bool
+	// IsMapComplete is true if the roles were chosen below rareUnknownDegree, and IsSparse if below measurement.MaxSparseDegree.
+	IsMapComplete, IsSparse bool
 	// Injected holds the canaries that a burst has had or left out. IdleTime is the longest time for which
 	// one of firstGroup can have been idle at a keeper before a burst.
 	Injected measurement.CanaryMask
@@ -42,8 +42,9 @@ type canaryRecord struct {
 	// IsPostponed is true while the seeds wait for the map.
 	IsPostponed    bool
 	PostponedCount int
-	// PassedCount counts the canaries of earlier tests that had too few.
-	PassedCount int
+	// PassedCount counts the canaries of earlier tests. IsSecondTest is true once the engine has asked for a further one.
+	PassedCount  int
+	IsSecondTest bool
 }
 
 // CanaryTest seeds, renews and injects the canaries of a sweep. The engine chooses their members
@@ -110,7 +111,7 @@ func (t *CanaryTest) Restart() {
 	if r.PassedCount == 0 {
 		r.IdleTime = 0
 	}
-	*r = canaryRecord{LastSeed: r.LastSeed, PostponedCount: r.PostponedCount, PassedCount: r.PassedCount, IdleTime: r.IdleTime}
+	*r = canaryRecord{LastSeed: r.LastSeed, PostponedCount: r.PostponedCount, PassedCount: r.PassedCount, IdleTime: r.IdleTime, IsSecondTest: r.IsSecondTest}
 	t.roles, t.renewal, t.round, t.hasInjected = nil, nil, nil, false
 	t.report, t.roundReport = measurement.CanaryReport{IsRestarted: t.record.LastSeed != 0}, nil
 	t.Pool.Issuer.Changes[state.CanaryRolesKey], t.Pool.Issuer.Changes[state.CanaryLeaksKey] = nil, nil

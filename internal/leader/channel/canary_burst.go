@@ -17,6 +17,8 @@ const (
 	allCanaries measurement.CanaryMask = 1<<measurement.CanaryCount - 1
 	// The versions of each round replace those of the one before at any bump, and none replaces the blocker of a fill.
 	maxRoundCount = 20 / renewalRankShift
+	// maxOmittedCount canaries are not worth a seed or a burst of their own.
+	maxOmittedCount = measurement.MaxCanaryBurst - minCanaryCount
 	// maxBurstDelay is how long a burst waits for room for half of its canaries.
 	maxBurstDelay = 2 * time.Second
 )
@@ -104,6 +106,9 @@ func (t *CanaryTest) StartBurst(startAt, now time.Time) int {
 	case canaries == 0, 2*canaries.Count() <= due.Count() && delay < maxBurstDelay, canaries != due && t.record.Injected == 0 && delay < t.Guard.Spacing:
 		return 0
 	case !t.round.isRepetition && canaries.Count() >= minCanaryCount: // the rest is not worth a burst
+		if (t.round.remaining &^ due).Count() <= maxOmittedCount {
+			due = t.round.remaining
+		}
 		t.round.remaining, t.record.Injected = t.round.remaining&^due, t.record.Injected|due
 	}
 	if t.round.remaining &^= canaries; t.round.rank == 0 {
@@ -219,7 +224,8 @@ func (t *CanaryTest) buildVersions(source measurement.PeerIndex, canaries measur
 
 func (t *CanaryTest) endBurst(b *canaryBurst) {
 	b.release.HasSpread, t.record.IsInjecting = true, false
-	if b.canaries.Count() > b.release.UnlistedReplacements { // a keeper's links with the sources can all be slow
+	// A keeper hears only sources. On a sparse network, its links with all of those can be slow.
+	if t.record.IsSparse && b.canaries.Count() > b.release.UnlistedReplacements {
 		b.release.QuietUntil = b.release.StartAt.Add(timing.WaveTime/2 + t.Guard.Lateness + t.Guard.Spacing)
 	}
 	switch t.saveRecord(); {

@@ -54,11 +54,12 @@ func (t *CanaryTest) saveLeaks(report measurement.CanaryReport) {
 
 // ApplyVerdict takes the engine's latest verdict, and reports whether it changes anything.
 func (t *CanaryTest) ApplyVerdict(verdict measurement.CanaryVerdict) bool {
-	if t.roles == nil || verdict == (measurement.CanaryVerdict{HasPassed: t.record.HasPassed}) {
+	needsSecondTest := verdict.NeedsSecondTest && verdict.HasPassed && !t.record.IsSecondTest
+	if t.roles == nil || verdict.HasPassed == t.record.HasPassed && verdict.Repetitions == 0 && !needsSecondTest {
 		return false
 	}
-	if count := t.record.PassedCount + len(t.record.Channels); verdict.HasPassed && count < minCanaryCount {
-		t.record.PassedCount = count
+	if count := t.record.PassedCount + len(t.record.Channels); verdict.HasPassed && count < minCanaryCount || needsSecondTest {
+		t.record.PassedCount, t.record.IsSecondTest = count, t.record.IsSecondTest || needsSecondTest
 		t.Restart()
 		return true
 	}

@@ -30,13 +30,14 @@ func (t *CanaryTest) CountMissingChannels(now time.Time) int {
 	if t.roles != nil || t.record.IsPostponed || len(t.record.Channels) > 0 && t.getAgePercent(now) > seedingPercent {
 		return 0
 	}
+	count, maxOmitted := measurement.CanaryCount-len(t.record.Channels), 2*maxOmittedCount
 	if t.Pool.Tested.Count() > maxIdlePeerCount || t.Guard.Limit <= measurement.MaxCanaryBurst || t.Guard.PathReserve > 0 {
-		return max(0, usualCanaryCount-len(t.record.Channels))
+		count, maxOmitted = usualCanaryCount-len(t.record.Channels), maxOmittedCount
 	}
-	if count := measurement.CanaryCount - len(t.record.Channels); count >= minCanaryCount {
-		return count
+	if count <= maxOmitted {
+		return 0
 	}
-	return 0
+	return count
 }
 
 // AddSeed takes the consecutive channels of a seed that has spread, as many as share a burst. It can be called repeatedly.
@@ -74,6 +75,7 @@ func (t *CanaryTest) NeedsRoles(progress *measurement.Progress, now time.Time) b
 	if t.roles != nil || len(t.record.Channels) == 0 || t.getAgePercent(now) < renewalPercent {
 		return false
 	}
+	t.record.IsSparse = 2*float64(progress.CandidateLinks) < measurement.MaxSparseDegree*peerCount
 	if t.record.IsMapComplete = unknownDegree < rareUnknownDegree; isMapBehind {
 		t.Restart()
 		t.record.IsPostponed, t.record.PostponedCount = true, t.record.PostponedCount+1

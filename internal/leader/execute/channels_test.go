@@ -204,6 +204,21 @@ func TestBurstThatReachesNoSourceIsRepeated(t *testing.T) {
 	require.True(t, report.IsRoundComplete)
 }
 
+func TestEngineGetsOnlyOneSecondCanaryTest(t *testing.T) {
+	s, test := startCanaryScript(t)
+	verdict := measurement.CanaryVerdict{HasPassed: true, NeedsSecondTest: true}
+	require.True(t, test.ApplyVerdict(verdict))
+	report, _ := test.TakeReport(s.now)
+	require.True(t, report.IsRestarted)
+	require.False(t, test.HasPassed())
+
+	test.AddSeed(channel.Relay{Slot: measurement.Slot{Channel: 100}}, 1, s.anchor.Convert(s.now), s.now)
+	test.SetRoles(&measurement.CanaryRoles{})
+	require.True(t, test.ApplyVerdict(verdict))
+	require.True(t, test.HasPassed())
+	require.False(t, test.ApplyVerdict(verdict))
+}
+
 func TestNewLeaderReportsACompleteRoundWithoutAnInjection(t *testing.T) {
 	s, test := startCanaryScript(t)
 	s.advanceTime(35 * time.Second)

@@ -6,7 +6,6 @@ import (
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/carrier"
-	"gossipmap/internal/sweep/pairs"
 )
 
 // Churn does not explain more closures than closureAllowance plus maxClosureRate, 20 an
@@ -52,7 +51,7 @@ func (s *State) checkFailedPairs() {
 		if s.isClosure(&history.failedRuns[0]) {
 			closureCount++
 		}
-		if changeCount, hasPass := s.countChanges(history, true); hasPass && changeCount >= 2 {
+		if s.isIntermittentWithExclusivePass(history) {
 			intermittentCount++
 			intermittentCounts[history.A]++
 			intermittentCounts[history.B]++
@@ -78,34 +77,10 @@ func (s *State) isClosure(first *failedRun) bool {
 	return s.isRefutationConfirmed(first) && !first.isReopened && first.hasExclusivePass()
 }
 
-// FindErraticPeer returns a peer whose pairs have changed more often than churn explains, one of them twice
-// and with an exclusive pass. A keeper with few links does that if it copies different peers.
-func (s *State) FindErraticPeer() (measurement.PeerIndex, bool) {
-	if !s.IsChurnRare() {
-		return 0, false
-	}
-	totalCount, changeCounts, suspects := 0, make([]int, len(s.peers)), pairs.NewSet(len(s.peers))
-	for history := range s.Histories() {
-		if count, hasPass := s.countChanges(history, false); hasPass {
-			totalCount, changeCounts[history.A], changeCounts[history.B] = totalCount+count, changeCounts[history.A]+count, changeCounts[history.B]+count
-			if count >= 2 {
-				suspects.Add(history.A)
-				suspects.Add(history.B)
-			}
-		}
-	}
-	for peer := range suspects.All() {
-		count, share := changeCounts[peer], float64(1+s.peers[peer].openPairCount)/float64(1+s.openPairCount)
-		if count >= minFailedPairCount && s.isImprobable(count, share*float64(1+totalCount-count)) {
-			return peer, true
-		}
-	}
-	return 0, false
-}
-
-// countChanges returns how often the pair has changed between passing and absent, and whether
-// it has had an exclusive pass that no unaccounted peer explains.
-func (s *State) countChanges(history *History, confirmedOnly bool) (changeCount int, hasPass bool) {
+// isIntermittentWithExclusivePass reports whether the pair has changed between passing and
+// absent at least twice, and has had an exclusive pass that no unaccounted peer explains.
+func (s *State) isIntermittentWithExclusivePass(history *History) bool {
+	changeCount, hasPass := 0, false
 	addRun := func(passes *run) {
 		if passes.isReopened {
 			changeCount++
@@ -116,11 +91,11 @@ func (s *State) countChanges(history *History, confirmedOnly bool) (changeCount 
 	}
 	for index := range history.failedRuns {
 		failed := &history.failedRuns[index]
-		if addRun(&failed.run); confirmedOnly && !s.isRefutationConfirmed(failed) {
-			return changeCount, hasPass
+		if addRun(&failed.run); !s.isRefutationConfirmed(failed) {
+			return hasPass && changeCount >= 2
 		}
 		changeCount++
 	}
 	addRun(&history.current)
-	return changeCount, hasPass
+	return hasPass && changeCount >= 2
 }

@@ -76,26 +76,6 @@ func TestIntermittentPairsInExclusiveBatchesRevealRelay(t *testing.T) {
 	require.ErrorContains(t, f.CheckExclusion(), `3 pairs of peer "0"`)
 }
 
-func TestTwoPairsThatPassAndFailMakeTheirPeerErratic(t *testing.T) {
-	const peerCount = 30
-	f := newFixture(t, peerCount)
-	for source := peerIndex(3); source < peerCount; source++ {
-		for sink := source + 1; sink < peerCount; sink++ {
-			f.passProbe(source, sink, makeExclusive())
-		}
-	}
-	f.showAbsent(0, 1, 2)
-	for sink := peerIndex(1); sink <= 2; sink++ {
-		_, found := f.FindErraticPeer()
-		require.False(t, found)
-		f.passProbe(0, sink, makeExclusive())
-		f.showAbsent(0, sink)
-	}
-	peer, found := f.FindErraticPeer()
-	require.True(t, found)
-	require.Zero(t, peer)
-}
-
 func TestManyConfirmedClosuresAreReported(t *testing.T) {
 	const linkCount = 30
 	var sources, sinks peers
