@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"gossipmap/gossip"
@@ -13,6 +14,8 @@ import (
 const (
 	// One release can miss an error: a fault delays writes, and a new connection has no round trip yet.
 	clockTestLength = 2
+	// The owners inject the last release at about ownerOriginCount peers, because they stand in for witnesses.
+	ownerOriginCount = 256
 	// A margin above toleratedClockError is tested again, at doubling intervals and at most
 	// maxClockRetryCount times: the first round trips of a connection overstate its legs.
 	toleratedClockError = 10 * time.Millisecond
@@ -53,6 +56,11 @@ func (t *clockTest) addRelease(batch measurement.BatchID, epoch int) bool {
 	}
 	t.batch = batch
 	return true
+}
+
+// needsOwner reports whether the owner must inject the release of b at peer.
+func (t *clockTest) needsOwner(b *batch, peer measurement.PeerIndex) bool {
+	return b.Batch.ID == t.batch && t.missingCount == 1 && rand.NewPCG(0, uint64(peer)).Uint64()%uint64(len(b.peers)) < ownerOriginCount
 }
 
 // recordSpread takes the time by which the first echo of batch has preceded its start.

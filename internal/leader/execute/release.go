@@ -211,7 +211,7 @@ func (r *releaser) injectRelease(b *batch, group *grant.Group, peer measurement.
 	}
 	senders := r.placement.ListSenders(peer)
 	write := control.Write{Peer: peer, Release: true, Allowance: 1}
-	isGranted := r.placement.CountWitnessCredits(peer) > 0 && b.grantWrite(group, senders[1:], write)
+	isGranted := r.placement.CountWitnessCredits(peer) > 0 && !r.clockTest.needsOwner(b, peer) && b.grantWrite(group, senders[1:], write)
 	if write.Allowance = r.guard.Limit; !isGranted && !b.grantWrite(group, senders, write) {
 		return false
 	}
