@@ -83,13 +83,18 @@ type Guard struct {
 // GetBurstTime returns the earliest start of the next burst, or false while a release is spreading.
 func (g *Guard) GetBurstTime() (earliest time.Time, isKnown bool) {
 	for _, release := range g.Releases {
-		spacedAt := release.LastEchoAt.Add(g.Spacing)
-		if causalTime := release.ReportedAt.Add(g.ReportSpacing); !release.ReportedAt.IsZero() && causalTime.Before(spacedAt) {
-			spacedAt = causalTime
-		}
-		earliest = clock.GetLater(clock.GetLater(earliest, release.QuietUntil), spacedAt)
+		earliest = clock.GetLater(clock.GetLater(earliest, release.QuietUntil), g.getSpacedTime(release))
 	}
 	return earliest, !slices.ContainsFunc(g.Releases, func(release *Release) bool { return !release.HasSpread })
+}
+
+// getSpacedTime returns the time from which no burst shares a flood window with that of release.
+func (g *Guard) getSpacedTime(release *Release) time.Time {
+	spacedAt := release.LastEchoAt.Add(g.Spacing)
+	if causalTime := release.ReportedAt.Add(g.ReportSpacing); release.HasSpread && !release.ReportedAt.IsZero() && causalTime.Before(spacedAt) {
+		return causalTime
+	}
+	return spacedAt
 }
 
 // CountOverlap returns the messages of the largest batch that an unstaged peer can relay together
@@ -136,7 +141,7 @@ func (g *Guard) CanRelease(load *Load, startAt time.Time) bool {
 func (g *Guard) CanExtendRelease(extended *Release, now time.Time) bool {
 	index := slices.Index(g.Releases, extended)
 	for otherIndex, other := range g.Releases {
-		if otherIndex < index && !other.HasSpread || otherIndex != index && now.Before(other.LastEchoAt.Add(g.Spacing)) {
+		if otherIndex < index && !other.HasSpread || otherIndex != index && now.Before(g.getSpacedTime(other)) {
 			return false
 		}
 	}

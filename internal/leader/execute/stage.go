@@ -79,6 +79,12 @@ func (s stager) stagePeers(b, previous *batch, now time.Time) bool {
 	// A prober in another region than its peer, or with a slow connection, has no time to wait for the end of the wave.
 	near, far, isStaged := s.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now), s.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now), true
 	near.SendWindow = s.findSendWindow(now)
+	lacksFrame := func(measurement.PeerIndex) bool { return false } // such a peer may need all credits for its injection
+	if index := slices.Index(s.batches, b); index > 0 && s.batches[index-1].SeedCount > 0 && s.batches[index-1].state == batchSpreading {
+		frame := s.batches[index-1]
+		b.progressAt = now
+		lacksFrame = func(peer measurement.PeerIndex) bool { return frame.hasPeer(peer) && !frame.peers[peer].isReleased }
+	}
 	awaitedCapacity := min(len(b.Batch.Layers), s.issuer.GetCommonCapacity(s.placement))
 	b.waiting = slices.DeleteFunc(b.waiting, func(peer measurement.PeerIndex) bool {
 		progress := &b.peers[peer]
@@ -88,7 +94,7 @@ func (s stager) stagePeers(b, previous *batch, now time.Time) bool {
 		if s.placement.IsAvailable(peer) {
 			isStaged = isStaged && s.issuer.GetCapacity(peer) < awaitedCapacity
 			isDue := previous == nil || previous.hasPeer(peer) && previous.peers[peer].isStaged && s.issuer.GetCapacity(peer) < s.guard.Limit
-			if isDue && (progress.pending == nil || progress.pending.IsStalled) {
+			if isDue && !lacksFrame(peer) && (progress.pending == nil || progress.pending.IsStalled) {
 				s.stagePeer(b, near, far, peer, now)
 			}
 		}
