@@ -16,20 +16,14 @@ type adaptivePlanner struct {
 	random  *rand.Rand
 	backlog backlog
 	history hitHistory
-	// sinkShare is the mean share of sinks in the layers of the latest plan. proofCount
-	// and targetCount are the numbers of its requests and targets.
-	sinkShare               float64
-	proofCount, targetCount int
+	// sinkShare is the mean share of sinks in the layers of the latest plan.
+	sinkShare float64
 }
 
 // PlanLayers implements Planner.
 func (a *adaptivePlanner) PlanLayers(request *Request) []measurement.Layer {
 	b := newBatch(request, a.random, a.predictSinkShare(request))
-	marginScale := 1.0
-	if len(request.Proofs) <= int(lastBatchCount*float64(a.targetCount)) {
-		marginScale = lastMarginScale
-	}
-	b.relays = request.Timing.predictRelays(b.peerCount, marginScale)
+	b.relays = request.Timing.predictRelays(b.peerCount)
 	likelyHit := a.history.predictHits(b)
 	if a.backlog.loadPairs(b, likelyHit); a.backlog.isTail {
 		a.backlog.pricePairs(b)
@@ -43,9 +37,8 @@ func (a *adaptivePlanner) PlanLayers(request *Request) []measurement.Layer {
 		a.backlog.removeLayer(&layer, likelyHit)
 		return layer
 	})
-	a.sinkShare, a.proofCount, a.targetCount = 0, len(request.Proofs), 0
+	a.sinkShare = 0
 	for _, layer := range b.layers {
-		a.targetCount += len(layer.Targets)
 		a.sinkShare += float64(len(layer.Sinks)) / float64(len(b.layers)*b.usable.Count())
 	}
 	if len(b.Optional) > 0 {
@@ -82,16 +75,11 @@ func chooseOrdering(b *batch, pending *backlog, prices *demand) *ordering {
 
 // predictSinkShare estimates the share of the peers that a layer can use as sinks.
 func (a *adaptivePlanner) predictSinkShare(request *Request) float64 {
-	peerCount := max(1, request.Table.GetPeerCount()-request.Blocked.Count())
-	meanDegree := 2 * float64(request.Table.GetCandidateCount()) / float64(peerCount)
-	switch {
-	case len(request.Proofs) > a.proofCount+2*peerCount: // a proof pass starts
-		return timedSinkFactor * estimateIndependentShare(meanDegree)
-	case a.sinkShare == 0:
-		return estimateIndependentShare(meanDegree)
-	default:
+	if a.sinkShare > 0 {
 		return sinkShareGrowth * a.sinkShare
 	}
+	peerCount := max(1, request.Table.GetPeerCount()-request.Blocked.Count())
+	return estimateIndependentShare(2 * float64(request.Table.GetCandidateCount()) / float64(peerCount))
 }
 
 // estimateIndependentShare returns the share of the peers of a random graph in an independent

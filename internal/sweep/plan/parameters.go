@@ -47,18 +47,12 @@ const (
 	maxLayerShare = 0.8
 	// maxProofLayerShare applies after discovery, when the roles of hubs run out first.
 	maxProofLayerShare = 0.7
-	// A batch has sink roles for sinkShareGrowth times the sinks in a layer of the batch before
-	// it. The first batch of a proof pass has them for timedSinkFactor times an independent set.
+	// A batch has sink roles for sinkShareGrowth times the sinks in a layer of the batch before it.
 	sinkShareGrowth = 1.8
-	timedSinkFactor = 2.0
 	// A predicted relay time has a margin of minMargin milliseconds plus marginFactor times
 	// its mean error, on each side.
 	marginFactor = 2.2
 	minMargin    = 1.0
 	// A marker is overdue overdueFactor mean errors of a delay after its predicted arrival.
 	overdueFactor = 3.0
-	// In the last lastBatchCount batches of a pass, a failed probe delays its end. Their
-	// margins are lastMarginScale times as wide.
-	lastBatchCount  = 2.0
-	lastMarginScale = 1.7
 )

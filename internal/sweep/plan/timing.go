@@ -205,14 +205,14 @@ type interval struct {
 
 // predictRelays returns when each of peerCount peers will relay the next release. The
 // bounds include the error of one link's delay.
-func (t *Timing) predictRelays(peerCount int, marginScale float64) []interval {
+func (t *Timing) predictRelays(peerCount int) []interval {
 	relays := slices.Repeat([]interval{{-never, never}}, peerCount)
 	if t == nil {
 		return relays
 	}
 	for index, peer := range t.peers[:min(peerCount, len(t.peers))] {
 		if peer.sampleCount >= minRelaySampleCount {
-			margin := milliseconds(minMargin + marginScale*marginFactor*math.Hypot(float64(peer.relayError), float64(t.delayError)/2))
+			margin := milliseconds(minMargin + marginFactor*math.Hypot(float64(peer.relayError), float64(t.delayError)/2))
 			relays[index] = interval{peer.relayAt - margin, peer.relayAt + margin}
 		}
 	}
