@@ -47,7 +47,10 @@ func (*discoveryPhase) listDemand(s *sequencer) demand {
 	if s.work.isInTail() {
 		needed.optional = s.forecast.listRefreshes(s, false)
 	} else { // the next peer to vanish with many undecided pairs would void them again
-		needed.requests = slices.DeleteFunc(slices.Clone(needed.requests), func(r request) bool { return r.isVoided })
+		needed.requests = slices.DeleteFunc(slices.Clone(needed.requests), func(r request) bool {
+			canRefute := r.suspect != nil && s.record.Settings.ExclusiveChannels && s.channelWait == 0
+			return r.isVoided && !canRefute
+		})
 	}
 	if s.needsExclusiveProofs() && s.work.undecidedPairCount <= int64(s.work.linkCount) {
 		needed.idleTime = s.channelWait // the exclusive proofs will decide the last pairs too
@@ -66,7 +69,7 @@ func (p *waitPhase) chooseNext(s *sequencer) phase {
 	if p.getTimeLeft(s) > 0 {
 		return nil
 	}
-	return &refreshPhase{startedAt: s.pace.probingTime}
+	return &refreshPhase{startedAt: s.pace.probingTime, earlierBatchCount: s.state.GetBatchCount() + len(s.inFlight)}
 }
 
 func (p *waitPhase) listDemand(s *sequencer) demand {
@@ -80,6 +83,8 @@ func (p *waitPhase) listDemand(s *sequencer) demand {
 // one that closes and reopens between its two proofs can be false.
 type refreshPhase struct {
 	startedAt time.Duration
+	// earlierBatchCount counts the batches that were planned before the phase.
+	earlierBatchCount int
 	// risk is the forecast at the probing time sampledAt, or 0 at first.
 	risk      float64
 	sampledAt time.Duration
@@ -101,7 +106,7 @@ func (p *refreshPhase) chooseNext(s *sequencer) phase {
 
 // hasRiskSettled samples the risk once in each resultDelay. Most of a pass can precede the phase.
 func (p *refreshPhase) hasRiskSettled(s *sequencer) bool {
-	if s.pace.probingTime-max(p.startedAt, p.sampledAt) < resultDelay {
+	if s.state.GetBatchCount() < p.earlierBatchCount || s.pace.probingTime-p.sampledAt < resultDelay {
 		return false
 	}
 	previousRisk := p.risk

@@ -40,6 +40,9 @@ type riskForecast struct {
 	// meanExposure is the mean of return rate times age of the latest proof, at exposureTime.
 	meanExposure float64
 	exposureTime time.Time
+	// instantRisk is estimateRisk at the instant, when pace.outageTime was instantOutageTime.
+	instantRisk       float64
+	instantOutageTime time.Duration
 }
 
 func (f *riskForecast) update(s *sequencer) {
@@ -65,7 +68,12 @@ func (f *riskForecast) getExposure(index int) float64 {
 }
 
 func (f *riskForecast) convertExposure(s *sequencer, totalExposure float64) float64 {
-	return reopenedCountMargin * f.rates.closureRate * totalExposure * (resultDelay.Seconds() + passDelayShare*s.estimatePassTime().Seconds())
+	return reopenedCountMargin * f.rates.closureRate * totalExposure * s.estimateProofDistance()
+}
+
+// estimateProofDistance returns the mean seconds between the instant and a proof of the pass next to it.
+func (s *sequencer) estimateProofDistance() float64 {
+	return resultDelay.Seconds() + passDelayShare*s.estimatePassTime().Seconds()
 }
 
 func (f *riskForecast) estimateRisk(s *sequencer) float64 {
@@ -90,7 +98,7 @@ func (f *riskForecast) estimateRefreshedRisk(s *sequencer) float64 {
 	for _, rate := range f.returnRates {
 		rateSum += rate
 	}
-	return f.convertExposure(s, rateSum*passDelayShare*s.estimatePassTime().Seconds())
+	return f.convertExposure(s, rateSum*s.estimateProofDistance())
 }
 
 func (f *riskForecast) isRiskHigh(s *sequencer) bool {
@@ -132,7 +140,8 @@ func (f *riskForecast) weighExposure(index int) float32 {
 // orderSecondProofs returns the plan.Proof.Weight of each link's second proof. It must be called at
 // the instant. The riskiest links go first. That order costs layers, so its strength follows the risk.
 func (f *riskForecast) orderSecondProofs(s *sequencer) func(*infer.History) float32 {
-	exponent := min(1, f.estimateRisk(s)/s.getHighRisk())
+	f.instantRisk, f.instantOutageTime = f.estimateRisk(s), s.pace.outageTime
+	exponent := min(1, f.instantRisk/s.getHighRisk())
 	atInstant := *f
 	return func(link *infer.History) float32 {
 		index, found := slices.BinarySearchFunc(atInstant.links, link, func(a, b *infer.History) int { return int(cmp.Or(a.A-b.A, a.B-b.B)) })
@@ -141,6 +150,14 @@ func (f *riskForecast) orderSecondProofs(s *sequencer) func(*infer.History) floa
 		}
 		return float32(math.Pow(float64(atInstant.weighExposure(index)), exponent))
 	}
+}
+
+// isOutageTooLong reports whether the time without batches since the instant takes the risk of the
+// remaining second proofs above the limit. They are then of more use as the refresh before a later instant.
+func (f *riskForecast) isOutageTooLong(s *sequencer) bool {
+	outage := s.pace.outageTime - f.instantOutageTime
+	addedRisk := reopenedCountMargin * f.rates.closureRate * f.meanExposure * float64(s.work.unfinishedCount) * (outage + maxBatchPeriod).Seconds()
+	return outage > 0 && f.instantRisk < s.record.Settings.MaxFalseLinks && f.instantRisk+addedRisk > s.record.Settings.MaxFalseLinks
 }
 
 // listCandidates returns the open histories in the order of State.Histories.

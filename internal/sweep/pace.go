@@ -29,6 +29,8 @@ type pace struct {
 	// probingTime is the duration of all batches with layers, and layerTime the recent time for each layer with a sink.
 	probingTime, layerTime time.Duration
 	lastReleasedAt         time.Time
+	// outageTime is the rest of the time between those batches.
+	outageTime time.Duration
 	// first is the first survey for the current objective, and recent the latest ones, oldest first.
 	first  workSample
 	recent []workSample
@@ -47,6 +49,9 @@ func (p *pace) addBatch(batch *measurement.Batch, needsExclusiveBatch bool) {
 		return
 	}
 	period := min(maxBatchPeriod, batch.ReleasedAt.Sub(p.lastReleasedAt))
+	if p.hasProbed() {
+		p.outageTime += batch.ReleasedAt.Sub(p.lastReleasedAt) - period
+	}
 	p.lastReleasedAt = batch.ReleasedAt
 	p.maxLayerCount = max(p.maxLayerCount, len(batch.Layers))
 	if len(batch.Layers[0].Sinks) > 0 && !batch.IsTiming() && len(batch.Layers) >= p.maxLayerCount/2 { // otherwise the work ran out

@@ -2,6 +2,7 @@ package sweep_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -107,6 +108,22 @@ func TestPrematureInstantIsRepeated(t *testing.T) {
 	run.Events = append(run.Events, measurement.Event{Instant: new(sweeptest.NewRecord().StartedAt.Add(run.Elapsed))})
 	require.NoError(t, run.ReplaceEngine())
 	assert.InDelta(t, 1, checkMap(t, network, finishRun(t, run)), 0)
+}
+
+func TestOutageAfterTheInstantRepeatsItOnlyIfTheRiskRequires(t *testing.T) {
+	t.Parallel()
+	network := sweeptest.NewRandomNetwork(60, 900, 1)
+	usual := finishRun(t, startRunWithSettings(t, network, keepSettings))
+	for limitFactor, isRepeated := range map[float64]bool{4: true, 1000: false} {
+		run := startRunWithSettings(t, network, func(s *measurement.Settings) { s.MaxFalseLinks = limitFactor * usual.Coverage.ExpectedFalseLinks })
+		advanceToInstant(t, run)
+		run.Elapsed += 3 * time.Minute
+		eventCount := len(run.Events)
+		require.False(t, run.AdvanceUntil(run.Elapsed+20*time.Second))
+
+		assert.Equal(t, isRepeated, slices.ContainsFunc(run.Events[eventCount:], hasInstant), "limit of %g times the usual risk", limitFactor)
+		assert.Empty(t, finishRun(t, run).UncertainLinks)
+	}
 }
 
 func TestBaselinePlannersFindEveryLink(t *testing.T) {

@@ -104,7 +104,7 @@ type secondProofPhase struct {
 
 func (*secondProofPhase) chooseNext(s *sequencer) phase {
 	switch {
-	case s.work.hasManyLateLinks() && s.rejectInstant():
+	case (s.rejectionCount == 0 && s.work.hasManyLateLinks() || s.forecast.isOutageTooLong(s)) && s.rejectInstant():
 		return nil
 	case areSecondProofsOver(s):
 		return &finishPhase{}
@@ -118,15 +118,20 @@ func areSecondProofsOver(s *sequencer) bool {
 }
 
 // isLaterInstantSafer reports whether the map would withhold links for their risk of having
-// reopened, and one with a later instant would not. Much churn shows only in the second proofs.
+// reopened, and one with a later instant may not: the forecast is uncertain by a factor of 2.
+// Much churn shows only in the second proofs.
 func isLaterInstantSafer(s *sequencer) bool {
 	proved, err := s.collectProvedMap() // BuildSnapshot reports an error
 	if err != nil || sumRisks(proved.links) <= negligibleRisk {
 		return false
 	}
+	// An undetected relay inflates the closure rate of all passes, and that of few exclusive ones is noisy.
+	isSafer := func(exclusiveOnly bool) bool {
+		later := riskForecast{exclusiveOnly: exclusiveOnly}
+		return later.estimateRefreshedRisk(s) < min(2*s.record.Settings.MaxFalseLinks, sumRisks(proved.links))
+	}
 	_, excessError := s.estimateRisk(proved)
-	later := riskForecast{exclusiveOnly: s.record.Settings.ExclusiveChannels}
-	return excessError != nil && later.estimateRefreshedRisk(s) < min(s.record.Settings.MaxFalseLinks, sumRisks(proved.links))
+	return excessError != nil && (isSafer(false) || isSafer(s.record.Settings.ExclusiveChannels))
 }
 
 func (p *secondProofPhase) listDemand(s *sequencer) demand {
@@ -147,7 +152,6 @@ func (*finishPhase) chooseNext(s *sequencer) phase {
 		return &secondProofPhase{}
 	}
 	if isLaterInstantSafer(s) && s.rejectInstant() {
-		s.knownClosureRate = s.proved.churn.closureRate
 		return nil
 	}
 	return publishPhase{}

@@ -44,9 +44,10 @@ type sequencer struct {
 	pace     pace
 	// channelWait is the time until exclusive batches can be planned, if the sweep uses them.
 	channelWait time.Duration
-	// rejectedInstant is the one instant that the sweep has given up, or zero.
+	// rejectedInstant is the latest of rejectionCount instants that the sweep has given up, or zero.
 	rejectedInstant time.Time
-	// knownClosureRate is that of the map at rejectedInstant. The exclusive passes alone would not show it yet.
+	rejectionCount  int
+	// knownClosureRate is the estimate at that time. The exclusive passes alone would not show it yet.
 	knownClosureRate float64
 	// The next four fields are up to date while work is not nil.
 	objective objective
@@ -131,13 +132,16 @@ func (s *sequencer) setChannelWait(wait time.Duration) {
 	}
 }
 
-// rejectInstant returns to the first proofs and reports true, unless it has done so before.
+// rejectInstant returns to the first proofs and reports true, unless it has done so twice.
 // The second proofs so far then count as first proofs.
 func (s *sequencer) rejectInstant() bool {
-	if !s.rejectedInstant.IsZero() {
+	if s.rejectionCount == 2 {
 		return false
 	}
-	s.rejectedInstant, s.work = s.state.GetInstant(), nil
+	if s.knownClosureRate = s.forecast.rates.closureRate; s.proved != nil {
+		s.knownClosureRate = s.proved.churn.closureRate
+	}
+	s.rejectedInstant, s.rejectionCount, s.work = s.state.GetInstant(), s.rejectionCount+1, nil
 	return true
 }
 

@@ -85,7 +85,7 @@ func (e *Engine) isDoubtful(r *request) bool {
 		return r.isIndirect
 	}
 	return e.timing.IsOverdue(r.Probe) || e.planner.suspects.missed[r.suspect] ||
-		e.state.IsRelayDetected() && (r.suspect.IsReopened() || e.planner.suspects.hasLowPassRate(r.suspect))
+		e.planner.suspects.hasLowPassRate(r.suspect) || e.state.IsRelayDetected() && r.suspect.IsReopened()
 }
 
 // estimateFalseCandidates returns the expected number of unfinished candidates that are no links.
