@@ -14,8 +14,8 @@ import (
 const (
 	// A map whose half-width is below acceptedWidth times its limit waits for no further sample.
 	acceptedWidth = 0.98
-	// toleratedDeficit is in samples for each link.
-	toleratedDeficit = 0.1
+	// sampleTolerance is the usual error of a required number of samples for each link.
+	sampleTolerance = 0.1
 	// A yield is the number of probes for each peer and deferred layer. These are the least for samples
 	// in idle time, for samples in place of an ordinary layer, and for proofs in place of an ordinary batch.
 	minIdleYield, minReplacingYield, minProofYield = 0.1, 0.35, 0.2
@@ -209,14 +209,15 @@ func (t *timingTask) reviewBounds(e *Engine) {
 		return
 	}
 	sampleCount := float64(t.sampleCount) / float64(e.state.GetTable().GetCandidateCount())
-	t.finalSampleCount = max(t.lag.ExtrapolateSampleCount(sampleCount, proved.delays.HalfWidth, proved.delays.HalfWidthLimit), t.lag.PredictSampleCount())
-	t.isExhausted = sampleCount >= t.finalSampleCount
+	requiredCount := max(t.lag.ExtrapolateSampleCount(sampleCount, proved.delays.HalfWidth, proved.delays.HalfWidthLimit), t.lag.PredictSampleCount())
+	// A second round would cost more than a further batch in this one.
+	t.finalSampleCount, t.isExhausted = requiredCount+sampleTolerance, sampleCount >= requiredCount
 }
 
 // lacksSamples ignores a small deficit once sampling has stopped, because each change between kinds of batch costs layers.
 func (t *timingTask) lacksSamples(e *Engine, sampleCount float64) bool {
 	if count := len(e.inFlight); count == 0 || !e.inFlight[count-1].plan.HasDeferredLayers() {
-		sampleCount -= toleratedDeficit
+		sampleCount -= sampleTolerance
 	}
 	return t.getMeanSampleCount(e) < sampleCount
 }

@@ -55,7 +55,7 @@ func (m *LagMonitor) GetMaxJitter() time.Duration {
 	case m.latestJitter == 0:
 		return math.MaxInt64
 	case m.IsWaveLagging():
-		return time.Duration(float64(m.getQuietJitter()) * lowestJitterBias)
+		return max(m.getQuietJitter(), time.Duration(float64(m.lowestJitter)*lowestJitterBias))
 	default:
 		return time.Duration(float64(m.latestJitter) * jitterTolerance)
 	}
