@@ -1,5 +1,7 @@
 # Timing links outside the wave
 
+The later changes are in [mixed-batches.md](mixed-batches.md) and [delay-episodes.md](delay-episodes.md).
+
 ## Problem
 
 Every proof was timed while a release made all peers echo. Without the [queue correction](queue-waits.md), `observatory` on 15 machines had a median
