@@ -14,7 +14,7 @@ const (
 	CanaryCount = 32
 	// MaxCanaryBurst is the size of the groups of canaries that can share a flood window. A peer is a sink at most once in each.
 	MaxCanaryBurst = 8
-	// Below a mean degree of MaxSparseDegree, keepers with only a few links are common.
+	// MaxSparseDegree is the mean degree below which keepers with only a few links are common.
 	MaxSparseDegree = 13
 	// canaryTagLength holds the source and a number. It differs from tagLength.
 	canaryTagLength = 4 + 1

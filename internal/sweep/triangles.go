@@ -10,8 +10,8 @@ import (
 // A pair of a keeper that copies each of its three neighbors equally often passes trianglePassCount probes with a chance of 1%.
 const trianglePassCount = 12
 
-// triangleTask probes the remaining links of a triangle in which a pair has failed. No canary shows a keeper
-// whose three pairs were all candidates when the members were chosen, but a second of those pairs soon fails.
+// triangleTask probes the links of a triangle in which a pair has changed. No canary shows a keeper
+// whose three pairs are all candidates, but two of those pairs soon fail.
 type triangleTask struct {
 	triangles  []infer.Triangle
 	batchCount int
@@ -22,7 +22,7 @@ func (t *triangleTask) applyEvent(e *Engine, event measurement.Event) {
 		return
 	}
 	if t.triangles = nil; e.state.IsChurnRare() && e.getMeanDegree() < measurement.MaxSparseDegree {
-		t.triangles = e.state.ListFailedTriangles()
+		t.triangles = e.state.ListChangedTriangles()
 	}
 }
 

@@ -37,6 +37,8 @@ type canaryBurst struct {
 	release  *budget.Release
 	// round is nil if an earlier leader started the burst.
 	round *canaryRound
+	// mostlyWrittenAt is the latest answer among the first nine tenths of the sources.
+	mostlyWrittenAt time.Time
 	// waiting holds the sources without an open or answered write.
 	waiting []measurement.PeerIndex
 	// openCount counts the writes that have neither ended nor stalled.
@@ -56,6 +58,9 @@ func (t *CanaryTest) getLifetime() time.Duration {
 func (t *CanaryTest) IsBurstDue(at time.Time) bool {
 	if t.record.Injected == 0 {
 		at = at.Add(t.Guard.Spacing)
+	}
+	if !t.instant.IsZero() && len(t.Pool.record.Uses) == 0 && t.record.Injected == 0 { // the batch would wait for its channel, and delay the burst
+		at = at.Add(usualBurstDelay / 2)
 	}
 	return t.getDueCanaries(at) != 0
 }
@@ -235,7 +240,7 @@ func (t *CanaryTest) endBurst(b *canaryBurst) {
 	case 2*b.lackingCount > b.answerCount: // nothing could leak
 		t.Restart()
 	default:
-		t.recordInjection(b.canaries, b.release.LastEchoAt)
+		t.recordInjection(b.canaries, b.mostlyWrittenAt)
 		for index := range t.record.Channels {
 			if b.canaries>>index&1 != 0 {
 				t.record.Channels[index].RelayedAt = t.Pool.Anchor.Convert(b.release.StartAt)
@@ -248,7 +253,9 @@ func (b *canaryBurst) applyResult(result grant.Result) {
 	if result.HadStalled {
 		return
 	}
-	b.openCount--
+	if b.openCount--; 10*b.answerCount < 9*b.sourceCount {
+		b.mostlyWrittenAt = clock.GetLater(b.mostlyWrittenAt, result.EstimatedAt)
+	}
 	if b.release.LastEchoAt = clock.GetLater(b.release.LastEchoAt, result.EstimatedAt); result.Status != grant.Answered {
 		b.waiting = append(b.waiting, result.Peer)
 	} else if b.answerCount++; result.Answer.Held == 0 {

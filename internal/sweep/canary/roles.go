@@ -15,7 +15,7 @@ const (
 	// A canary covers up to minRefutedCount refuted pairs, and one more for every refutedPairInverse peers.
 	minRefutedCount    = 4
 	refutedPairInverse = 400
-	// Each group costs the time of a batch, so it has members only if those before it miss a relay with maxMissChance.
+	// Each group costs the time of a batch, so the later ones have members only if the first misses a relay with maxMissChance.
 	maxMissChance = 0.0015
 	// No canary tells a relay with fewer than minRelayDegree links from a link.
 	minRelayDegree = 3
@@ -39,7 +39,7 @@ func ChooseRoles(table *pairs.Table, usable pairs.Set, refuted []measurement.Pro
 	c := &cover{table: table, usable: usable, peers: slices.Collect(usable.All()), targets: make([][]measurement.PeerIndex, peerCount), random: random}
 	c.Sources, c.Sinks = make([]measurement.CanaryMask, peerCount), make([]measurement.CanaryMask, peerCount)
 	random.Shuffle(len(refuted), func(i, j int) { refuted[i], refuted[j] = refuted[j], refuted[i] })
-	for first := 0; first < maxCount && (first == 0 || c.estimateMissChance() >= maxMissChance); first += measurement.MaxCanaryBurst {
+	for first := 0; first < maxCount && (first != measurement.MaxCanaryBurst || c.estimateMissChance() >= maxMissChance); first += measurement.MaxCanaryBurst {
 		if c.group = (1<<measurement.MaxCanaryBurst - 1) << first; first > 0 {
 			c.chooseTargets()
 		}

@@ -14,8 +14,11 @@ import (
 func (s *State) GetPairState(a, b measurement.PeerIndex) pairs.State { return s.getState(a, b) }
 
 // FindAbsenceSince reports whether a batch released after since has shown the pair a-b absent,
-// and whether such a verdict has passed its horizon.
+// and whether such a verdict has passed its horizon. A pair that has changed more often than any link counts as absent.
 func (s *State) FindAbsenceSince(a, b measurement.PeerIndex, since time.Time) (isAbsent, isConfirmed bool) {
+	if history := s.GetHistory(a, b); history != nil && history.excess != nil {
+		return true, true
+	}
 	first := sort.Search(len(s.layers), func(number int) bool { return s.layers[number].batch.releasedAt.After(since) })
 	confirmed := s.getConfirmedLayers()
 	return areAllAbsent(s.layers[first:], a, b), areAllAbsent(confirmed[min(first, len(confirmed)):], a, b)

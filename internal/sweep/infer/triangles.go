@@ -1,30 +1,30 @@
 package infer
 
 import (
-	"cmp"
 	"slices"
 
 	"gossipmap/internal/measurement"
 )
 
-// With more than maxTriangleFailureCount failed pairs, churn or ordinary relays explain their triangles.
-const maxTriangleFailureCount = 10
+// With more than maxChangedPairCount changed pairs, churn or ordinary relays explain their triangles.
+const maxChangedPairCount = 16
 
 // Triangle holds the pairs of three peers. A keeper with three links lets each of them pass some probes.
 type Triangle [3]*History
 
-// ListFailedTriangles returns, in ascending order, the triangle of each failed pair that has exactly one.
-func (s *State) ListFailedTriangles() (triangles []Triangle) {
-	if len(s.failedPairs) > maxTriangleFailureCount {
+// ListChangedTriangles returns the triangle of each pair that has both passed and been absent, if it has exactly one.
+func (s *State) ListChangedTriangles() (triangles []Triangle) {
+	changedPairs := slices.DeleteFunc(slices.Collect(s.Histories()), func(history *History) bool { return len(history.failedRuns) == 0 && !history.IsReopened() })
+	if len(changedPairs) > maxChangedPairCount {
 		return nil
 	}
-	for failed := range s.failedPairs {
+	for _, changed := range changedPairs {
 		var found []Triangle
 		for peer := range measurement.PeerIndex(len(s.peers)) {
-			if peer == failed.A || peer == failed.B {
+			if peer == changed.A || peer == changed.B {
 				continue
 			}
-			if triangle := (Triangle{failed, s.GetHistory(failed.A, peer), s.GetHistory(failed.B, peer)}); hasPassed(triangle[1]) && hasPassed(triangle[2]) {
+			if triangle := (Triangle{changed, s.GetHistory(changed.A, peer), s.GetHistory(changed.B, peer)}); hasPassed(triangle[1]) && hasPassed(triangle[2]) {
 				found = append(found, triangle)
 			}
 		}
@@ -32,7 +32,6 @@ func (s *State) ListFailedTriangles() (triangles []Triangle) {
 			triangles = append(triangles, found[0])
 		}
 	}
-	slices.SortFunc(triangles, func(a, b Triangle) int { return cmp.Or(cmp.Compare(a[0].A, b[0].A), cmp.Compare(a[0].B, b[0].B)) })
 	return triangles
 }
 
