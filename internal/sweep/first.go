@@ -44,6 +44,10 @@ func (*discoveryPhase) listDemand(s *sequencer) demand {
 	needed := demand{requests: s.work.requests, isPerturbed: s.stall.needsPerturbation(), isDiscovery: true}
 	// Varied origins reveal relays, which matters at once only if no channel will exclude them.
 	needed.hasFixedOrigins = s.record.Settings.ExclusiveChannels
+	// So many refuted pairs are paths through relays, whose follow-ups would displace the proofs.
+	if s.state.GetExclusiveBatchCount() > 0 && len(s.work.followUps) > s.work.awaited.Count() {
+		needed.requests = slices.DeleteFunc(slices.Clone(needed.requests), func(r request) bool { return r.Strict })
+	}
 	if s.work.isInTail() {
 		needed.optional = s.forecast.listRefreshes(s, false)
 	} else { // the next peer to vanish with many undecided pairs would void them again

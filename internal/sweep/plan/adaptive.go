@@ -16,8 +16,9 @@ type adaptivePlanner struct {
 	random  *rand.Rand
 	backlog backlog
 	history hitHistory
-	// sinkShare is the mean share of sinks in the layers of the latest plan.
-	sinkShare float64
+	// sinkShare is the mean share of sinks in the layers of the latest plan, and proofCount the number of its requests.
+	sinkShare  float64
+	proofCount int
 }
 
 // PlanLayers implements Planner.
@@ -37,7 +38,7 @@ func (a *adaptivePlanner) PlanLayers(request *Request) []measurement.Layer {
 		a.backlog.removeLayer(&layer, likelyHit)
 		return layer
 	})
-	a.sinkShare = 0
+	a.sinkShare, a.proofCount = 0, len(request.Proofs)
 	for _, layer := range b.layers {
 		a.sinkShare += float64(len(layer.Sinks)) / float64(len(b.layers)*b.usable.Count())
 	}
@@ -75,11 +76,16 @@ func chooseOrdering(b *batch, pending *backlog, prices *demand) *ordering {
 
 // predictSinkShare estimates the share of the peers that a layer can use as sinks.
 func (a *adaptivePlanner) predictSinkShare(request *Request) float64 {
-	if a.sinkShare > 0 {
+	peerCount := max(1, request.Table.GetPeerCount()-request.Blocked.Count())
+	meanDegree := 2 * float64(request.Table.GetCandidateCount()) / float64(peerCount)
+	switch {
+	case len(request.Proofs) > a.proofCount+2*peerCount: // a proof pass starts
+		return timedSinkFactor * estimateIndependentShare(meanDegree)
+	case a.sinkShare == 0:
+		return estimateIndependentShare(meanDegree)
+	default:
 		return sinkShareGrowth * a.sinkShare
 	}
-	peerCount := max(1, request.Table.GetPeerCount()-request.Blocked.Count())
-	return estimateIndependentShare(2 * float64(request.Table.GetCandidateCount()) / float64(peerCount))
 }
 
 // estimateIndependentShare returns the share of the peers of a random graph in an independent

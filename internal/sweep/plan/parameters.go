@@ -47,8 +47,10 @@ const (
 	maxLayerShare = 0.8
 	// maxProofLayerShare applies after discovery, when the roles of hubs run out first.
 	maxProofLayerShare = 0.7
-	// A batch has sink roles for sinkShareGrowth times the sinks in a layer of the batch before it.
+	// A batch has sink roles for sinkShareGrowth times the sinks in a layer of the batch before
+	// it. The first batch of a proof pass has them for timedSinkFactor times an independent set.
 	sinkShareGrowth = 1.8
+	timedSinkFactor = 2.0
 	// A predicted relay time has a margin of minMargin milliseconds plus marginFactor times
 	// its mean error, on each side.
 	marginFactor = 2.2

@@ -9,6 +9,8 @@ const (
 	copiedRoleBatchCount = 3
 	// minRoleShare is the share of the useful sink roles below which a batch gives up a layer.
 	minRoleShare = 0.75
+	// After discovery, a copied exclusive batch trades a layer for a role if the others can hold minRoleGain times the sinks.
+	minRoleGain = 1.3
 )
 
 // chooseShape returns the number of layers, and the mean number of sink roles of a peer that
@@ -22,6 +24,9 @@ func (r *Request) chooseShape(sinkShare float64) (layerCount int, meanRoleCount 
 		return r.Shape.LayerCount, float64(r.Shape.SinkRoleLimit), r.Shape.SinkRoleLimit
 	case !r.IsExclusive || float64(freeCapacity) < capacity: // the busiest peer's roles count for all
 		roleCount := min(freeCapacity/2, max(1, int(capacity*sinkShare/(1+copiedRoleBatchCount*sinkShare))))
+		if r.IsExclusive && !r.IsDiscovery && float64(freeCapacity-roleCount-1)*sinkShare > minRoleGain*float64(roleCount) {
+			roleCount++
+		}
 		return min(r.Shape.LayerCount, freeCapacity-roleCount), float64(roleCount), roleCount
 	default:
 		share := min(maxLayerShare, max(minLayerShare, 1/(1+ownRoleBatchCount*sinkShare)))
