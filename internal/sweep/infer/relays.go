@@ -77,11 +77,23 @@ func (s *State) detectRelays() {
 		return
 	}
 	settledCount := sort.Search(len(s.batches)-len(s.pending), func(number int) bool { return s.now.Sub(s.batches[number].releasedAt) < carrier.JoinLag })
-	s.isRelayDetected = s.hasRelaySigns(settledCount) || s.SelectPeers(s.WasUnreachable).Count() > 0
+	s.isRelayDetected = s.hasRelaySigns(settledCount) || s.haveMostPairsFailed() || s.SelectPeers(s.WasUnreachable).Count() > 0
 	s.isRelaySuspected = !s.isRelayDetected && s.hasRelaySigns(len(s.batches))
 	if s.GetRequiredFirstStatus() == ProvedExclusively {
 		s.setInstant(time.Time{})
 	}
+}
+
+// haveMostPairsFailed covers heavy peer churn, where some joiner can explain each single open pass. Neither
+// joiners nor closures explain that most pairs of a large network passed in open batches and failed in exclusive ones.
+func (s *State) haveMostPairsFailed() bool {
+	count := 0
+	for history := range s.failedPairs {
+		if first := &history.failedRuns[0]; first.refutedBy.isExclusive() && !first.hasExclusivePass() {
+			count++
+		}
+	}
+	return count > max(s.openPairCount, smallNetworkLinkCount/10)
 }
 
 func (s *State) hasRelaySigns(batchCount int) bool {

@@ -106,3 +106,24 @@ func TestProofsKeepTheirDistanceFromTheInstant(t *testing.T) {
 		assert.Equal(t, expected, f.getStatus(0, 1), offset)
 	}
 }
+
+func TestMostPairsFailingInExclusiveBatchesShowRelays(t *testing.T) {
+	const pairCount = 1100
+	f := newFixture(t, pairCount+3)
+	var sinks peers
+	for sink := peerIndex(2); sink < pairCount+2; sink++ {
+		sinks = append(sinks, sink)
+	}
+	for _, sink := range sinks {
+		f.passProbe(0, sink, dropAnswers(1+sink%2*(pairCount+1))) // an unaccounted peer explains each pass
+	}
+	makeExclusive := func(result *measurement.Result) {
+		result.Batch.Members = &measurement.Membership{PeerCount: pairCount + 3}
+	}
+	f.runLayer(peers{0}, sinks[:900], nil, makeExclusive)
+	f.showAbsent(0)
+	assert.False(t, f.IsRelayDetected())
+
+	f.runLayer(peers{0}, sinks[900:], nil, makeExclusive)
+	assert.True(t, f.IsRelayDetected())
+}
