@@ -55,6 +55,7 @@ None was freed. A shorter period makes late hits likelier to share a window, whi
 | Eight layers where few peers are sinks | 7% slower, with 11-12% more layers: the hubs ran out of roles. |
 | A repeated batch from other origins, to show that there is no hidden peer | Not built. It would gain about 8 s without hidden peers, and cost 1.2 s on every real network. |
 | Space each origin from its own echo, and let waves overlap | Not built. It holds on a fixed graph, but at full size two links open each second, and one shortens a path by over 40 ms every few minutes, by estimate. |
+| Delay a release by up to 0.1 s if that lowers a copier's backlog | No gain on four networks. On full-size `mainnet` the guard mostly offers 7 layers anyway, and the planner takes 6: at 7, half of the peers have no role. |
 | One canary renewal for each peer and period | More delayed releases, not fewer. |
 
 ## Clocks
