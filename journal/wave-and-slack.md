@@ -38,6 +38,9 @@ They cannot become origins. With 60% of them among 1,500 peers, 3,000 links and 
 3, 1, 2 and 1 runs if wave and slack counted as at least 100, 130, 160 and 200 ms. The wave of the reachable peers before the added origins was 245 ms there, and the three
 failing seeds had no drop with it. Open batches therefore gain only 2%.
 
+An audit found a drop at a reachable peer behind one link of 845 ms. It was a copier on the older channel and an origin on the newer one, so the injection shortened its path.
+Such a peer is no longer an origin. The first diagnosis, a joiner after a delayed release, was wrong, but that case was unprotected too, and now waits for the tail.
+
 ## The ten messages
 
 | Batch | Release | Layers | Own hits | Previous batch | Older batches |

@@ -27,6 +27,16 @@ func (c *openChains) startChain(b *batch, startAt time.Time) {
 	c.tails, c.startedAt, c.usedAt = append(c.tails[max(0, len(c.tails)-1):], b), startAt, startAt
 }
 
+// getJoinerWait returns how much longer than the spacing b must wait, because a joiner can relay both it and the
+// batch before it. The chains prevent that, except after idle time or a release that came later than predicted.
+func (r *releaser) getJoinerWait(b *batch) time.Duration {
+	if previous := r.findLatestReleased(); previous != nil && previous.Slot.ReleaseSequence == 0 &&
+		b.Batch.Members == nil && b.Slot.Channel >= previous.Slot.Channel && !pacing.ShouldShareWindows(&r.guard) {
+		return r.guard.Lateness
+	}
+	return 0
+}
+
 func (e *Executor) predictRelease(now time.Time) time.Time {
 	return clock.GetLater(e.estimateNextStart(e.listUnreleased(), now), now.Add(timing.StagingTime))
 }

@@ -33,3 +33,26 @@ func TestNoBatchThatAJoinerRelaysCloselyFollowsANewChannel(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, newChannelCount, 4)
 }
+
+func TestBatchWithoutAnOlderChannelWaitsForTheSlowestLinkToAJoiner(t *testing.T) {
+	const lateness = 400 * time.Millisecond
+	s := newScript(t)
+	s.record.Tail.Repeated, s.record.Tail.Outlier = lateness, lateness
+	first, second := s.addBatch(1), s.addBatch(1)
+	s.advanceTime(5 * time.Second)
+	require.Zero(t, first.Slot.ReleaseSequence)
+	require.Greater(t, second.release.StartAt.Sub(first.release.LastEchoAt), time.Second+lateness)
+}
+
+func TestCopierThatHasNotEchoedIsNoOriginOfTheNextRelease(t *testing.T) {
+	const copier = 3
+	s := newScript(t)
+	s.disconnected.Set(copier)
+	s.runBatch()
+	s.disconnected.Clear(copier)
+	s.chains.tails = nil
+	next := s.runBatch() // the second release of the clock test, on a new channel
+	require.Empty(t, next.Unstaged)
+	require.Len(t, next.Batch.Origins, peerCount-1)
+	require.False(t, s.hasInjected(next, copier))
+}

@@ -24,6 +24,15 @@ func (q *batchQueue) findBatch(id measurement.BatchID) *batch {
 	return nil
 }
 
+func (q *batchQueue) findLatestReleased() *batch {
+	for _, b := range slices.Backward(q.batches) {
+		if b.release != nil {
+			return b
+		}
+	}
+	return nil
+}
+
 // listUnreleased returns the staging queue.
 func (q *batchQueue) listUnreleased() []*batch {
 	return slices.DeleteFunc(slices.Clone(q.batches), func(b *batch) bool { return b.state > batchStaging })

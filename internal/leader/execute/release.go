@@ -74,6 +74,7 @@ func (s *releaseSchedule) getLead(originDelay time.Duration) time.Duration {
 func (r *releaser) releaseIfDue(b *batch, now time.Time) {
 	startAt := now.Add(r.getReleaseLead())
 	earliest, isKnown := r.guard.GetBurstTime()
+	earliest = earliest.Add(r.getJoinerWait(b))
 	if !isKnown || startAt.Before(earliest) || now.Before(r.nextGuardAt) || b.channel != nil && r.pool.GetWait(b.channel, now) > 0 {
 		return
 	}
@@ -123,7 +124,7 @@ func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time
 		}
 	}
 	r.recordChannelRelease(b, now)
-	origins := b.Batch.Origins
+	origins, previous := b.Batch.Origins, r.findLatestReleased()
 	b.Batch.Origins, b.Batch.PeerCount, b.Batch.ReleasedAt = nil, len(b.peers), r.anchor.Convert(now)
 	r.startSpreading(b, release, now)
 	r.scheduleMarkers(b)
@@ -133,7 +134,7 @@ func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time
 	group := r.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now)
 	group.NotBefore = r.delayRelease(b, now)
 	var originDelay time.Duration
-	for _, origin := range r.filterOrigins(b, origins) {
+	for _, origin := range r.filterOrigins(b, previous, origins) {
 		if r.injectRelease(b, group, origin) {
 			originDelay = max(originDelay, r.estimateDelay(b.peers[origin].pending, origin))
 		}
@@ -158,7 +159,12 @@ func (r *releaser) estimateDelay(granted *grant.Grant, peer measurement.PeerInde
 
 // filterOrigins returns the staged origins that can spare a credit beside staging. It prefers
 // those that can spare one for a renewal too, unless b tests the clocks.
-func (r *releaser) filterOrigins(b *batch, origins []measurement.PeerIndex) []measurement.PeerIndex {
+func (r *releaser) filterOrigins(b, previous *batch, origins []measurement.PeerIndex) []measurement.PeerIndex {
+	if previous != nil { // a copier may still get that release over a slow link
+		origins = slices.DeleteFunc(slices.Clone(origins), func(origin measurement.PeerIndex) bool {
+			return previous.Batch.Members.Contains(origin) && (!previous.hasPeer(origin) || !previous.peers[origin].isReleased)
+		})
+	}
 	selectOrigins := func(spareCount int) []measurement.PeerIndex {
 		return slices.DeleteFunc(slices.Clone(origins), func(origin measurement.PeerIndex) bool {
 			return !b.peers[origin].isStaged || r.issuer.GetCapacity(origin) < min(len(b.Batch.Layers)+spareCount, r.guard.Limit)
