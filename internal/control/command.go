@@ -90,7 +90,7 @@ type Grant struct {
 	Payloads []*Payload `cbor:",omitempty"`
 	// The prober spreads the writes so that their answers arrive by AnswerBy, if that leaves time.
 	AnswerBy time.Duration `cbor:",omitempty"`
-	// No frame is sent before NotBefore, or after the lease ends at Deadline.
+	// No frame is sent after the lease ends at Deadline, or before NotBefore. A release of a batch is sent so that it arrives then.
 	NotBefore, Deadline time.Duration
 	Writes              []Write
 	// DelaysRelease makes each write call protocol.ReceiptQuerier.DelayRelease before its query.
