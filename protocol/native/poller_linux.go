@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"gossipmap/gossip/wire"
 	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/platform/rawsocket"
 )
@@ -17,6 +18,9 @@ import (
 // interval delays the leader and makes more frames share a timestamp. The poller never blocks
 // in epoll_wait, because each arrival would then wake it. See journal/echo-timing.md.
 const pollInterval = 10 * time.Millisecond
+
+// quietPollInterval applies while no echoes arrive. It shares the wake-ups of the prober's tick.
+const quietPollInterval = 2 * pollInterval
 
 // acknowledgementDelay lets a write or a further frame share the packet of a TCP acknowledgement.
 // It ends two polls after the read, before the kernel's timer of 40 ms. See journal/paced-requests.md.
@@ -104,9 +108,13 @@ func (p *poller) pollSockets(epollDescriptor int, emptyAt time.Time) {
 		readyCount, _ := rawsocket.PollEvents(epollDescriptor, events) // fails only for invalid arguments
 		for _, event := range events[:readyCount] {
 			if s := p.findSocket(event.Fd); s != nil {
-				if err := s.readInput(&buffers, emptyAt); err != nil && !errors.Is(err, unix.EAGAIN) {
+				switch err := s.readInput(&buffers, emptyAt); {
+				case err != nil && !errors.Is(err, unix.EAGAIN):
 					s.closeWithError(err)
-				} else if s.acknowledgeAt.IsZero() {
+				case !s.acknowledgeAt.IsZero():
+				case buffers.frame.Type == wire.TypeAnswer: // a frame rarely follows, and the socket is in the processor cache now
+					s.acknowledgeInput()
+				default:
 					s.acknowledgeAt, unacknowledged = polledAt.Add(acknowledgementDelay), append(unacknowledged, s)
 				}
 			}
@@ -115,6 +123,10 @@ func (p *poller) pollSockets(epollDescriptor int, emptyAt time.Time) {
 			unacknowledged[0].acknowledgeInput()
 		}
 		emptyAt = polledAt
-		clock.SleepUntilTick(pollInterval)
+		if len(unacknowledged) > 0 {
+			clock.SleepUntilTick(pollInterval)
+		} else {
+			clock.SleepUntilTick(quietPollInterval)
+		}
 	}
 }
