@@ -14,8 +14,6 @@ const (
 	CanaryCount = 32
 	// MaxCanaryBurst is the size of the groups of canaries that can share a flood window. A peer is a sink at most once in each.
 	MaxCanaryBurst = 8
-	// MaxSparseDegree is the mean degree below which keepers with only a few links are common.
-	MaxSparseDegree = 13
 	// canaryTagLength holds the source and a number. It differs from tagLength.
 	canaryTagLength = 4 + 1
 )
@@ -27,7 +25,11 @@ type CanaryMask uint32
 func (m CanaryMask) Count() int { return bits.OnesCount32(uint32(m)) }
 
 // CanaryRoles holds, by peer, the canaries of which it is a member. A source gets a version, and a sink does not.
-type CanaryRoles struct{ Sources, Sinks []CanaryMask }
+type CanaryRoles struct {
+	Sources, Sinks []CanaryMask
+	// HasLowDegrees is true if many peers have so few links that all of those with sources can be slow.
+	HasLowDegrees bool
+}
 
 // Leak is the echo by Sink of the version that Source got on a canary.
 type Leak struct {

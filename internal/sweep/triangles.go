@@ -7,8 +7,12 @@ import (
 	"gossipmap/internal/sweep/infer"
 )
 
-// A pair of a keeper that copies each of its three neighbors equally often passes trianglePassCount probes with a chance of 1%.
-const trianglePassCount = 12
+const (
+	// A pair of a keeper that copies each of its three neighbors equally often passes trianglePassCount probes with a chance of 1%.
+	trianglePassCount = 12
+	// From a mean degree of maxTriangleDegree on, few peers have three links and many links have a triangle.
+	maxTriangleDegree = 13
+)
 
 // triangleTask probes the links of a triangle in which a pair has changed. No canary shows a keeper
 // whose three pairs are all candidates, but two of those pairs soon fail.
@@ -21,7 +25,7 @@ func (t *triangleTask) applyEvent(e *Engine, event measurement.Event) {
 	if event.Result == nil {
 		return
 	}
-	if t.triangles = nil; e.state.IsChurnRare() && e.getMeanDegree() < measurement.MaxSparseDegree {
+	if t.triangles = nil; e.state.IsChurnRare() && e.getMeanDegree() < maxTriangleDegree {
 		t.triangles = e.state.ListChangedTriangles()
 	}
 }

@@ -31,8 +31,8 @@ type canaryRecord struct {
 	IsInjecting, HasPassed bool
 	// HasUnsettledBurst is true while a burst counts against the budget.
 	HasUnsettledBurst bool
-	// IsMapComplete is true if the roles were chosen below rareUnknownDegree, and IsSparse if below measurement.MaxSparseDegree.
-	IsMapComplete, IsSparse bool
+	// IsMapComplete is true if the roles were chosen below rareUnknownDegree.
+	IsMapComplete bool
 	// Injected holds the canaries that a burst has had or left out. IdleTime is the longest time for which
 	// one of firstGroup can have been idle at a keeper before a burst.
 	Injected measurement.CanaryMask

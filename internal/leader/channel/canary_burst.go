@@ -229,8 +229,8 @@ func (t *CanaryTest) buildVersions(source measurement.PeerIndex, canaries measur
 
 func (t *CanaryTest) endBurst(b *canaryBurst) {
 	b.release.HasSpread, t.record.IsInjecting = true, false
-	// A keeper hears only sources. On a sparse network, its links with all of those can be slow.
-	if t.record.IsSparse && b.canaries.Count() > b.release.UnlistedReplacements {
+	// A keeper hears only sources, and can get the burst late.
+	if (t.roles == nil || t.roles.HasLowDegrees) && b.canaries.Count() > b.release.UnlistedReplacements {
 		b.release.QuietUntil = b.release.StartAt.Add(timing.WaveTime/2 + t.Guard.Lateness + t.Guard.Spacing)
 	}
 	switch t.saveRecord(); {

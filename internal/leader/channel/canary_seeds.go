@@ -75,7 +75,6 @@ func (t *CanaryTest) NeedsRoles(progress *measurement.Progress, now time.Time) b
 	if t.roles != nil || len(t.record.Channels) == 0 || t.getAgePercent(now) < renewalPercent {
 		return false
 	}
-	t.record.IsSparse = 2*float64(progress.CandidateLinks) < measurement.MaxSparseDegree*peerCount
 	if t.record.IsMapComplete = unknownDegree < rareUnknownDegree; isMapBehind {
 		t.Restart()
 		t.record.IsPostponed, t.record.PostponedCount = true, t.record.PostponedCount+1

@@ -177,7 +177,7 @@ func TestLateCanariesDoNotCoverEarlierBatches(t *testing.T) {
 func TestReleaseAfterACanaryBurstWaitsForTheSlowestLink(t *testing.T) {
 	const lateness = 2 * time.Second
 	s, test := startCanaryScript(t)
-	test.SetRoles(&measurement.CanaryRoles{Sources: []measurement.CanaryMask{0b111, 0}, Sinks: []measurement.CanaryMask{0, 1}})
+	test.SetRoles(&measurement.CanaryRoles{Sources: []measurement.CanaryMask{0b111, 0}, Sinks: []measurement.CanaryMask{0, 1}, HasLowDegrees: true})
 	s.record.Tail.RecordHit(1, lateness, s.now)
 	for _, isDue := range []bool{true, false} {
 		for test.IsBurstDue(s.now.Add(time.Second)) != isDue {

@@ -21,6 +21,9 @@ const (
 	minRelayDegree = 3
 	// Each neighbor of a peer forms a target with at most maxPartnerCount others.
 	maxPartnerCount = 16
+	// A network has low degrees if over 1 peer in lowDegreeInverse has at most maxLowDegree links.
+	maxLowDegree     = 10
+	lowDegreeInverse = 10
 	// otherPairWeight is the worth of all other pairs of a peer, in targets.
 	otherPairWeight = 1.0
 )
@@ -48,7 +51,8 @@ func ChooseRoles(table *pairs.Table, usable pairs.Set, refuted []measurement.Pro
 			c.addCanary(1<<(first+offset), refuted)
 		}
 	}
-	return &measurement.CanaryRoles{Sources: c.Sources, Sinks: c.Sinks}
+	lowDegreeCount := len(slices.DeleteFunc(c.peers, func(peer measurement.PeerIndex) bool { return len(table.GetNeighbors(peer)) > maxLowDegree }))
+	return &measurement.CanaryRoles{Sources: c.Sources, Sinks: c.Sinks, HasLowDegrees: lowDegreeInverse*lowDegreeCount > len(c.peers)}
 }
 
 // cover holds the canaries so far.

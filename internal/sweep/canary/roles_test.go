@@ -24,6 +24,7 @@ func TestSinksHaveNoLinkWithAMember(t *testing.T) {
 	table, usable := newRandomGraph(300, 1200, random)
 	usable.Remove(7)
 	roles := ChooseRoles(table, usable, nil, measurement.CanaryCount, random)
+	require.True(t, roles.HasLowDegrees)
 	require.Zero(t, roles.Sources[7]|roles.Sinks[7])
 	for peer, sinks := range roles.Sinks {
 		require.Zero(t, sinks&roles.Sources[peer])
@@ -79,9 +80,22 @@ func TestRelayThatCopiesOnePeerHasASourceAndASink(t *testing.T) {
 func TestDenseNetworkNeedsOneGroup(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	table, usable := newRandomGraph(3000, 26000, random)
-	for _, sources := range ChooseRoles(table, usable, nil, measurement.CanaryCount, random).Sources {
+	roles := ChooseRoles(table, usable, nil, measurement.CanaryCount, random)
+	require.False(t, roles.HasLowDegrees)
+	for _, sources := range roles.Sources {
 		require.Zero(t, sources>>measurement.MaxCanaryBurst)
 	}
+}
+
+func TestHubsDoNotHideLowDegrees(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	table, usable := newRandomGraph(300, 0, random)
+	for peer := range usable.All() {
+		for hub := range measurement.PeerIndex(8) {
+			table.SetState(hub, peer, pairs.Candidate)
+		}
+	}
+	require.True(t, ChooseRoles(table, usable, nil, measurement.MaxCanaryBurst, random).HasLowDegrees)
 }
 
 func BenchmarkChooseRoles(b *testing.B) {

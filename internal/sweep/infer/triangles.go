@@ -12,7 +12,7 @@ const maxChangedPairCount = 16
 // Triangle holds the pairs of three peers. A keeper with three links lets each of them pass some probes.
 type Triangle [3]*History
 
-// ListChangedTriangles returns the triangle of each pair that has both passed and been absent, if it has exactly one.
+// ListChangedTriangles returns the triangles of each pair that has both passed and been absent, unless it has many.
 func (s *State) ListChangedTriangles() (triangles []Triangle) {
 	changedPairs := slices.DeleteFunc(slices.Collect(s.Histories()), func(history *History) bool { return len(history.failedRuns) == 0 && !history.IsReopened() })
 	if len(changedPairs) > maxChangedPairCount {
@@ -28,8 +28,8 @@ func (s *State) ListChangedTriangles() (triangles []Triangle) {
 				found = append(found, triangle)
 			}
 		}
-		if len(found) == 1 {
-			triangles = append(triangles, found[0])
+		if len(found) <= 2 { // a pair of a keeper with four links has two
+			triangles = append(triangles, found...)
 		}
 	}
 	return triangles
