@@ -52,6 +52,8 @@ type baseline struct {
 	previous *baseline
 	table    *pairs.Table
 	timing   plan.Timing
+	// delays holds the estimates of the links with two proofs, which are more precise than timing.
+	delays map[measurement.Probe]float64
 	// peers holds those with mostly decided pairs.
 	peers pairs.Set
 	// falseLinkCount caches estimateFalseLinks after estimatedBatchCount later batches.
@@ -63,6 +65,13 @@ type baseline struct {
 func newBaseline(e *Engine, previous *baseline) *baseline {
 	b := &baseline{
 		previous: previous, table: new(*e.state.GetTable()), timing: e.timing, peers: e.selectDecidedPeers(e.selectMappedPeers()),
+	}
+	if b.delays = map[measurement.Probe]float64{}; e.state.HasInstant() {
+		if proved, err := e.collectProvedMap(); err == nil { // otherwise timing serves
+			for _, link := range proved.links {
+				b.delays[measurement.Probe{Source: link.A, Sink: link.B}] = link.delay.Estimate
+			}
+		}
 	}
 	for history := range e.state.Histories() {
 		if history.IsReopened() || !history.IsOpen() && e.state.GetPairState(history.A, history.B) == pairs.Absent {

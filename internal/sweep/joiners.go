@@ -35,7 +35,7 @@ func (b *baseline) restrictMap(e *Engine, proved provedMap) *provedMap {
 	var linkCounts [len(delayChangeShares)]float64
 	for index, link := range links {
 		changes[index] = len(delayChangeShares) - 1
-		if difference, found := b.timing.CompareDelay(&e.timing, measurement.Probe{Source: link.A, Sink: link.B}); found {
+		if difference, found := b.compareDelay(e, link); found {
 			changes[index] = min(bits.Len(uint(difference/2)), len(delayChangeShares)-2)
 		}
 		linkCounts[changes[index]]++
@@ -47,6 +47,15 @@ func (b *baseline) restrictMap(e *Engine, proved provedMap) *provedMap {
 	}
 	proved.links, proved.candidateCount = links, proved.candidateCount-len(proved.links)+len(links)
 	return &proved
+}
+
+// compareDelay returns the change of the delay of link since the baseline, in milliseconds, or false if that is unknown.
+func (b *baseline) compareDelay(e *Engine, link provedLink) (difference float64, found bool) {
+	pair := measurement.Probe{Source: link.A, Sink: link.B}
+	if earlier, found := b.delays[pair]; found {
+		return math.Abs(link.delay.Estimate - earlier), true
+	}
+	return b.timing.CompareDelay(&e.timing, pair)
 }
 
 // estimateFalseLinks assumes that any hidden peer keeps channels, and that they are replaced as often as listed peers.
