@@ -166,6 +166,8 @@ type repetition struct {
 	links []*infer.History
 	// startedAt is the state's time at the start. A link leaves the pass with a later trial.
 	startedAt time.Time
+	// earlierBatchCount is the number of results at that time.
+	earlierBatchCount int
 }
 
 func (r *repetition) listRequests(needsExclusiveBatch bool) []request {
