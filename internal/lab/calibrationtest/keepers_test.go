@@ -124,3 +124,14 @@ func TestJoinersDoNotDelayTheMeasuredExpiry(t *testing.T) {
 		return event.Calibration != nil && event.Calibration.LongestExpiry > 0
 	}))
 }
+
+// A partition stalls a write to the channel of a joiner's expiry test.
+func TestStalledWriteToAJoinerCausesNoAlarm(t *testing.T) {
+	t.Parallel()
+	config := parseScenario(t, "seed=3600521", "mapper.probers=12", "network={peers: 560, links: 3360, unreachable_fraction: 0.15, delay: {jitter: 5ms}, "+
+		"churn: {links_per_hour: 0.05, peers_per_hour: 3}, topology: {model: power_law, max_degree: 70, exponent: 2.5}}",
+		"faults=[{at: 28784ms, action: partition, target: prober, count: 3, duration: 900ms}, {at: 26659ms, action: partition, target: prober, count: 3, duration: 5s}]")
+	result, err := simulator.Run(t.Context(), config, simulator.Options{TimeLimit: 95 * time.Second})
+	require.NoError(t, err)
+	require.Zero(t, getAlarmTime(result.Sweeps[0]))
+}

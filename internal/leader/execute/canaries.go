@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"gossipmap/internal/leader/channel"
+	"gossipmap/internal/platform/clock"
+	"gossipmap/internal/timing"
 )
 
 // GetCanaryTest returns nil if the sweep needs no canaries.
@@ -67,4 +69,16 @@ func (e *Executor) queueCanarySeed(queue []*batch, now time.Time) bool {
 // canKeeperRelay reports whether a hidden peer may copy an exclusive batch. Reused channels do not exclude one that has joined since their fill.
 func (e *Executor) canKeeperRelay() bool {
 	return e.sweep.Settings.Canaries && !e.pool.Canaries.HasPassed()
+}
+
+// delayOpenBatch keeps an open batch further from an exclusive one before it. A keeper gets
+// the exclusive one only from members, and can get the open one sooner from other hidden peers.
+func (e *Executor) delayOpenBatch() {
+	index := slices.IndexFunc(e.batches, func(b *batch) bool { return b.state <= batchStaging })
+	if index < 1 || e.batches[index].Batch.Members != nil || !e.canKeeperRelay() {
+		return
+	}
+	if previous := e.batches[index-1]; previous.release != nil && previous.Batch.Members != nil {
+		previous.release.QuietUntil = clock.GetLater(previous.release.QuietUntil, previous.release.LastEchoAt.Add(e.guard.Spacing+timing.WaveTime))
+	}
 }

@@ -37,6 +37,7 @@ func (e *Executor) stepChannels(now time.Time) {
 	e.pool.Supply.RecordRelays(relays)
 	e.finishFills(now)
 	e.stepCanaries(now)
+	e.delayOpenBatch()
 }
 
 func (b *batch) describeRelay() channel.Relay {

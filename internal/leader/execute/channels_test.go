@@ -219,6 +219,17 @@ func TestEngineGetsOnlyOneSecondCanaryTest(t *testing.T) {
 	require.False(t, test.ApplyVerdict(verdict))
 }
 
+func TestOpenBatchWaitsLongerAfterAnExclusiveOneUntilTheCanariesHavePassed(t *testing.T) {
+	s, _ := startCanaryScript(t)
+	s.advanceTime(35 * time.Second)
+	exclusive := s.addBatch(1)
+	require.NotNil(t, exclusive.channel)
+	s.pool.RemoveAllChannels(s.now)
+	open := s.addBatch(1)
+	s.advanceTime(5 * time.Second)
+	require.GreaterOrEqual(t, open.release.StartAt.Sub(exclusive.release.LastEchoAt), gossip.FloodWindow+timing.WaveTime)
+}
+
 func TestNewLeaderReportsACompleteRoundWithoutAnInjection(t *testing.T) {
 	s, test := startCanaryScript(t)
 	s.advanceTime(35 * time.Second)
