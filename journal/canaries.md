@@ -2,6 +2,8 @@
 
 Figures are simulated unless marked real. A keeper is a peer that keeps channels for longer than the measured expiry.
 
+[Idle times](canary-idle-time.md) and [baselines](baselines.md) have since replaced the seeding of late canaries and the canaries on reused channels.
+
 ## Problem
 
 Exclusive channels assume that hidden peers expire channels. On `hidden-no-expiry`, with one keeper, 15 of 40 sweeps published false
