@@ -47,6 +47,9 @@ seconds deliver it in more than two. Only a frame that few peers relay would avo
 
 The stress generator now combines hidden limits with all link delays, and makes one network in 16 eight times as large. The [budget](../docs/budget.md#tests) page has the count.
 
+Its larger networks showed a third cause. Peers that had got a truncated frame counted as complete, while its rest spread for seconds on detours. It met the first batch and
+closed three links among 1,320 peers. The next release now waits 9 s, and that seed closes none in its first 100 s. `hidden-low-limit` takes about 8 s longer.
+
 ## A budget of 3 after faults
 
 In `mix-820228` a killed prober left flood frames open. A new leader asked for them only after it had identified the entries again, which their reserved credits delayed

@@ -151,3 +151,14 @@ func TestBatchIDsAndChannelsAreNotReusedAfterARestore(t *testing.T) {
 		lost = restored
 	}
 }
+
+func TestReleaseWaitsForTheRestOfATruncatedFrame(t *testing.T) {
+	s := newScript(t)
+	s.sweep.Settings.MaxLinkDelay = 3 * time.Second
+	frame := s.queueFrame(s.rules.budget, s.now)
+	s.advanceTime(2 * time.Second)
+	s.rules.budget = 6
+	s.advanceTime(timing.LeaderTick)
+	next := s.runBatch()
+	require.GreaterOrEqual(t, next.release.StartAt.Sub(frame.release.StartAt), 9*time.Second)
+}
