@@ -71,7 +71,8 @@ type PeerRecord struct {
 	Echoed LayerMask `json:"echoed"`
 	// Held holds the layers in which the peer still held its own version at the check.
 	Held LayerMask `json:"held"`
-	// RoundTrip is the duration of the check's query, or 0 if it was not answered.
+	// RoundTrip is the duration of the check's query, or 0 if it was not answered. If the prober omitted
+	// the query, it is the connection's least round trip, and is listed in Observation.InexactRoundTrips.
 	RoundTrip Microseconds `json:"round_trip_us"`
 }
 
