@@ -57,6 +57,13 @@ finished another later by as much: the limit is the peers that a sink closes, no
 That last run also showed that links which close offset the new candidates in the estimate of the missing links. It now counts new candidates only.
 Wider timing margins in the last batches of a pass gained nothing once probes were repeated early, and were removed.
 
+## Random networks
+
+    gossiplab campaign --simulated --generator living --seed 3000 --seeds 200 --parallel 8 --output out/living
+
+At 7ab4a71 all 200 published, and 192 met all map conditions, against 188 on earlier seeds. That difference is within chance. Seven small worlds lost links, of which
+at least six had 30% link churn an hour. There were 2 false links, with 0.94 stated. In the truth both had closed before the instant and reopened after it, and their maps stated 0.05 and 0.04.
+
 ## What remains
 
 `mainnet` takes 278 s in the model and 441 s in the simulator. Departures void a third of its first exclusive pass, timing batches take sink roles, and
