@@ -75,3 +75,13 @@ links of a lattice have the same return rate, and a pass takes 17 s.
 The target was 190. In the truth, both false links of the last row closed before the instant and reopened after it, within 5 ms of their old delays. Their maps stated 0.002 and 0.021.
 The other ten maps are small worlds with 15 or 30% link churn an hour. They were above 0.05, and withheld 2 to 73% of their links.
 Credit for the delay test would publish them whole, but a real pair of hosts reconnects with its old delay, so we take none.
+
+## Churn that a small map cannot see
+
+Simulated maps of 6 to 283 links, at 100 to 300% churn an hour, saw hardly any closure and assumed 5% an hour. One that stated 2e-6 had a reopened link.
+We tried a floor at the rate of one closure in the observed time, up to 100% an hour, and kept neither version.
+
+| Where the floor applied | Result |
+|---|---|
+| In each link's risk, with its odds capped at 1 | A static map of 24 links stated 1e-4 instead of 6e-7. On 145 random maps the total rose from 0.15 to 0.22, and as many met all conditions. But the cap made the sweep withhold other links than the riskiest. |
+| In the closure rate itself | The forecast remembers its earlier rates, which start at that floor on any network. The test of a new instant after an outage failed. |
