@@ -57,7 +57,7 @@ type Review struct {
 	// reopened holds the former suspects whose pair has passed its retest. A relay that copies the
 	// source does that too, so they are suspects again if the pair then fails.
 	reopened []*suspect
-	// repeated holds the unexplained leaks of the earlier rounds.
+	// repeated holds the unexplained leaks of the earlier rounds, once for each holder as the source.
 	repeated        []measurement.Leak
 	isRoundComplete bool
 	// unobserved lists the members that may have relayed in the round without an echo.
@@ -122,7 +122,7 @@ func (r *Review) Update(evidence Evidence, usable pairs.Set) (repetitions measur
 			r.unjudged = append(r.unjudged, s.Leak)
 			return true
 		default:
-			unexplained = append(unexplained, s.Leak)
+			unexplained = append(unexplained, s.listPossibleLeaks(holders)...)
 		}
 		return false
 	})
@@ -144,7 +144,9 @@ func (r *Review) Update(evidence Evidence, usable pairs.Set) (repetitions measur
 
 // acceptLink takes a suspect whose sink has a candidate link with one of holders. It returns false if that needs further probes.
 func (r *Review) acceptLink(evidence Evidence, s *suspect, holders []measurement.PeerIndex) bool {
-	if evidence.GetPairState(s.Source, s.Sink) == pairs.Candidate && slices.Contains(r.repeated, s.Leak) {
+	if slices.ContainsFunc(s.listPossibleLeaks(holders), func(leak measurement.Leak) bool {
+		return evidence.GetPairState(leak.Source, leak.Sink) == pairs.Candidate && slices.Contains(r.repeated, leak)
+	}) {
 		r.confirmed = &s.Leak // no link opens, closes and opens again so soon
 	}
 	if linked := s.listLinkedHolders(evidence, holders); !slices.ContainsFunc(linked, func(holder measurement.PeerIndex) bool { return isStable(evidence, holder, s.Sink) }) {
@@ -186,6 +188,17 @@ func hasPair(evidence Evidence, peer measurement.PeerIndex, others []measurement
 func isStable(evidence Evidence, a, b measurement.PeerIndex) bool {
 	passCount, hasFailed := evidence.CountPassesSinceFailure(a, b)
 	return !hasFailed || passCount >= erraticPassCount
+}
+
+// listPossibleLeaks returns the leak with each other holder as its source, since any of them can have passed the version on.
+func (s *suspect) listPossibleLeaks(holders []measurement.PeerIndex) (leaks []measurement.Leak) {
+	for _, holder := range holders {
+		if leak := s.Leak; holder != s.Sink {
+			leak.Source = holder
+			leaks = append(leaks, leak)
+		}
+	}
+	return leaks
 }
 
 // listLinkedHolders returns the holders that have a candidate link with the sink, unless a probe since the leak has refuted it.

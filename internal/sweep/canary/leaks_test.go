@@ -76,6 +76,18 @@ func TestLeakIsConfirmedOnlyIfItRecurs(t *testing.T) {
 	}
 }
 
+// A keeper can copy either holder, and then passes for a link with it.
+func TestNewLinkWithAnEarlierHolderDoesNotExplainARepeatedLeak(t *testing.T) {
+	for holder := range measurement.PeerIndex(2) {
+		var review Review
+		review.AddReport(newRound())
+		require.NotZero(t, review.Update(fixedEvidence{}, allPeers))
+		review.AddReport(newRound())
+		review.Update(fixedEvidence{{holder, 2}: pairs.Candidate}, allPeers)
+		require.NotNil(t, review.GetConfirmedLeak(), "holder %d", holder)
+	}
+}
+
 func TestLinkOrVanishedMemberExplainsALeak(t *testing.T) {
 	for name, evidence := range map[string]fixedEvidence{
 		"link with the source":        {{0, 2}: pairs.Candidate},
