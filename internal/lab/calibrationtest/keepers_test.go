@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/lab/simulator"
+	"gossipmap/internal/lab/simulator/virtual"
 	"gossipmap/internal/measurement"
 )
 
@@ -134,4 +135,15 @@ func TestStalledWriteToAJoinerCausesNoAlarm(t *testing.T) {
 	result, err := simulator.Run(t.Context(), config, simulator.Options{TimeLimit: 95 * time.Second})
 	require.NoError(t, err)
 	require.Zero(t, getAlarmTime(result.Sweeps[0]))
+}
+
+// Few of a keeper's neighbors are sources, so all of its links to them can be slow.
+func TestCanaryBurstHarmsNoKeeperOfADenseNetworkWithSlowLinks(t *testing.T) {
+	t.Parallel()
+	config := parseScenario(t, "seed=4200018", "network.peers=120", "network.links=1200", "network.unreachable_fraction=0.15", hiddenKeepers, "mapper.probers=12",
+		"network.topology={model: power_law, max_degree: 40, exponent: 2.5}", "network.churn={links_per_hour: 0.05, peers_per_hour: 0.05}",
+		"network.delay={spread: 0.4, jitter: 5ms, slow_link_fraction: 0.3, slow_link_max: 2s}")
+	result, err := simulator.Run(t.Context(), config, simulator.Options{TimeLimit: 170 * time.Second, Machines: virtual.Machines{Count: 14, PacketRate: 40_000}})
+	require.NoError(t, err)
+	requireNoHarm(t, result.Network)
 }

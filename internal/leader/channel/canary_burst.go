@@ -230,7 +230,8 @@ func (t *CanaryTest) buildVersions(source measurement.PeerIndex, canaries measur
 func (t *CanaryTest) endBurst(b *canaryBurst) {
 	b.release.HasSpread, t.record.IsInjecting = true, false
 	// A keeper hears only sources, and can get the burst late.
-	if (t.roles == nil || t.roles.HasLowDegrees) && b.canaries.Count() > b.release.UnlistedReplacements {
+	canBeLate := t.roles == nil || t.roles.HasLowDegrees || t.Guard.Lateness > gossip.FloodWindow
+	if canBeLate && b.canaries.Count() > b.release.UnlistedReplacements {
 		b.release.QuietUntil = b.release.StartAt.Add(timing.WaveTime/2 + t.Guard.Lateness + t.Guard.Spacing)
 	}
 	switch t.saveRecord(); {
