@@ -44,3 +44,9 @@ old absence for a star. 4b09b15 fixed that, except that a retracted absence at e
 
 The evidence digest covers stored bytes, and a new leader needs the addresses. An event record therefore stores the roster change twice:
 without addresses inside the digest, and with them outside it.
+
+## A link that opens unseen
+
+One real map of 600 peers had a false link that the verifier accepted. Its first proof was a star, two of whose holders had become linked 13 s earlier, after their absence.
+The sweep found that link 6 s after the star, but still used the absence for it. The false pair then really opened after the instant, so its second proof was right.
+Inference now dates a new link from its pair's last absence. The verifier's rules of version 2 are unchanged, and still accept such a star. If the sweep never finds the new link, the star stands.

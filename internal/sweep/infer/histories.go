@@ -48,8 +48,9 @@ func (s *State) findHistory(peer, partner measurement.PeerIndex) (position int, 
 	})
 }
 
-// addTrial records a trial and makes its pair a candidate link.
-func (s *State) addTrial(added trial) {
+// addTrial records a trial and makes its pair a candidate link. It reports whether
+// earlier batches can no longer use the pair's absence.
+func (s *State) addTrial(added trial) (hasVoidedAbsence bool) {
 	source := added.marker.source
 	history := s.GetHistory(source, added.sink)
 	if history == nil {
@@ -59,11 +60,29 @@ func (s *State) addTrial(added trial) {
 	added.source, added.layer.batch.histories = source, append(added.layer.batch.histories, history)
 	if history.IsOpen() {
 		s.linkSeconds += added.layer.batch.releasedAt.Sub(history.GetLatestTrialTime()).Seconds()
-		history.addTrial(added, false)
-		return
+		history.addTrial(added, false, 0)
+		return false
 	}
-	history.addTrial(added, s.getState(source, added.sink) == pairs.Absent)
+	hasVerdict, startNumber := s.getState(source, added.sink) == pairs.Absent, 0
+	if hasVerdict {
+		startNumber = s.findRunStart(&added)
+	}
+	history.addTrial(added, hasVerdict, startNumber)
 	s.indexHistory(history, false)
+	return hasVerdict && startNumber < added.layer.batch.number
+}
+
+// findRunStart returns the number of the batch after the latest absence of the pair of first, in which
+// its link can have opened. If a hidden relay explains the trial, that is the trial's own batch.
+func (s *State) findRunStart(first *trial) int {
+	if first.layer.batch.isExclusive() || !s.isRelayDetected {
+		for _, applied := range slices.Backward(s.layers) {
+			if applied.verdicts.containsPair(first.source, first.sink) {
+				return applied.batch.number + 1
+			}
+		}
+	}
+	return first.layer.batch.number
 }
 
 // addAbsence records a verdict on a pair that the table already calls absent.

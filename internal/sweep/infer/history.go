@@ -46,6 +46,8 @@ type run struct {
 	trials []trial
 	// isReopened is true if an absence verdict precedes the run.
 	isReopened bool
+	// startNumber is the number of the first batch in which the link behind the run may have existed.
+	startNumber int32
 }
 
 // failedRun is a run that an absence verdict in batch refutedBy has ended.
@@ -61,9 +63,7 @@ func (r *run) getFirstBatch() *batch { return r.trials[0].layer.batch }
 func (r *run) getLastBatch() *batch { return r.trials[len(r.trials)-1].layer.batch }
 
 // hasStartedBy reports whether the link behind the run may have existed in the given batch.
-func (r *run) hasStartedBy(during *batch) bool {
-	return !r.isReopened || r.getFirstBatch().number <= during.number
-}
+func (r *run) hasStartedBy(during *batch) bool { return int(r.startNumber) <= during.number }
 
 func (r *failedRun) isBrief() bool {
 	return r.isReopened && r.refutedBy.number-r.getFirstBatch().number <= briefRunBatchCount
@@ -106,17 +106,18 @@ func (h *History) spansBatch(during *batch) bool {
 	})
 }
 
-// addTrial appends added. hasVerdict is true if the pair has been shown absent.
-func (h *History) addTrial(added trial, hasVerdict bool) {
+// addTrial appends added. A new run gets startNumber, which is 0 unless the pair has been shown absent.
+func (h *History) addTrial(added trial, hasVerdict bool, startNumber int) {
+	startNumber = min(startNumber, added.layer.batch.number)
 	if len(h.failedRuns) >= maxFailedRunCount && (!added.layer.batch.isExclusive() || h.failedRuns[len(h.failedRuns)-1].hasExclusivePass()) {
 		if added.layer.batch.isExclusive() {
-			h.excess = cmp.Or(h.excess, &run{isReopened: true})
+			h.excess = cmp.Or(h.excess, &run{isReopened: true, startNumber: int32(startNumber)})
 			h.excess.trials = append(h.excess.trials, added)
 		}
 		return
 	}
 	if !h.IsOpen() {
-		h.current.isReopened = hasVerdict
+		h.current.isReopened, h.current.startNumber = hasVerdict, int32(startNumber)
 		if len(h.failedRuns) > 0 {
 			h.failedRuns[0].isResumed = h.absenceCount < ClosedAbsenceCount
 		}
@@ -143,17 +144,17 @@ func (h *History) replayVerdicts(layers []*layer) {
 		trials = append(trials, h.excess.trials...)
 	}
 	trials, *h = append(trials, h.current.trials...), History{A: h.A, B: h.B, isChanged: h.isChanged}
-	hasVerdict := false
+	hasVerdict, startNumber := false, 0
 	for _, applied := range layers {
 		for ; len(trials) > 0 && trials[0].layer.batch.number < applied.batch.number; trials = trials[1:] {
-			h.addTrial(trials[0], hasVerdict)
+			h.addTrial(trials[0], hasVerdict, startNumber)
 		}
 		if applied.verdicts.containsPair(h.A, h.B) {
 			h.addAbsence(applied.batch)
-			hasVerdict = true
+			hasVerdict, startNumber = true, applied.batch.number+1
 		}
 	}
 	for _, added := range trials {
-		h.addTrial(added, hasVerdict)
+		h.addTrial(added, hasVerdict, startNumber)
 	}
 }

@@ -238,3 +238,18 @@ func TestPairThatKeepsPassingAndFailingSupportsNoStar(t *testing.T) {
 	f.runLayer(peers{0}, peers{1, 2}, holders{1: 0, 2: 0})
 	assert.Equal(t, infer.Unproved, f.getStatus(0, 1))
 }
+
+func TestLinkThatIsFoundLaterVoidsTheStarsSinceItsLastAbsence(t *testing.T) {
+	for isAbsentAgain, expected := range map[bool]infer.ProofStatus{false: infer.Unproved, true: infer.ProvedOnce} {
+		f := newFixture(t, 3)
+		f.showAbsent(1, 2)
+		f.runLayer(peers{0}, peers{1, 2}, holders{1: 0, 2: 0})
+		require.Equal(t, infer.ProvedOnce, f.getStatus(0, 2))
+		if isAbsentAgain {
+			f.showAbsent(1, 2)
+		}
+		f.passProbe(1, 2)
+		assert.Equal(t, expected, f.getStatus(0, 2))
+		assert.Equal(t, expected, f.replayEvents().getStatus(0, 2))
+	}
+}

@@ -42,10 +42,16 @@ func (s *State) applyResult(result *measurement.Result) error {
 	s.updateUnconfirmedPeers()
 	trials := make([][]trial, len(outcomes))
 	parallel.ProcessIndexes(len(outcomes), func(index int) { trials[index] = s.selectTrials(outcomes[index]) })
+	reopenedSinks := pairs.NewSet(len(s.peers))
 	for _, layerTrials := range trials {
 		for _, added := range layerTrials {
-			s.addTrial(added)
+			if s.addTrial(added) {
+				reopenedSinks.Add(added.sink)
+			}
 		}
+	}
+	if reopenedSinks.Count() > 0 {
+		s.invalidateDependents(reopenedSinks)
 	}
 	s.discardCaches()
 	s.detectRelays()
