@@ -18,7 +18,7 @@ Each of these costs nothing in most sweeps, and much in some.
 | One vanished member voided two batches, which ended the star phase with 62,000 links left. Stars and rechecks then displaced each other. | `mainnet` | The phase ends after 25 s without gain | 200 s after the instant, against about 140 s in sweeps that kept the phase |
 | Exclusive batches waited for the detection of a relay. Under heavy peer churn, a joiner explains every open pass, so that came at 63 to 98 s. | small majority | Use a channel at once if most candidates lack a proof | First exclusive batch at 66 s, not 76 to 102 s |
 | That change alone delayed the detection to 120 s, and follow-ups of 20,000 refuted pairs filled the batches | small majority, seed 3 | Skip them, and detect relays when most pairs have failed | 153 to 122 s |
-| The phase ended as stalled after 75 s, while a delisted peer stayed a member for 190 s and voided the links of its triangles | [`mix-1020327`](audit-living/mix-1020327.yaml) | Wait for its exclusion | Recall of 100%, not 96% |
+| The phase ended as stalled after 75 s, while a delisted peer stayed a member for 190 s and voided the links of its triangles | `mix-1020327` of [the audit](audit-living.md#open-faults) | Wait for its exclusion | Recall of 100%, not 96% |
 | A pause of 5 to 20 s for the canaries fell into the second proofs, and took the risk of reopened links from 0.032 to near or above 0.05. This is the probable cause of the real run of 271 s. | `clustered` | The [canaries](canaries.md) pause less. After any such outage the instant is repeated at once. | 216 to 194 s in a sweep that still had the pause |
 | A second instant measured the closure rate from exclusive passes alone, found none, and skipped the refresh | Random network 2159 | Keep the earlier rate | Not measured by itself |
 
