@@ -83,7 +83,8 @@ Those had no false absence, disconnect, false alarm or endless sweep.
 | Faults during the flood tests leave a budget of 3 | One earlier sweep of 480 peers took 1,623 s | Yes |
 | The verifier rejected a link that inference accepted | Once in 12,703 maps, at 8c19c19. The cause was not found. | No |
 
-[audit-living/](audit-living/) has scenarios of these faults for `gossiplab simulate`. A run is not exactly repeatable, and any change of timing can move a fault to another seed.
+The scenarios below showed these faults, and are in `journal/audit-living/` at 1cbd5af. Any change of timing can move a fault to another seed.
+[The next audit](audit-pacing.md#open-faults) lists the faults that remain, with their scenarios.
 
 | Fault | Scenarios |
 |---|---|
