@@ -65,3 +65,15 @@ That sweep had a false alarm from the same sign.
 
 With leader kills at 52, 73, 200 and 830 s and a pause at 600 s, seed 5000 of `hidden-no-expiry` met all map conditions after 920 s on an 8-core machine. On the same commit, the canaries
 missed the keeper of seed 5001, which has four links, and its map had 3 false links. On a later commit that seed met all conditions after 899 s.
+
+## The wait after a burst on dense networks
+
+Without a wait, keepers on a network of mean degree 20 with 30% slow links got a burst late, beside the next batch, and dropped messages.
+
+| Wait | `triangles`, seed 88106 | Stated risk | Drops at those keepers |
+|---|---|---|---|
+| None | 92.7 s | 0.008 | On two seeds |
+| The tail, 4.7 s there | 100.7 s, with one reopened link | 0.014 | None on those two |
+| The slowest known link, 2.4 s (kept) | 94.7 s | 0.006 | None on 80 seeds of four such networks |
+
+The tail includes markers that crossed several links. That seed's link reopens at 79 s, so its test fails whenever the second proof comes later, whatever the cause.

@@ -29,6 +29,8 @@ type CanaryRoles struct {
 	Sources, Sinks []CanaryMask
 	// HasLowDegrees is true if many peers have so few links that all of those with sources can be slow.
 	HasLowDegrees bool
+	// LongestDelay is that of the slowest known link.
+	LongestDelay time.Duration
 }
 
 // Leak is the echo by Sink of the version that Source got on a canary.

@@ -136,7 +136,19 @@ func (s *Supervisor) GetAlarmReason() string {
 
 // ChooseCanaryRoles leaves out the peers with mostly undecided pairs, whose unknown links would leak.
 func (s *Supervisor) ChooseCanaryRoles(maxCount int) *measurement.CanaryRoles {
-	return canary.ChooseRoles(s.state.GetTable(), s.selectDecidedPeers(s.state.SelectPeers(s.canTakeRole)), s.state.ListRefutedPairs(), maxCount, s.random)
+	roles := canary.ChooseRoles(s.state.GetTable(), s.selectDecidedPeers(s.state.SelectPeers(s.canTakeRole)), s.state.ListRefutedPairs(), maxCount, s.random)
+	roles.LongestDelay = s.estimateLongestDelay()
+	return roles
+}
+
+// estimateLongestDelay leaves out the slowest 0.1% of the candidates, whose markers have probably crossed several links.
+func (s *Supervisor) estimateLongestDelay() time.Duration {
+	delays := []float32{0}
+	for _, link := range listCandidates(&s.state) {
+		delays = append(delays, s.timing.EstimateDelay(getProbe(link)))
+	}
+	slices.Sort(delays)
+	return time.Duration(delays[len(delays)*999/1000]) * time.Millisecond
 }
 
 // AddCanaryReport takes what the executor has seen of the canaries.

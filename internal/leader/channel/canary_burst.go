@@ -229,10 +229,13 @@ func (t *CanaryTest) buildVersions(source measurement.PeerIndex, canaries measur
 
 func (t *CanaryTest) endBurst(b *canaryBurst) {
 	b.release.HasSpread, t.record.IsInjecting = true, false
-	// A keeper hears only sources, and can get the burst late.
-	canBeLate := t.roles == nil || t.roles.HasLowDegrees || t.Guard.Lateness > gossip.FloodWindow
-	if canBeLate && b.canaries.Count() > b.release.UnlistedReplacements {
-		b.release.QuietUntil = b.release.StartAt.Add(timing.WaveTime/2 + t.Guard.Lateness + t.Guard.Spacing)
+	// A keeper hears only sources, and can get the burst late: over one slow link, or over a path of them if it has few links.
+	lateness, isDense := t.Guard.Lateness, t.roles != nil && !t.roles.HasLowDegrees
+	if isDense {
+		lateness = min(lateness, t.roles.LongestDelay)
+	}
+	if (!isDense || lateness > gossip.FloodWindow) && b.canaries.Count() > b.release.UnlistedReplacements {
+		b.release.QuietUntil = b.release.StartAt.Add(timing.WaveTime/2 + lateness + t.Guard.Spacing)
 	}
 	switch t.saveRecord(); {
 	case b.round == nil, b.round != t.round:
