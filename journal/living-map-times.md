@@ -1,6 +1,32 @@
 # Map times of living networks, against their targets
 
-[Performance](../docs/performance.md) has the method and every run. No scenario meets its time on all three seeds; `living` on 32 cores and `low-budget` meet it on two.
+[Performance](../docs/performance.md) has the method and the current runs.
+
+## After the work on pacing and samples
+
+The runs are of c51b3cb. Four later fixes changed the canaries and one rule of inference. With three of them (e7a050f) we ran only `living` and `observatory` on 8 cores,
+`long-tail` (224.4 s, against 228.7) and `clustered` (150.1 and 149.8 s, against 145.6 and 146.6).
+
+| Scenario | Target | Result | Where the excess goes |
+|---|---|---|---|
+| `living` | 120 s | Met on 32 cores and on 15 machines | |
+| `observatory` | 86 s | Met on 32 cores; 90-91 s on 15 machines | 23-27 s from the first exclusive batch to the snapshot, against 17-19 s, at twice the lag or more |
+| `hubs`, `goerli`, `low-budget` | 245, 175, 225 s | Met; `hubs` on one seed | |
+| `hidden-majority` | 130 s | 129-135 s | Departures void proofs of the first exclusive pass |
+| `stale-crawl` | 90 s | 94-104 s | The first plan comes after 10-12 s, not 6-7. One run of an earlier commit took 86 s. |
+| `clustered` | 140 s | 150-191 s | The waits after canary bursts. The slowest run was not traced. |
+| `long-tail`, `supernodes` | 225, 220 s | 229-239, 255-294 s | [Discovery among hubs](planning-waste.md) |
+| `mainnet` | 330 s | 392 s | The same, and voided proofs: the instant comes at 274 s |
+| Faults | 1.3 times | 1.39-1.56; 1.47-1.80 on `living` | Stalls, reserved credits and clock tests lengthen the period; the layers stay the same |
+| Lab CPU time, packets for each peer | 450 s, 360 | 550-569 s, 514-555 | [Both follow the number of frames](lab-cpu.md) |
+| 200 random living networks, simulated (seeds from 3000, e7a050f) | 190 meet all conditions | 194 | Six small worlds publish 24-57% of their links |
+
+Run alternately on 32 cores, 1cbd5af took 100.8, 96.7 and 96.9 s for `observatory`, and 809-876 CPU-seconds. No other scenario was timed alternately.
+`dense` and `large` were not measured again.
+
+## Release 1cbd5af
+
+No scenario meets its time on all three seeds; `living` on 32 cores and `low-budget` meet it on two.
 No sweep was refused or stalled. The delay targets are mostly met, and timing batches are part of the missed times.
 
 | Scenario | Hardware | Commit | Target, s | Seconds | Where the time goes |
@@ -24,7 +50,7 @@ No sweep was refused or stalled. The delay targets are mostly met, and timing ba
 The other 8-core runs were of 61efa0d too. On 19 machines, that commit took 91, 92 and 104 s for `observatory` (one half-width of
 6.26 ms), and 127, 132 and 123 s for `living`. The later change to the clock margin, 2c2e7c3, is not part of the runs on 8 cores or on several machines.
 
-## Against earlier releases
+### Against earlier releases
 
 The two commits ran alternately on one 32-core machine for each seed.
 
@@ -45,7 +71,7 @@ of 66 ms deferred the proofs themselves, and took 88.6 s and 296 layers with the
 
 f3e1da1 took 559, 572 and 568 s for `goerli` on the same 8-core machines and seeds.
 
-## Other targets
+### Other targets
 
 | Target | Result |
 |---|---|
