@@ -69,7 +69,7 @@ func newBaseline(e *Engine, previous *baseline) *baseline {
 	if b.delays = map[measurement.Probe]float64{}; e.state.HasInstant() {
 		if proved, err := e.collectProvedMap(); err == nil { // otherwise timing serves
 			for _, link := range proved.links {
-				b.delays[measurement.Probe{Source: link.A, Sink: link.B}] = link.delay.Estimate
+				b.delays[getProbe(link.History)] = link.delay.Estimate
 			}
 		}
 	}

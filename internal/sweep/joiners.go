@@ -51,7 +51,7 @@ func (b *baseline) restrictMap(e *Engine, proved provedMap) *provedMap {
 
 // compareDelay returns the change of the delay of link since the baseline, in milliseconds, or false if that is unknown.
 func (b *baseline) compareDelay(e *Engine, link provedLink) (difference float64, found bool) {
-	pair := measurement.Probe{Source: link.A, Sink: link.B}
+	pair := getProbe(link.History)
 	if earlier, found := b.delays[pair]; found {
 		return math.Abs(link.delay.Estimate - earlier), true
 	}

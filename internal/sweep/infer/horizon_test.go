@@ -114,11 +114,7 @@ func TestRetractionVoidsFirstProof(t *testing.T) {
 
 func TestRetractionKeepsTheTrialsOfAPairThatKeepsPassingAndFailing(t *testing.T) {
 	f := newFixture(t, 4)
-	for range 2 {
-		f.passProbe(1, 2, makeExclusive())
-		f.showAbsent(1, 2)
-	}
-	f.passProbe(1, 2, makeExclusive())
+	f.exceedFailedRuns(1, 2)
 	f.showAbsent(3, 2)
 	f.hasManualHorizons = true
 	f.passHorizon(f.lastBatch)

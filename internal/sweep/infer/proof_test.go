@@ -230,11 +230,7 @@ func TestEvidenceTimeStaysBetweenReleaseAndCheck(t *testing.T) {
 
 func TestPairThatKeepsPassingAndFailingSupportsNoStar(t *testing.T) {
 	f := newFixture(t, 3)
-	for range 2 {
-		f.passProbe(1, 2, makeExclusive())
-		f.showAbsent(1, 2)
-	}
-	f.passProbe(1, 2, makeExclusive())
+	f.exceedFailedRuns(1, 2)
 	f.runLayer(peers{0}, peers{1, 2}, holders{1: 0, 2: 0})
 	assert.Equal(t, infer.Unproved, f.getStatus(0, 1))
 }

@@ -118,6 +118,15 @@ func (f *fixture) showAbsent(source peerIndex, sinks ...peerIndex) {
 	f.runLayer(peers{source}, sinks, nil)
 }
 
+// exceedFailedRuns makes the pair pass an exclusive probe after two failed runs.
+func (f *fixture) exceedFailedRuns(source, sink peerIndex) {
+	for range 2 {
+		f.passProbe(source, sink, makeExclusive())
+		f.showAbsent(source, sink)
+	}
+	f.passProbe(source, sink, makeExclusive())
+}
+
 func (f *fixture) getStatus(a, b peerIndex) infer.ProofStatus {
 	if history := f.GetHistory(a, b); history != nil {
 		return f.GetProofStatus(history)

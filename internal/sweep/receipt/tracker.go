@@ -180,7 +180,7 @@ func (t *Tracker) CountMissingLayers(a, b measurement.PeerIndex) int {
 		return 0
 	}
 	h, layerCount := t.histories[newPair(a, b)], t.requiredLayerCount
-	if !t.fastPairs[newPair(a, b)] {
+	if t.MayBeSlow(a, b) {
 		layerCount = max(layerCount, slowLayerCount)
 	}
 	return max(layerCount-h.runLength, h.countMissingLeads())
