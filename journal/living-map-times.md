@@ -24,6 +24,10 @@ The runs are of c51b3cb. Four later fixes changed the canaries and one rule of i
 Run alternately on 32 cores, 1cbd5af took 100.8, 96.7 and 96.9 s for `observatory`, and 809-876 CPU-seconds. No other scenario was timed alternately.
 `dense` and `large` were not measured again.
 
+Intermediate commits were slower on 32 cores, with one seed each. ca4e1ed took 88.8 s for `observatory`, 113.8 s for `living`, 136.0 s for `faults` and 180.9 s for `living` with faults.
+ca294cb took 88.0 s for `observatory`, and 145.4 s for `living` with faults. On a saturated 8-core machine, two intermediate runs of `observatory` took 126 and 136 s, against 115 s at 1cbd5af.
+The later run of 99.6 s was on another machine.
+
 ## Release 1cbd5af
 
 No scenario meets its time on all three seeds; `living` on 32 cores and `low-budget` meet it on two.
