@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
@@ -12,6 +13,8 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"gossipmap/internal/serve/status"
 )
 
 const (
@@ -55,6 +58,8 @@ type request struct {
 	hasDigest bool
 	// acceptsUnconfirmed accepts the response of a coordinator that may lack a withdrawal.
 	acceptsUnconfirmed bool
+	// attempt is zero for a GET.
+	attempt status.WriteAttempt
 }
 
 // countingWriter records whether a stream has started, after which it cannot fail over.
@@ -71,6 +76,9 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 // send copies the response body to output. If output is a bytes.Buffer, which
 // must be empty, an interrupted response also fails over.
 func (c *Client) send(ctx context.Context, r request, output io.Writer) error {
+	if r.method != "" {
+		r.attempt.RequestID = rand.Text()
+	}
 	var failures []error
 	first := int(c.preferredIndex.Load())
 	for offset := range c.urls {
@@ -107,6 +115,12 @@ func (c *Client) sendTo(ctx context.Context, baseURL string, r request, output *
 	defer timer.Stop()
 
 	response, err := c.openResponse(ctx, baseURL, r)
+	for err == nil && response.StatusCode == http.StatusPreconditionFailed && response.Header.Get(status.RevisionHeader) != "" {
+		r.attempt.Revision = response.Header.Get(status.RevisionHeader)
+		_, _ = io.CopyN(io.Discard, response.Body, maxErrorBytes) // An unread body would close the connection.
+		_ = response.Body.Close()
+		response, err = c.openResponse(ctx, baseURL, r)
+	}
 	if err != nil {
 		return err
 	}
@@ -136,6 +150,10 @@ func (c *Client) openResponse(ctx context.Context, baseURL string, r request) (*
 	}
 	if r.body != nil {
 		httpRequest.Header.Set("Content-Type", "application/json")
+	}
+	if r.attempt.RequestID != "" {
+		httpRequest.Header.Set(status.RequestIDHeader, r.attempt.RequestID)
+		httpRequest.Header.Set(status.RevisionHeader, r.attempt.Revision)
 	}
 	if c.token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+c.token)

@@ -15,16 +15,13 @@ func callLeader[T any](ctx context.Context, c *Coordinator, request func(l *lead
 	var l *leadership
 	replies := make(chan func() (T, error), 1)
 	c.runInLoop(func(now time.Time) {
-		if c.leadership != nil && c.leadership.IsLoaded() {
+		if ctx.Err() == nil && c.leadership != nil && c.leadership.IsLoaded() {
 			l = c.leadership
 			request(l.Leader, now, func(value T, err error) { replies <- func() (T, error) { return value, err } })
 		}
 	})
 	if l == nil {
-		if url := c.archive.GetLeaderURL(); url != c.config.APIURL {
-			return zero, &status.NotLeaderError{LeaderURL: url}
-		}
-		return zero, &status.NotLeaderError{}
+		return zero, c.newNotLeaderError()
 	}
 	select {
 	case getReply := <-replies:
@@ -34,6 +31,13 @@ func callLeader[T any](ctx context.Context, c *Coordinator, request func(l *lead
 	case <-ctx.Done():
 		return zero, ctx.Err()
 	}
+}
+
+func (c *Coordinator) newNotLeaderError() error {
+	if url := c.archive.GetLeaderURL(); url != c.config.APIURL {
+		return &status.NotLeaderError{LeaderURL: url}
+	}
+	return &status.NotLeaderError{}
 }
 
 // StartSweep implements status.Controller.

@@ -7,9 +7,11 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"gossipmap/internal/leader"
 	"gossipmap/internal/platform/clock"
@@ -40,6 +42,10 @@ type Coordinator struct {
 	// events carries actions to the event loop, which closes stopped when it ends.
 	events  chan func(now time.Time)
 	stopped chan struct{}
+	// latestTerm is the last term that this member has led, or nil.
+	latestTerm atomic.Pointer[replica.Leadership]
+	// writeLock is held from the admission of an administrative write until its operation returns.
+	writeLock *semaphore.Weighted
 
 	// The event loop owns the fields below.
 	connections map[*proberConnection]bool
@@ -50,7 +56,7 @@ type Coordinator struct {
 // New returns a coordinator for a resolved config. store must be the archive on node.
 func New(config Config, node *replica.Node, store *archive.Archive, logger *slog.Logger, registerer prometheus.Registerer) *Coordinator {
 	c := &Coordinator{
-		config: config, node: node, archive: store, logger: logger, processStart: clock.NewAnchor(),
+		config: config, node: node, archive: store, logger: logger, processStart: clock.NewAnchor(), writeLock: semaphore.NewWeighted(1),
 		events: make(chan func(time.Time)), stopped: make(chan struct{}), connections: map[*proberConnection]bool{},
 	}
 	c.metrics = newMetrics(c, registerer)
@@ -72,6 +78,7 @@ func (c *Coordinator) Run(ctx context.Context, listener net.Listener) error {
 		if err != nil {
 			return err
 		}
+		c.latestTerm.Store(term)
 		c.logger.Info("leadership started", "term", term.Term)
 		err = c.runLeadership(ctx, term)
 		c.reportLeadershipEnd(ctx, term, err)

@@ -3,10 +3,14 @@
 package rawsocket
 
 import (
+	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+// IsClosedByPeer returns false, because only Linux has TCP_INFO.
+func IsClosedByPeer(*net.TCPConn) bool { return false }
 
 // EnableTimestamps does nothing, because only Linux timestamps TCP input.
 func EnableTimestamps(int) error { return nil }

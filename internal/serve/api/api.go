@@ -76,6 +76,7 @@ func NewServer(handler http.Handler, tlsConfig *tls.Config) *http.Server {
 	return &http.Server{
 		Handler:        handler,
 		TLSConfig:      tlsConfig,
+		ConnContext:    attachConnection,
 		ReadTimeout:    readTimeout,
 		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: maxHeaderBytes,

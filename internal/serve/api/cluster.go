@@ -63,7 +63,7 @@ func (s *server) setMemberAddress(r *http.Request, body []byte) (any, error) {
 	if err := s.Access.CheckAddress(request.Address); err != nil {
 		return nil, &statusError{err, http.StatusBadRequest}
 	}
-	return nil, s.convertNotLeader(s.Node.SetMemberAddress(r.Context(), r.PathValue("name"), request.Address))
+	return nil, s.Node.SetMemberAddress(r.Context(), r.PathValue("name"), request.Address)
 }
 
 func (s *server) getBackup(w http.ResponseWriter, r *http.Request) error {

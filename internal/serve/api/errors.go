@@ -52,7 +52,7 @@ func getStatusCode(err error) int {
 		return http.StatusConflict
 	case isAny(export.ErrUnrepresentable):
 		return http.StatusUnprocessableEntity
-	case isNotLeader(err), isAny(archive.ErrUnavailable, context.DeadlineExceeded, context.Canceled):
+	case isNotLeader(err), isAny(archive.ErrUnavailable, status.ErrWriteSuperseded, context.DeadlineExceeded, context.Canceled):
 		return http.StatusServiceUnavailable
 	default:
 		return http.StatusInternalServerError
@@ -61,6 +61,10 @@ func getStatusCode(err error) int {
 
 func (s *server) writeError(w http.ResponseWriter, r *http.Request, err error) {
 	statusCode := getStatusCode(err)
+	if stale, isStale := errors.AsType[*status.StaleRevisionError](err); isStale {
+		statusCode = http.StatusPreconditionFailed
+		w.Header().Set(status.RevisionHeader, stale.CurrentRevision)
+	}
 	switch statusCode {
 	case http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", "Bearer")

@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"gossipmap/internal/serve/status"
-	"gossipmap/internal/storage/replica"
 )
 
 // forwardedHeader marks a forwarded request, which is not forwarded again.
@@ -22,6 +21,11 @@ type leaderOperation func(r *http.Request, body []byte) (any, error)
 
 // runOnLeader returns a handler that runs operation here or on the leader.
 func (s *server) runOnLeader(operation leaderOperation) func(http.ResponseWriter, *http.Request) error {
+	return serveOperation(func(r *http.Request, body []byte) (any, error) { return s.callLeader(r, body, operation) })
+}
+
+// serveOperation returns a handler that gives operation the request's body and leaderTimeout.
+func serveOperation(operation leaderOperation) func(http.ResponseWriter, *http.Request) error {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		body, err := readBody(r)
 		if err != nil {
@@ -29,7 +33,7 @@ func (s *server) runOnLeader(operation leaderOperation) func(http.ResponseWriter
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), leaderTimeout)
 		defer cancel()
-		value, err := s.callLeader(r.WithContext(ctx), body, operation)
+		value, err := operation(r.WithContext(ctx), body)
 		if err != nil {
 			return err
 		}
@@ -41,14 +45,6 @@ func (s *server) runOnLeader(operation leaderOperation) func(http.ResponseWriter
 	}
 }
 
-// convertNotLeader turns the store's refusal of a write on a follower into the error of a leaderOperation.
-func (s *server) convertNotLeader(err error) error {
-	if errors.Is(err, replica.ErrNotLeader) {
-		return &status.NotLeaderError{LeaderURL: s.Archive.GetLeaderURL()}
-	}
-	return err
-}
-
 func (s *server) callLeader(r *http.Request, body []byte, operation leaderOperation) (any, error) {
 	value, err := operation(r, body)
 	notLeader, isFollower := errors.AsType[*status.NotLeaderError](err)
@@ -58,6 +54,8 @@ func (s *server) callLeader(r *http.Request, body []byte, operation leaderOperat
 	statusCode, responseBody, err := s.forwardRequest(r, body, notLeader.LeaderURL)
 	var failure struct{ Error string }
 	switch {
+	case statusCode == http.StatusPreconditionFailed:
+		return nil, err
 	case err != nil:
 		return nil, newStatusError(http.StatusServiceUnavailable, "forward to the leader at %s: %w", notLeader.LeaderURL, err)
 	case statusCode == http.StatusNoContent:
@@ -84,13 +82,18 @@ func (s *server) forwardRequest(r *http.Request, body []byte, leaderURL string) 
 	if err != nil {
 		return 0, nil, err
 	}
-	forwarded.Header.Set("Authorization", r.Header.Get("Authorization"))
+	for _, name := range []string{"Authorization", status.RequestIDHeader, status.RevisionHeader} {
+		forwarded.Header[name] = r.Header[name]
+	}
 	forwarded.Header.Set(forwardedHeader, "1")
 	response, err := s.leaderTransport.RoundTrip(forwarded)
 	if err != nil {
 		return 0, nil, err
 	}
 	responseBody, err := io.ReadAll(response.Body)
+	if response.StatusCode == http.StatusPreconditionFailed {
+		err = &status.StaleRevisionError{CurrentRevision: response.Header.Get(status.RevisionHeader)}
+	}
 	return response.StatusCode, responseBody, errors.Join(err, response.Body.Close())
 }
 

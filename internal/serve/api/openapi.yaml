@@ -5,7 +5,8 @@ info:
   description: >-
     The HTTP API of a coordinator. Any coordinator answers any request. Times are RFC 3339.
     x-permission names the token that an operation needs on a cluster with credentials;
-    the admin token also permits reading.
+    the admin token also permits reading. A write that needs the admin token can have the header Gossipmap-Request-Id.
+    It then has no effect, and answers 412, unless it repeats the Gossipmap-Revision header of such an answer before another write.
 servers:
   - url: /
 security:

@@ -42,15 +42,15 @@ func (s *server) listRoutes() []route {
 
 		{http.MethodGet, "/v1/node", read, s.getNode},
 		{http.MethodGet, "/v1/cluster", read, s.runOnLeader(s.getCluster)},
-		{http.MethodPut, "/v1/probers/{name}/drain", admin, s.runOnLeader(s.setProberDrained)},
-		{http.MethodDelete, "/v1/probers/{name}/drain", admin, s.runOnLeader(s.setProberDrained)},
-		{http.MethodPut, "/v1/members/{name}", admin, s.runOnLeader(s.setMemberAddress)},
+		{http.MethodPut, "/v1/probers/{name}/drain", admin, s.writeOnLeader(s.setProberDrained)},
+		{http.MethodDelete, "/v1/probers/{name}/drain", admin, s.writeOnLeader(s.setProberDrained)},
+		{http.MethodPut, "/v1/members/{name}", admin, s.writeOnLeader(s.setMemberAddress)},
 		{http.MethodGet, "/v1/backup", admin, s.getBackup},
 
 		{http.MethodGet, "/v1/sweeps", read, s.listSweeps},
-		{http.MethodPost, "/v1/sweeps", admin, s.runOnLeader(s.startSweep)},
+		{http.MethodPost, "/v1/sweeps", admin, s.writeOnLeader(s.startSweep)},
 		{http.MethodGet, "/v1/sweeps/{id}", read, s.getSweep},
-		{http.MethodPost, "/v1/sweeps/{id}/cancel", admin, s.runOnLeader(s.cancelSweep)},
+		{http.MethodPost, "/v1/sweeps/{id}/cancel", admin, s.writeOnLeader(s.cancelSweep)},
 		{http.MethodGet, "/v1/observations/{id}", read, s.getObservation},
 
 		{http.MethodGet, "/v1/snapshots", read, s.listManifests},
@@ -69,7 +69,7 @@ func (s *server) listRoutes() []route {
 		{http.MethodGet, "/v1/snapshots/{number}/cut", read, s.serveFinding(computeCut, s.removals)},
 		{http.MethodPost, "/v1/snapshots/{number}/cut", read, s.serveFinding(computeCut, s.removals)},
 		{http.MethodGet, "/v1/snapshots/{number}/trend/{other}", read, s.bindManifest(s.getTrend)},
-		{http.MethodPut, "/v1/snapshots/{number}/withdrawal", admin, s.runOnLeader(s.withdrawSnapshot)},
+		{http.MethodPut, "/v1/snapshots/{number}/withdrawal", admin, s.writeOnLeader(s.withdrawSnapshot)},
 		{http.MethodGet, "/v1/snapshots/{number}/evidence", read, s.bindManifest(s.getEvidence)},
 		{http.MethodGet, "/v1/snapshots/{number}/verify", read, s.bindManifest(s.verifySnapshot)},
 	}

@@ -60,7 +60,7 @@ func (s *server) withdrawSnapshot(r *http.Request, body []byte) (any, error) {
 		return nil, err
 	}
 	withdrawal := snapshot.Withdrawal{Reason: request.Reason, At: snapshot.NewTime(time.Now())}
-	return nil, s.convertNotLeader(s.Archive.WithdrawSnapshot(r.Context(), number, withdrawal))
+	return nil, s.Archive.WithdrawSnapshot(r.Context(), number, withdrawal)
 }
 
 func (s *server) resolveReference(ctx context.Context, reference string) (manifest snapshot.Manifest, isConfirmed bool, err error) {

@@ -34,6 +34,9 @@ func (e *NotLeaderError) Error() string {
 
 // Controller is implemented by the coordinator.
 type Controller interface {
+	// RunWrite admits attempt and then calls operation, after all earlier operations have returned.
+	// It fails with a *StaleRevisionError or ErrWriteSuperseded instead of undoing a later write.
+	RunWrite(ctx context.Context, attempt WriteAttempt, operation func(context.Context) (any, error)) (any, error)
 	// StartSweep returns the saved record. A sweep that is refused immediately
 	// is returned with that outcome and a nil error.
 	StartSweep(ctx context.Context, request SweepRequest) (measurement.Sweep, error)

@@ -11,6 +11,7 @@ import (
 // The key space. A NUMBER has 20 decimal digits, so that keys sort numerically.
 const (
 	keyLeader         = "leader"       // leaderRecord
+	keyAdmission      = "admission"    // admissionRecord
 	keyShortage       = "shortage"     // Shortage
 	keyResumedRestore = "resumed"      // time of the last restore that a requested sweep has followed
 	prefixState       = "state/"       // NAME -> bytes

@@ -33,6 +33,15 @@ func (c *controller) findRunningSweep(ctx context.Context) *status.Sweep {
 	return &status.Sweep{Sweep: record, Progress: &measurement.Progress{Phase: "discover", Fraction: 0.5, RemainingSeconds: 69.2}}
 }
 
+func (c *controller) RunWrite(ctx context.Context, attempt status.WriteAttempt, operation func(context.Context) (any, error)) (any, error) {
+	if c.isLeader {
+		if err := c.cluster.newWriter().AdmitWrite(ctx, attempt); err != nil {
+			return nil, err
+		}
+	}
+	return operation(ctx)
+}
+
 func (c *controller) StartSweep(ctx context.Context, request status.SweepRequest) (measurement.Sweep, error) {
 	record := measurement.Sweep{StartedAt: time.Now(), Outcome: measurement.OutcomeRunning, Settings: measurement.Settings{Budget: request.Budget}}
 	switch {

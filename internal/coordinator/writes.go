@@ -1,0 +1,40 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+
+	"gossipmap/internal/serve/status"
+	"gossipmap/internal/storage/replica"
+)
+
+// RunWrite implements status.Controller. operation can outlast ctx, and then delays the next write.
+// Its context ends with the term, so it cannot take effect after a write of another leader.
+func (c *Coordinator) RunWrite(ctx context.Context, attempt status.WriteAttempt, operation func(context.Context) (any, error)) (any, error) {
+	term := c.latestTerm.Load()
+	if term == nil || term.Context.Err() != nil {
+		return nil, c.newNotLeaderError()
+	}
+	if err := c.writeLock.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	var value any
+	result := make(chan error, 1)
+	go func() {
+		defer c.writeLock.Release(1)
+		err := c.archive.NewWriter(term).AdmitWrite(term.Context, attempt)
+		if err == nil {
+			value, err = operation(term.Context)
+		}
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		if errors.Is(err, replica.ErrNotLeader) || errors.Is(err, context.Canceled) {
+			return nil, c.newNotLeaderError()
+		}
+		return value, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
