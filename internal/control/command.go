@@ -46,6 +46,9 @@ type Command struct {
 // discards its state of all others.
 type Scope struct {
 	Sweep measurement.SweepID
+	// SweepStartedAt is measurement.Sweep.StartedAt, with nanoseconds. It distinguishes sweeps
+	// with the same ID, which a cluster assigns again after a restore or the loss of its store.
+	SweepStartedAt time.Time
 	// ClusterID is the upper half of the number of each channel of this cluster.
 	ClusterID uint32
 	// Parameters is protocol.Preparation.Parameters.
@@ -78,7 +81,7 @@ type Watch struct {
 	Receipts *measurement.ReceiptPlan `cbor:",omitempty"`
 }
 
-// GrantID identifies a grant. IDs increase over all sweeps.
+// GrantID identifies a grant. IDs increase over all sweeps of one store.
 type GrantID uint64
 
 // Grant permits some writes. A prober sends no marked message without a grant, and uses

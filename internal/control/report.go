@@ -11,7 +11,7 @@ import (
 )
 
 // ProtocolVersion is the version of the messages in this package.
-const ProtocolVersion = 5
+const ProtocolVersion = 6
 
 // RoundTripUnit is the resolution of Heartbeat.SlowPeers.
 const RoundTripUnit = 80 * time.Millisecond
@@ -60,8 +60,11 @@ type Heartbeat struct {
 	WallOrigins [2]time.Time
 	// Lag is the smoothed scheduling delay of the process.
 	Lag time.Duration
-	// Sweep is the sweep to which the peer indexes below refer.
-	Sweep measurement.SweepID
+	// Sweep and SweepStartedAt are those of the latest Scope. The peer indexes, batch IDs and
+	// grant IDs below refer to that sweep, whose first Scope the prober applied at SweepJoinedAt.
+	Sweep          measurement.SweepID
+	SweepStartedAt time.Time
+	SweepJoinedAt  time.Duration
 	// Usable, if it changed, is the set of peers whose connection answers queries.
 	Usable  *bitset.BitSet `cbor:",omitempty"`
 	Updates []*Update      `cbor:",omitempty"`

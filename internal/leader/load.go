@@ -27,6 +27,7 @@ type savedSweep struct {
 func (r *sweepRun) loadSweep(now time.Time) {
 	r.runtime.Logger.Info("sweep started", "sweep", r.record.ID, "resumed", r.isResumed)
 	r.enterState(sweepLoading, now)
+	r.fleet.SetSweepStart(r.record.StartedAt)
 	if r.record.Settings.AbsenceHorizon == 0 { // its batches have other ranks
 		r.refuseSweep(measurement.NewRefusal(measurement.RefusalSettings, "an earlier release started the sweep"), now)
 		return

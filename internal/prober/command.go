@@ -43,26 +43,31 @@ func (p *Prober) applyCommand(command *control.Command) {
 }
 
 func (p *Prober) applyScope(scope control.Scope) {
-	if scope.Sweep != p.scope.Sweep {
-		for _, peer := range p.peers {
-			peer.removeFromProber()
-		}
-		for _, peer := range p.peersByIndex { // the rest have no connection, so their order has no effect
-			peer.removeFromProber()
-		}
-		p.dials = newDialScheduler()
+	now := p.Runtime.ReadClock()
+	if scope.Sweep != p.scope.Sweep || !scope.SweepStartedAt.Equal(p.scope.SweepStartedAt) {
+		p.removeAllPeers()
 		clear(p.slotIndexes)
 		p.slots, p.batches, p.checks = nil, nil, nil // the leader waits for the credits of an earlier sweep
-		p.peers, p.writes, p.usable, p.updates = nil, nil, bitset.New(0), updateLog{}
+		p.writes, p.updates, p.sweepJoinedAt = nil, updateLog{}, now
 		if p.Configurer != nil && scope.Sweep != 0 {
 			p.logProtocolError(p.Configurer.ConfigureSweep(scope.Parameters))
 		}
 	}
-	now := p.Runtime.ReadClock()
 	p.scope = scope
 	p.batches = slices.DeleteFunc(p.batches, func(batch *batchRecorder) bool { return !slices.Contains(scope.Batches, batch.id) })
 	p.updates.discardInactive(scope.Batches, now)
-	maps.DeleteFunc(p.usedGrants, func(_ control.GrantID, deadline time.Duration) bool { return now-deadline > timing.GrantLifetime })
+	maps.DeleteFunc(p.usedGrants, func(_ grantKey, deadline time.Duration) bool { return now-deadline > timing.GrantLifetime })
+}
+
+// removeAllPeers closes every peer connection, and stops all dials until the next assignment.
+func (p *Prober) removeAllPeers() {
+	for _, peer := range p.peers {
+		peer.removeFromProber()
+	}
+	for _, peer := range p.peersByIndex { // the rest have no connection, so their order has no effect
+		peer.removeFromProber()
+	}
+	p.dials, p.peers, p.usable, p.session.reportedUsable = newDialScheduler(), nil, bitset.New(0), nil
 }
 
 func (p *Prober) applyAssignment(assignment control.Assignment) {

@@ -71,6 +71,8 @@ type Prober struct {
 	term       uint64
 	termSeenAt time.Duration
 	scope      control.Scope
+	// sweepJoinedAt is control.Heartbeat.SweepJoinedAt.
+	sweepJoinedAt time.Duration
 	// peers holds the live values of peersByIndex in a deterministic order.
 	peers        []*peerConnection
 	peersByIndex map[measurement.PeerIndex]*peerConnection
@@ -87,7 +89,7 @@ type Prober struct {
 	updates     updateLog
 	// writes wait for their time or their credits. usedGrants holds the deadline of each grant.
 	writes     []*write
-	usedGrants map[control.GrantID]time.Duration
+	usedGrants map[grantKey]time.Duration
 	// checks have not been submitted.
 	checks []*runningCheck
 	// tickQuota is the number of paced requests that may still start in this tick.
@@ -108,7 +110,7 @@ func New(config Config) *Prober {
 	config.Hello.NeedsAllRanks = config.Indexer != nil
 	return &Prober{
 		Config: config, peersByIndex: map[measurement.PeerIndex]*peerConnection{}, slowPeers: map[measurement.PeerIndex]uint8{},
-		usedGrants: map[control.GrantID]time.Duration{}, slotIndexes: map[measurement.PeerIndex]slotIndex{}, dials: newDialScheduler(),
+		usedGrants: map[grantKey]time.Duration{}, slotIndexes: map[measurement.PeerIndex]slotIndex{}, dials: newDialScheduler(),
 		tickQuota: minTickQuota,
 	}
 }

@@ -99,7 +99,8 @@ func (p *Prober) sendHeartbeat(now time.Duration) {
 	heartbeat := &control.Heartbeat{
 		Time: now, CommandSentAt: s.commandSentAt, CommandReceivedAt: s.commandReceivedAt,
 		ClockOrigin: p.scope.ClockOrigin, WallOrigins: p.Runtime.ReadWallOrigins(),
-		Lag: p.Statistics.Lag, MaxLeg: p.maxLeg, Sweep: p.scope.Sweep, Updates: p.updates.takeUnsent(), IsDialing: p.dials.hasFirstDials(),
+		Sweep: p.scope.Sweep, SweepStartedAt: p.scope.SweepStartedAt, SweepJoinedAt: p.sweepJoinedAt,
+		Lag: p.Statistics.Lag, MaxLeg: p.maxLeg, Updates: p.updates.takeUnsent(), IsDialing: p.dials.hasFirstDials(),
 	}
 	if !p.usable.Equal(s.reportedUsable) || !maps.Equal(p.slowPeers, s.reportedSlowPeers) {
 		s.reportedSlowPeers = maps.Clone(p.slowPeers)

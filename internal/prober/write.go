@@ -24,12 +24,18 @@ type write struct {
 	dueAt time.Duration
 }
 
+// grantKey identifies a grant among those of all stores.
+type grantKey struct {
+	sweepStartNanoseconds int64
+	id                    control.GrantID
+}
+
 func (p *Prober) applyGrant(grant *control.Grant) {
-	batch := p.findBatch(grant.Batch)
-	if _, isUsed := p.usedGrants[grant.ID]; isUsed || batch == nil && grant.Batch != 0 {
+	batch, key := p.findBatch(grant.Batch), grantKey{p.scope.SweepStartedAt.UnixNano(), grant.ID}
+	if _, isUsed := p.usedGrants[key]; isUsed || batch == nil && grant.Batch != 0 {
 		return
 	}
-	p.usedGrants[grant.ID] = grant.Deadline
+	p.usedGrants[key] = grant.Deadline
 	if now := p.Runtime.ReadClock(); batch == nil && p.Indexer != nil && now >= p.nextIndexAt && len(p.scope.StagedVersions) > 0 {
 		p.nextIndexAt = now + gossip.FloodWindow/2 // a connection reports only what was indexed after it opened
 		p.logProtocolError(p.Indexer.IndexVersions(p.scope.StagedVersions[0].Channel, p.scope.StagedVersions))

@@ -41,7 +41,7 @@ func (e *Executor) sendScope() {
 	if !e.hasScopeChanged {
 		return
 	}
-	scope := control.Scope{Sweep: e.sweep.ID, ClusterID: e.counters.ClusterID, Parameters: e.preparation.Parameters}
+	scope := control.Scope{Sweep: e.sweep.ID, SweepStartedAt: e.sweep.StartedAt, ClusterID: e.counters.ClusterID, Parameters: e.preparation.Parameters}
 	scope.StagedVersions = e.calibrator.ListCommonVersions()
 	for _, b := range e.batches {
 		scope.Batches = append(scope.Batches, b.Batch.ID)

@@ -28,6 +28,8 @@ var noPeers = bitset.New(0)
 type Fleet struct {
 	term      uint64
 	startedAt time.Time
+	// sweepStartedAt is zero until this leader loads its first sweep.
+	sweepStartedAt time.Time
 	// unsteadyUntil is the end of steadyTime, or of the silence of a prober.
 	unsteadyUntil time.Time
 	Probers       []*Prober
@@ -98,13 +100,29 @@ func (f *Fleet) CloseSession(name string) { f.byName[name].state = sessionClosed
 
 // HandleHeartbeat applies a heartbeat that arrived at receivedAt in an open session.
 func (f *Fleet) HandleHeartbeat(name string, heartbeat *control.Heartbeat, receivedAt time.Time) {
-	if heartbeat.Anomalies != nil {
-		f.Anomalies = append(f.Anomalies, *heartbeat.Anomalies)
-	}
 	p := f.byName[name]
 	if p.handleHeartbeat(heartbeat, f.startedAt.Add(heartbeat.CommandSentAt), receivedAt); p.clockOrigin.Sub(p.epochOrigin).Abs() > maxClockShift {
 		p.epochOrigin = p.clockOrigin
 		f.PathEpoch++
+	}
+	if f.discardStaleReports(p); p.Heartbeat.Anomalies != nil {
+		f.Anomalies = append(f.Anomalies, *p.Heartbeat.Anomalies)
+	}
+}
+
+// SetSweepStart makes the fleet ignore the reports about every sweep but the one with
+// startedAt, including those that it has already received.
+func (f *Fleet) SetSweepStart(startedAt time.Time) {
+	f.sweepStartedAt = startedAt
+	for _, p := range f.Probers {
+		f.discardStaleReports(p)
+	}
+}
+
+// discardStaleReports treats p as idle if its latest heartbeat is about another sweep.
+func (f *Fleet) discardStaleReports(p *Prober) {
+	if h := &p.Heartbeat; !f.sweepStartedAt.IsZero() && !h.SweepStartedAt.Equal(f.sweepStartedAt) {
+		h.Sweep, h.SweepJoinedAt, h.Anomalies, p.Updates = 0, h.Time, nil, nil
 	}
 }
 
