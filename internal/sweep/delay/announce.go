@@ -154,7 +154,14 @@ func (c announceCalculator) interpretShortest(transits []float64, margin float64
 		}
 		return pushed
 	case transits[len(transits)-1] >= announcedCrossingCount*pushed.Estimate+c.relay.minRequestWait:
-		return pushed // over a slow link, whose longest transit was announced
+		isAnnouncement := func(transit float64) bool { // c.maxWait can include stalls
+			return transit >= announcedCrossingCount*pushed.Lower+c.relay.minRequestWait &&
+				transit <= announcedCrossingCount*pushed.Upper+c.relay.maxRequestWait+c.maxProcessing
+		}
+		if !slices.ContainsFunc(transits, isAnnouncement) { // the longest transit may have stalled
+			return extendBounds(announced, pushed)
+		}
+		return pushed // over a slow link
 	case len(transits) > maxPushRunLength && pushed.Lower >= c.relay.minRequestWait:
 		return announced
 	default:

@@ -88,6 +88,7 @@ func TestTransitsAreInterpreted(t *testing.T) {
 		{"shortcut beside a slow link", []float64{148, 704, 2609, 2640}, 702, 1, 760},
 		{"stalled echo of the source", []float64{-208, 42, 636}, 40, 1, 60},
 		{"stalled push", []float64{182, 650}, 50, 130, 200},
+		{"stalled announcement", []float64{770, 771, 772, 773, 774, 15000}, 90, 1, 760},
 		{"shortcut through a hidden relay", []float64{60, 1310}, 270, 220, 310},
 	} {
 		actual := calculator.interpretTransits(test.transits, 1)
