@@ -40,6 +40,7 @@ type Network struct {
 	directory  gossip.Directory
 	proxies    []io.Closer
 	blockMutex sync.Mutex
+	linkGate   proxy.Gate
 	// nodes is parallel to model.Peers, and connections to model.Links.
 	nodes       []*Node
 	connections []*p2p.Peer
@@ -127,7 +128,7 @@ func (n *Network) OpenLinks(ctx context.Context) error {
 	for _, link := range n.model.Links {
 		group.Go(func() error {
 			a, b := n.nodes[link.A], n.nodes[link.B]
-			route, err := a.ConnectTo(ctx, b, link.Delay)
+			route, err := a.ConnectTo(ctx, b, link.Delay, &n.linkGate)
 			if err != nil {
 				return fmt.Errorf("open the link between nodes %d and %d: %w", link.A, link.B, err)
 			}
@@ -138,6 +139,13 @@ func (n *Network) OpenLinks(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
+}
+
+// StallLinks holds the traffic of all links, but not that of probers, and returns after duration.
+func (n *Network) StallLinks(duration time.Duration) {
+	n.linkGate.Stall()
+	time.Sleep(duration)
+	n.linkGate.Resume()
 }
 
 // ServeHTTP serves the directory at every path.

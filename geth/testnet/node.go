@@ -33,6 +33,7 @@ type Node struct {
 	Pool    *txpool.TxPool
 	stack   *node.Node
 	service *eth.Ethereum
+	meter   *budgetMeter
 }
 
 // Option changes the settings of a node.
@@ -56,6 +57,7 @@ func StartNode(genesis *core.Genesis, options ...Option) (*Node, error) {
 		return nil, fmt.Errorf("create node: %w", err)
 	}
 	service, err := eth.New(stack, &config)
+	meter := newBudgetMeter(stack.Server())
 	if err == nil {
 		err = stack.Start()
 	}
@@ -63,7 +65,7 @@ func StartNode(genesis *core.Genesis, options ...Option) (*Node, error) {
 		return nil, errors.Join(fmt.Errorf("start node: %w", err), stack.Close())
 	}
 	service.SetSynced() // a consensus client would cause this call
-	return &Node{Pool: service.TxPool(), stack: stack, service: service}, nil
+	return &Node{Pool: service.TxPool(), stack: stack, service: service, meter: meter}, nil
 }
 
 // GetURL returns the enode URL of the node's listener.
@@ -119,8 +121,8 @@ func (n *Node) findConnection(other *Node) *p2p.Peer {
 }
 
 // ConnectTo opens a link to other with a one-way delay. Closing the result closes the link.
-func (n *Node) ConnectTo(ctx context.Context, other *Node, delay time.Duration) (io.Closer, error) {
-	route, err := proxy.Start(proxy.Config{TargetAddress: other.getAddress(), Delay: delay})
+func (n *Node) ConnectTo(ctx context.Context, other *Node, delay time.Duration, gates ...*proxy.Gate) (io.Closer, error) {
+	route, err := proxy.Start(proxy.Config{TargetAddress: other.getAddress(), Delay: delay, Gates: gates})
 	if err != nil {
 		return nil, err
 	}

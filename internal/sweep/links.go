@@ -100,7 +100,7 @@ func (e *Engine) collectProvedLinks() ([]provedLink, int) {
 				e.citeProofs(link, proofs)
 			}
 			isAttempted := int(link.B) < e.sequencer.surveyor.corePeerCount || link.evidence != nil
-			if isAttempted && !link.IsReopened() && listed.Contains(link.A) && listed.Contains(link.B) && !e.receipts.IsRejected(link.A, link.B) {
+			if isAttempted && !link.IsReopened() && listed.Contains(link.A) && listed.Contains(link.B) {
 				count++
 			}
 		}

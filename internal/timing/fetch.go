@@ -6,3 +6,11 @@ import "time"
 // Behind another request, a marker crosses its link 5 times. go-ethereum's handshake times out on
 // a link slower than 2.5 s, which leaves 7.5 s for waits in the nodes.
 const FetchHorizon = 20 * time.Second
+
+// MaxFetchDelay bounds the time from the announcement of a message until the peer sends it on a link of
+// up to 2.5 s: a request wait of 0.6 s, the round trip of an earlier request, and its own.
+const MaxFetchDelay = 10600 * time.Millisecond
+
+// ReceiptHorizon is the time from the last echo of a receipt layer to its check. It covers a fetch, and the
+// 30 s for which a link can stall before go-ethereum closes it, because one missing receipt rejects a pair.
+const ReceiptHorizon = 45 * time.Second

@@ -28,6 +28,8 @@ const (
 	testSecret = "secret of the test accounts"
 	userSecret = "secret of the other users"
 	userCount  = 100
+	// defaultBudget is asserted on every connection of every deployment.
+	defaultBudget = 10
 	// mainVariable makes the test binary run as gossipmap-geth.
 	mainVariable = "RUN_GOSSIPMAP_GETH"
 )
@@ -104,6 +106,9 @@ func newDeployment(t *testing.T, config *scenario.Scenario, genesisPath string, 
 	network, err := testnet.Start(config, privateChain.Genesis, relayGroups, options...)
 	require.NoError(t, err)
 	t.Cleanup(network.Close)
+	t.Cleanup(func() {
+		require.LessOrEqual(t, network.GetPeakMarkedCount(), defaultBudget, "marked transactions in one second on one connection")
+	})
 	return &deployment{config: config, genesisPath: genesisPath, network: network}
 }
 

@@ -93,6 +93,11 @@ func TestSweepMapsNetwork(t *testing.T) {
 	assert.Zero(t, report.FalseLinks)
 	assert.Zero(t, report.FalseAbsences)
 	assert.Empty(t, report.ListBrokenPromises())
+	assert.Greater(t, d.network.GetPeakMarkedCount(), defaultBudget/2, "the meter must count the sweep's transactions")
+	if *scenarioPath == smallScenarioPath && *relayCount+*relayPairCount > 1 {
+		published, _ := d.downloadSnapshot(t, record.Snapshot)
+		assert.Contains(t, strings.Join(published.Quality.Reasons, "; "), "candidate links are undecided", "pairs that fail the receipt test count")
+	}
 	if *smallPoolCount > 0 {
 		return // the pairs of those nodes are undecided
 	}
@@ -173,12 +178,18 @@ func (d *deployment) checkSettlement(t *testing.T, reportedGas uint64) {
 	assert.LessOrEqual(t, reportedGas-minedGas, min(reportedGas/2, 2*maxBatchGas), "only the two queued batches can cost nothing")
 }
 
-func (d *deployment) scoreSnapshot(t *testing.T, number uint64) *score.Report {
+func (d *deployment) downloadSnapshot(t *testing.T, number uint64) (*snapshot.Snapshot, []byte) {
 	t.Helper()
 	document, err := d.session.DownloadSnapshot(d.ctx, number)
 	require.NoError(t, err)
 	published, err := snapshot.Decode(document)
 	require.NoError(t, err)
+	return published, document
+}
+
+func (d *deployment) scoreSnapshot(t *testing.T, number uint64) *score.Report {
+	t.Helper()
+	published, document := d.downloadSnapshot(t, number)
 	actual, err := d.network.BuildTruth()
 	require.NoError(t, err)
 	var rows bytes.Buffer

@@ -13,8 +13,9 @@ func (e *Executor) applyLimits(now time.Time) {
 	tail, slack := &e.record.Tail, budget.GetSlack(e.rules.jitter)
 	peerCount := int(e.rules.tested.Count())
 	reserve := tail.GetHitReserve(&e.sweep.Settings, peerCount, now)
-	e.guard.Limit, e.guard.Spacing = e.rules.budget, gossip.FloodWindow+slack+e.releaser.getClockMargin()
-	e.guard.Slack, e.guard.ReportSpacing = slack, gossip.FloodWindow+slack+e.getReleaseLead()
+	window := gossip.FloodWindow + slack + getFetchDelay(&e.sweep.Settings)
+	e.guard.Limit, e.guard.Spacing = e.rules.budget, window+e.releaser.getClockMargin()
+	e.guard.Slack, e.guard.ReportSpacing = slack, window+e.getReleaseLead()
 	e.guard.HitReserve, e.guard.Lateness, e.guard.Rates = reserve, tail.GetLateness(now), &tail.Rates
 	e.guard.PathReserve = tail.GetPathReserve(&e.sweep.Settings, peerCount, now)
 	if !e.isStopped { // the first full window of the next sweep waits for the rest of the horizon

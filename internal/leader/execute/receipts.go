@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"gossipmap/internal/control"
+	"gossipmap/internal/measurement"
 	"gossipmap/internal/timing"
 	"gossipmap/protocol"
 )
@@ -34,4 +35,21 @@ func (b *batch) getReceiptSpreadTime() time.Duration {
 		return protocol.ReleaseDelay
 	}
 	return timing.ReceiptSpreadTime
+}
+
+// getFetchDelay returns how long after its echo a peer can still send a message to a neighbor. In a sweep
+// with receipt tests the echo is an announcement, and the message crosses a link when the neighbor fetches it.
+func getFetchDelay(settings *measurement.Settings) time.Duration {
+	if settings.Receipts {
+		return timing.MaxFetchDelay
+	}
+	return 0
+}
+
+// getReceiptCheckDelay returns the time from the last echo of b to its check, in a sweep with receipt tests.
+func (b *batch) getReceiptCheckDelay(settings *measurement.Settings) time.Duration {
+	if b.Batch.Receipts != nil {
+		return timing.ReceiptHorizon
+	}
+	return settings.MaxLinkDelay
 }

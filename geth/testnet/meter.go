@@ -1,0 +1,104 @@
+package testnet
+
+import (
+	"bytes"
+	"io"
+	"math/big"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/eth/protocols/eth"
+	"github.com/ethereum/go-ethereum/p2p"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"gossipmap/geth/chain"
+	"gossipmap/gossip"
+)
+
+const proberClientName = "gossipmap"
+
+// budgetMeter counts the marked transactions that reach one node, pushed or fetched.
+type budgetMeter struct {
+	mutex sync.Mutex
+	// arrivalTimes holds the latest flood window of each neighbor, and of all probers together.
+	arrivalTimes map[string][]time.Time
+	peakCount    int
+}
+
+// newBudgetMeter observes the eth connections of server, which must not have started.
+func newBudgetMeter(server *p2p.Server) *budgetMeter {
+	meter := &budgetMeter{arrivalTimes: map[string][]time.Time{}}
+	for index, protocol := range server.Protocols {
+		if protocol.Name != eth.ProtocolName {
+			continue
+		}
+		server.Protocols[index].Run = func(peer *p2p.Peer, stream p2p.MsgReadWriter) error {
+			sender := peer.Fullname()
+			if sender != proberClientName {
+				sender = peer.ID().String()
+			}
+			return protocol.Run(peer, meteredStream{stream, meter, sender})
+		}
+	}
+	return meter
+}
+
+func (m *budgetMeter) recordArrival(sender string, arrivedAt time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	isExpired := func(at time.Time) bool { return arrivedAt.Sub(at) >= gossip.FloodWindow }
+	m.arrivalTimes[sender] = append(slices.DeleteFunc(m.arrivalTimes[sender], isExpired), arrivedAt)
+	m.peakCount = max(m.peakCount, len(m.arrivalTimes[sender]))
+}
+
+type meteredStream struct {
+	p2p.MsgReadWriter
+	meter  *budgetMeter
+	sender string
+}
+
+// ReadMsg returns the next message unchanged.
+func (s meteredStream) ReadMsg() (p2p.Msg, error) {
+	message, err := s.MsgReadWriter.ReadMsg()
+	if err != nil || message.Code != eth.TransactionsMsg && message.Code != eth.PooledTransactionsMsg {
+		return message, err
+	}
+	payload, err := io.ReadAll(message.Payload)
+	if err != nil {
+		return message, err
+	}
+	var packet struct {
+		RequestID    uint64
+		Transactions []*types.Transaction
+	}
+	if message.Payload = bytes.NewReader(payload); message.Code == eth.TransactionsMsg {
+		err = rlp.DecodeBytes(payload, &packet.Transactions)
+	} else {
+		err = rlp.DecodeBytes(payload, &packet)
+	}
+	for _, transaction := range packet.Transactions {
+		if isMarked(transaction) {
+			s.meter.recordArrival(s.sender, message.ReceivedAt)
+		}
+	}
+	return message, err
+}
+
+// isMarked excludes the transfers of users and of a settlement. It assumes the default --min-tip.
+func isMarked(transaction *types.Transaction) bool {
+	settlementTip, _ := chain.Prices{MinTip: big.NewInt(1), BaseFee: new(big.Int)}.GetSettlementCaps(new(big.Int))
+	return transaction.Value().Sign() == 0 && transaction.GasTipCapIntCmp(settlementTip) < 0
+}
+
+// GetPeakMarkedCount returns the most marked transactions that any node has received in one sliding
+// second, on one link or from all probers together.
+func (n *Network) GetPeakMarkedCount() (peakCount int) {
+	for _, node := range n.nodes {
+		node.meter.mutex.Lock()
+		peakCount = max(peakCount, node.meter.peakCount)
+		node.meter.mutex.Unlock()
+	}
+	return peakCount
+}
