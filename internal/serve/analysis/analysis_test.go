@@ -38,9 +38,9 @@ func TestUnmeasuredPeersAreNotIsolated(t *testing.T) {
 	source.UndecidedPairs = [][2]string{{"a", "partial"}, {"a", "isolated"}}
 	source.Coverage.EstimatedHiddenRelays, source.Quality.Grade = 2.5, snapshot.GradeDegraded
 	report := mustAnalyze(t, source, finding.Options{})
-	assert.Equal(t, finding.Components{Count: 2, LargestSize: 2, IsolatedPeerCount: 1}, report.Map.Components)
+	assert.Equal(t, finding.Components{Count: 3, LargestSize: 2, IsolatedPeerCount: 2}, report.Map.Components)
 	assert.Equal(t, finding.Basis{
-		Snapshot: 1, Instant: source.Window.Instant, PeerCount: 3, LinkCount: 1, ExcludedPeerCount: 2, AliasCount: 1, PartialPeerCount: 1,
+		Snapshot: 1, Instant: source.Window.Instant, PeerCount: 4, LinkCount: 1, ExcludedPeerCount: 1, AliasCount: 1, PartialPeerCount: 2,
 		MappedPeerCount: 4, UndecidedPairCount: 4, Bounds: report.Bounds, EstimatedHiddenRelays: 2.5, Quality: source.Quality,
 	}, report.Basis)
 	for _, removal := range report.Map.Removal.Regions {

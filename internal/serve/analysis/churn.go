@@ -18,6 +18,15 @@ type churnTracker struct {
 	steps []finding.TrendStep
 	// lifetimes holds the sum of its links' step durations in AgeHours until fillTrend.
 	lifetimes []finding.LifetimeRow
+	// survivorCounts holds, for each row of lifetimes, the number of its links that isSurvivor accepts.
+	survivorCounts []int
+}
+
+// isSurvivor reports whether a link counts against those that are gone in next. It does not if next
+// could not have shown it absent. A map that weakens connectivity lists links that it saw as undecided.
+func isSurvivor(match query.Match, next *query.Index) bool {
+	return match.CanBeAbsent && (match.State == query.StateLinked ||
+		match.State == query.StateUndecided && slices.Contains(next.Snapshot.Quality.Weakens, snapshot.ResultConnectivity))
 }
 
 // countMatch increments linkedCount or fields of losses.
@@ -41,12 +50,12 @@ func countLinks(linkedCount int, losses finding.LinkLosses) int {
 	return linkedCount + losses.Gone + losses.NotMeasured + losses.PeerLeft
 }
 
-// estimateSurvival returns the share of links that kept both peers, times the share of their decided
-// pairs that are linked. A departure is seen even if the pair is undecided, so one ratio would be biased.
-func estimateSurvival(linkedCount int, losses finding.LinkLosses) (share float64, isDefined bool) {
-	totalCount, decidedCount := countLinks(linkedCount, losses), linkedCount+losses.Gone
+// estimateSurvival returns the share of links that kept both peers, times the share of survivors among those
+// and the gone links. A departure is seen even if the pair is undecided, so one ratio would be biased.
+func estimateSurvival(linkedCount, survivorCount int, losses finding.LinkLosses) (share float64, isDefined bool) {
+	totalCount, decidedCount := countLinks(linkedCount, losses), survivorCount+losses.Gone
 	remainingCount := totalCount - losses.PeerLeft - losses.PeerUnreachable
-	return computeRatio(remainingCount, totalCount) * computeRatio(linkedCount, decidedCount), decidedCount > 0 || remainingCount == 0
+	return computeRatio(remainingCount, totalCount) * computeRatio(survivorCount, decidedCount), decidedCount > 0 || remainingCount == 0
 }
 
 func computeRate(survival, hours float64) *float64 {
@@ -83,20 +92,27 @@ func (c *churnTracker) addSnapshot(next *query.Index) error {
 
 // countEnds counts the links of c.latest by their state in next.
 func (c *churnTracker) countEnds(next *query.Index, step *finding.TrendStep) {
-	showsDepartures := !lacksPeers(next)
+	showsDepartures, survivorCount := !lacksPeers(next), 0
 	for index, match := range query.MatchLinks(c.latest, next) {
 		countMatch(match, &step.Common, &step.LinkLosses)
+		hasSurvived := isSurvivor(match, next)
+		if hasSurvived {
+			survivorCount++
+		}
 		if age := c.ages[index]; age > 0 && showsDepartures {
 			if len(c.lifetimes) < age {
-				c.lifetimes = append(c.lifetimes, finding.LifetimeRow{AgeSnapshots: age})
+				c.lifetimes, c.survivorCounts = append(c.lifetimes, finding.LifetimeRow{AgeSnapshots: age}), append(c.survivorCounts, 0)
 			}
 			row := &c.lifetimes[age-1]
 			row.AgeHours += step.Hours
 			countMatch(match, &row.Linked, &row.LinkLosses)
+			if hasSurvived {
+				c.survivorCounts[age-1]++
+			}
 		}
 	}
-	step.ClosurePerHour = computeRate(computeRatio(step.Common, step.Common+step.Gone), step.Hours)
-	if survival, _ := estimateSurvival(step.Common, step.LinkLosses); showsDepartures {
+	step.ClosurePerHour = computeRate(computeRatio(survivorCount, survivorCount+step.Gone), step.Hours)
+	if survival, _ := estimateSurvival(step.Common, survivorCount, step.LinkLosses); showsDepartures {
 		step.ChurnPerHour = computeRate(survival, step.Hours)
 	}
 }
@@ -157,7 +173,7 @@ func (c *churnTracker) fillTrend(trend *finding.Trend) {
 		row := &c.lifetimes[index]
 		ageHours += row.AgeHours / float64(countLinks(row.Linked, row.LinkLosses))
 		row.AgeHours = ageHours
-		if share, isDefined := estimateSurvival(row.Linked, row.LinkLosses); isDefined {
+		if share, isDefined := estimateSurvival(row.Linked, c.survivorCounts[index], row.LinkLosses); isDefined {
 			survival *= share
 			row.Survival = new(survival)
 		}

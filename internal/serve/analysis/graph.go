@@ -41,12 +41,12 @@ type graph struct {
 	undecidedPairs [][2]int32
 }
 
-// buildGraph returns the graph of source over those of listedPeers that are measured or have a link.
+// buildGraph returns the graph of source over those of listedPeers that are mapped or have a link.
 func buildGraph(listedPeers []snapshot.Peer, source *snapshot.Snapshot) (*graph, error) {
 	sorted := slices.SortedFunc(slices.Values(listedPeers), func(a, b snapshot.Peer) int { return cmp.Compare(a.ID, b.ID) })
 	indexes, isExcluded := make(map[string]int32, len(sorted)), make([]bool, len(sorted))
 	for index := range sorted {
-		indexes[sorted[index].ID], isExcluded[index] = int32(index), sorted[index].Status != snapshot.StatusMeasured
+		indexes[sorted[index].ID], isExcluded[index] = int32(index), sorted[index].Status == snapshot.StatusUnknown
 	}
 	edges := make([]edge, len(source.Links))
 	for index, link := range source.Links {

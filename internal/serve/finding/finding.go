@@ -34,7 +34,7 @@ type Basis struct {
 	// PeerCount and LinkCount are the size of the analyzed graph.
 	PeerCount int `json:"peer_count"`
 	LinkCount int `json:"link_count"`
-	// ExcludedPeerCount counts the unknown and partial entries without a link, but no alias. They
+	// ExcludedPeerCount counts the unknown entries without a link, but no alias. They
 	// are not known to be isolated, or to exist, so they are not in the analyzed graph.
 	ExcludedPeerCount int `json:"excluded_peer_count"`
 	AliasCount        int `json:"alias_count"`

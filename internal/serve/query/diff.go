@@ -83,6 +83,8 @@ type Match struct {
 	LinkIndex int32
 	// HasUnreachableEnd is true for an undecided pair with an end that is listed, but did not answer.
 	HasUnreachableEnd bool
+	// CanBeAbsent is false if the snapshot would not state the pair absent even if it had no link.
+	CanBeAbsent bool
 }
 
 // MatchLinks returns the state in other of each link of x.

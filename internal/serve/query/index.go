@@ -191,17 +191,18 @@ func (x *Index) GetPair(a, b string) (Pair, error) {
 
 // matchPair calls a pair of equal indexes undecided: the link of two entries that are one peer cannot be probed.
 func (x *Index) matchPair(a, b int32) Match {
-	key := newPairKey(a, b)
+	if a == unlistedIndex || b == unlistedIndex {
+		return Match{State: StateUnlisted}
+	}
+	key, canBeAbsent := newPairKey(a, b), a != b && !x.isUndecidedByDefault(a) && !x.isUndecidedByDefault(b)
 	_, isListedUndecided := x.undecided[key]
 	switch linkIndex, isLinked := x.linkIndexes[key]; {
 	case isLinked:
-		return Match{State: StateLinked, LinkIndex: linkIndex}
-	case a == unlistedIndex || b == unlistedIndex:
-		return Match{State: StateUnlisted}
-	case a == b || isListedUndecided || x.isUndecidedByDefault(a) || x.isUndecidedByDefault(b):
-		return Match{State: StateUndecided, HasUnreachableEnd: x.isUnreachable(a) || x.isUnreachable(b)}
+		return Match{State: StateLinked, LinkIndex: linkIndex, CanBeAbsent: canBeAbsent}
+	case isListedUndecided || !canBeAbsent:
+		return Match{State: StateUndecided, HasUnreachableEnd: x.isUnreachable(a) || x.isUnreachable(b), CanBeAbsent: canBeAbsent}
 	default:
-		return Match{State: StateAbsent}
+		return Match{State: StateAbsent, CanBeAbsent: true}
 	}
 }
 

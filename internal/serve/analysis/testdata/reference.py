@@ -37,7 +37,7 @@ def build_graph(snapshot):
     graph = nx.Graph()
     graph.add_edges_from((link["a"], link["b"], link["delay_ms"]) for link in snapshot["links"])
     for peer in snapshot["peers"]:
-        if peer["status"] == "measured" or peer["id"] in graph:
+        if peer["status"] != "unknown" or peer["id"] in graph:
             graph.add_node(peer["id"], region=peer["region"])
     return graph
 
