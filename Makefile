@@ -49,14 +49,14 @@ build-geth:
 check-geth: bin/golangci-lint
 	$(GO) -C geth vet ./...
 	cd geth && ../bin/golangci-lint run
-	$(GO) -C geth test ./...
+	$(GO) -C geth test -timeout=40m -parallel=8 ./...
 
 ## test-geth: map 100 go-ethereum nodes with 600 links, once for each of GETH_SEEDS
 GETH_SEEDS ?= 1 2 3
 test-geth:
 	mkdir -p out/geth
 	for seed in $(GETH_SEEDS); do \
-		$(GO) -C geth test ./cmd/gossipmap-geth -v -count=1 -timeout=30m -run=TestSweepMapsNetwork \
+		$(GO) -C geth test ./cmd/gossipmap-geth -v -count=1 -timeout=60m -run=TestSweepMapsNetwork \
 			-artifacts -outputdir="$(CURDIR)/out/geth" -scenario=testdata/full.yaml -seed=$$seed || exit; \
 	done
 

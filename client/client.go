@@ -40,7 +40,7 @@ type Config struct {
 	// URLs are the coordinators' API addresses. HOST:PORT means https if TLS is
 	// set, and http otherwise.
 	URLs []string
-	// Token is the bearer token. It is never sent in plaintext outside loopback.
+	// Token is the bearer token. It is never sent in plaintext outside loopback, or if TLS is set.
 	Token string
 	// TLS is nil to use the system's certificate authorities.
 	TLS *tls.Config
@@ -112,7 +112,7 @@ func normalizeURL(address string, config Config) (string, error) {
 	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
 		return "", fmt.Errorf("coordinator URL %q is not HOST:PORT or an http or https URL", address)
 	}
-	if parsed.Scheme == "http" && config.Token != "" && !security.IsLoopbackHost(parsed.Hostname()) {
+	if parsed.Scheme == "http" && config.Token != "" && (config.TLS != nil || !security.IsLoopbackHost(parsed.Hostname())) {
 		return "", fmt.Errorf("coordinator URL %q would send the token in plaintext: use https", address)
 	}
 	return strings.TrimRight(address, "/"), nil

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/sha256"
+	"crypto/tls"
 	"encoding/base64"
 	"io"
 	"net/http"
@@ -113,6 +114,7 @@ func TestNewRejectsInvalidConfig(t *testing.T) {
 	for expected, config := range map[string]Config{
 		"no coordinator URL": {},
 		"http or https":      {URLs: []string{"ftp://localhost"}},
+		"use https":          {URLs: []string{"http://localhost:7400"}, Token: "secret", TLS: new(tls.Config)},
 		"plaintext":          {URLs: []string{"c0.example.org:7400"}, Token: "secret"},
 	} {
 		_, err := New(config)

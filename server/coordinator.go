@@ -83,6 +83,11 @@ func (o *coordinatorOptions) run(command *cobra.Command) error {
 	if err := checkAddresses(credentials, addresses...); err != nil {
 		return err
 	}
+	if o.config.APIURL != "" {
+		if err := credentials.GetAccess(o.publicRead).CheckAPIURL(o.config.APIURL); err != nil {
+			return err
+		}
+	}
 	o.replica.Name, o.replica.Logger = o.name, o.newLogger(command)
 	o.replica.ServerTLS, o.replica.ClientTLS = credentials.ServerTLS(security.RoleCoordinator), credentials.ClientTLS()
 	node, err := replica.Open(o.replica)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/url"
 	"os"
@@ -72,6 +73,9 @@ func removeCredentials(message string, location *url.URL) string {
 func readPage(ctx context.Context, location *url.URL, etag string) (*page, error) {
 	if location.Scheme == "file" {
 		content, err := readFile(location.Path)
+		if pathError, hasPath := errors.AsType[*fs.PathError](err); hasPath { // the path can be a URL without its scheme
+			err = fmt.Errorf("directory-url does not start with http:// or https://, so it names a file: %w", pathError.Err)
+		}
 		return &page{location: location, content: content}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)

@@ -86,3 +86,14 @@ func TestOptOutMatchesEverySpelling(t *testing.T) {
 		require.Equal(t, "kept [198.51.100.7:9000] map[]", formatEntries(listing), test)
 	}
 }
+
+func TestURLWithoutSchemeIsNotRepeatedInError(t *testing.T) {
+	for _, location := range []string{
+		"crawler:secret@crawler.invalid:80/peers", "crawler.invalid/v3/secret", "//secret@crawler.invalid", "https:/crawler.invalid/secret",
+	} {
+		_, err := (&Reader{Location: location}).ReadListing(t.Context())
+		require.Error(t, err)
+		require.NotContains(t, err.Error(), "secret")
+		require.ErrorContains(t, err, "no such file")
+	}
+}

@@ -74,6 +74,9 @@ func (s *server) callLeader(r *http.Request, body []byte, operation leaderOperat
 
 // forwardRequest keeps the client's token, so the leader authorizes the request again.
 func (s *server) forwardRequest(r *http.Request, body []byte, leaderURL string) (int, []byte, error) {
+	if err := s.Access.CheckAPIURL(leaderURL); err != nil {
+		return 0, nil, err
+	}
 	method := r.Method
 	if method == http.MethodHead {
 		method = http.MethodGet

@@ -31,7 +31,9 @@ func (s *server) findSweep(r *http.Request) (measurement.Sweep, error) {
 	if err != nil {
 		return measurement.Sweep{}, err
 	}
-	return s.Archive.GetSweep(r.Context(), id)
+	record, err := s.Archive.GetSweep(r.Context(), id)
+	record.Reason = redactReason(record.Reason)
+	return record, err
 }
 
 func (s *server) cancelSweep(r *http.Request, _ []byte) (any, error) {
@@ -50,6 +52,9 @@ func (s *server) listSweeps(w http.ResponseWriter, r *http.Request) error {
 	records, err := s.Archive.ListSweeps(r.Context())
 	if err != nil {
 		return err
+	}
+	for index := range records {
+		records[index].Reason = redactReason(records[index].Reason)
 	}
 	return writeJSON(w, http.StatusOK, map[string]any{"sweeps": period.SelectSweeps(records)})
 }
