@@ -88,6 +88,7 @@ func (d *Daemon) Run(ctx context.Context) {
 	}
 	d.runLocked(d.core.Stop)
 	d.background.Wait()
+	d.spool.writer.Wait()
 }
 
 // IsReady reports whether a leader has sent a command recently.

@@ -31,15 +31,14 @@ func (r coreRuntime) DialPeer(entry gossip.DirectoryEntry, stream *prober.Stream
 	})
 }
 
+// SpoolObservation does not wait for the disk, which can stall for longer than a batch waits for observation.
 func (r coreRuntime) SpoolObservation(observation *measurement.Observation) {
-	r.background.Go(func() {
-		r.spool.writeFile(observation)
-		r.runLocked(func() { r.core.SubmitObservation(observation) })
-	})
+	r.spool.queueChange(observation.ID(), observation)
+	r.background.Go(func() { r.runLocked(func() { r.core.SubmitObservation(observation) }) })
 }
 
 func (r coreRuntime) RemoveObservation(id measurement.ObservationID) {
-	r.background.Go(func() { r.spool.removeFile(id) })
+	r.spool.queueChange(id, nil)
 }
 
 func (r coreRuntime) QueryReceipts(connection protocol.Connection, own gossip.Message, others []gossip.Message, handleResult func([]bool)) {

@@ -5,7 +5,9 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 
 	"github.com/google/renameio/v2"
 
@@ -22,6 +24,18 @@ const spoolSuffix = ".v1.cbor"
 type spool struct {
 	directory string
 	logger    *slog.Logger
+	// writer is the goroutine of applyChanges, which runs while changes is not empty.
+	writer sync.WaitGroup
+
+	// mutex guards changes, whose first element is in progress.
+	mutex   sync.Mutex
+	changes []spoolChange
+}
+
+// spoolChange writes the file of id, or removes it if observation is nil.
+type spoolChange struct {
+	id          measurement.ObservationID
+	observation *measurement.Observation
 }
 
 // openSpool loads the observations that an earlier process of proberName left.
@@ -50,6 +64,35 @@ func openSpool(directory, proberName string, logger *slog.Logger) (*spool, []*me
 		}
 	}
 	return &spool{directory: directory, logger: logger}, observations, nil
+}
+
+// queueChange adds a spoolChange without blocking. A removal cancels a write that has not started,
+// so on a stalled disk the queue grows only with the unacknowledged observations.
+func (s *spool) queueChange(id measurement.ObservationID, observation *measurement.Observation) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	writeIndex := slices.IndexFunc(s.changes, func(change spoolChange) bool { return change.id == id && change.observation != nil })
+	if observation == nil && writeIndex > 0 {
+		s.changes = slices.Delete(s.changes, writeIndex, writeIndex+1)
+	} else if s.changes = append(s.changes, spoolChange{id, observation}); len(s.changes) == 1 {
+		s.writer.Go(s.applyChanges)
+	}
+}
+
+func (s *spool) applyChanges() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(s.changes) > 0 {
+		change := s.changes[0]
+		s.mutex.Unlock()
+		if change.observation != nil {
+			s.writeFile(change.observation)
+		} else {
+			s.removeFile(change.id)
+		}
+		s.mutex.Lock()
+		s.changes = slices.Delete(s.changes, 0, 1)
+	}
 }
 
 func (s *spool) writeFile(observation *measurement.Observation) {
