@@ -20,6 +20,12 @@ const (
 	// probers before it requests the leadership. If they reach the leader too, the leader
 	// withdraws its announcement meanwhile.
 	requestPollCount = 8
+	// A member that has taken the leadership waits for backoffPollCount polls before it requests
+	// it again, unless no shortage is announced in recoveryPollCount consecutive polls. Probers that
+	// connect but do not work would otherwise move the leadership forever. The back-off is several
+	// times timing.CapacityTimeout, so a leader has the time to refuse the sweep.
+	backoffPollCount  = int(5 * time.Minute / shortagePollInterval)
+	recoveryPollCount = 2 * announcementPollCount
 )
 
 // announceShortages keeps the announcement current until the leadership ends.
@@ -53,9 +59,21 @@ func (c *Coordinator) announceShortages(l *leadership, writer *archive.Writer, t
 // leader lacks, until ctx ends.
 func (c *Coordinator) watchShortages(ctx context.Context) {
 	var previous *archive.Shortage
+	var remainingBackoffPollCount, healthyPollCount int
+	var hasRequested bool
 	for pollCount := 1; sleep(ctx, shortagePollInterval) == nil; pollCount++ {
 		shortage, member := c.archive.GetShortage(), c.node.GetStatus()
+		if remainingBackoffPollCount--; hasRequested && member.Leader == member.Name {
+			hasRequested, remainingBackoffPollCount = false, backoffPollCount
+		}
+		if healthyPollCount++; shortage != nil || member.Leader == "" {
+			healthyPollCount = 0
+		} else if healthyPollCount >= recoveryPollCount {
+			remainingBackoffPollCount = 0
+		}
 		switch {
+		case remainingBackoffPollCount > 0:
+			shortage = nil // the probers must connect again after the back-off
 		case shortage == nil, member.Leader == "", member.Leader == member.Name:
 		case !reflect.DeepEqual(shortage, previous):
 			c.runInLoop(func(time.Time) { c.closeIdleConnections() })
@@ -64,6 +82,7 @@ func (c *Coordinator) watchShortages(ctx context.Context) {
 			continue
 		default:
 			err := c.node.RequestLeadership(ctx)
+			hasRequested = true
 			c.logger.Warn("requested the leadership: the leader has too few probers",
 				"leader", member.Leader, "required_count", shortage.RequiredCount, "error", err)
 		}
