@@ -75,13 +75,18 @@ func (p *Prober) applyAssignment(assignment control.Assignment) {
 	if assignment.IsDeferred {
 		class = dialDeferred
 	}
+	if peer != nil && !peer.entry.HasSameAddresses(assignment.Entry) {
+		peer.replaceEntry(assignment.Entry)
+	}
 	if peer == nil {
 		peer = &peerConnection{prober: p, index: assignment.Peer, entry: assignment.Entry}
 		p.peersByIndex[peer.index] = peer
 	} else if peer.dialClass != dialDeferred {
 		class = peer.dialClass
 	}
-	peer.isAssigned = true
+	if peer.isAssigned = true; class == dialRetry { // an earlier session has had the report
+		p.dials.reportFailure(peer)
+	}
 	p.dials.scheduleDial(peer, class)
 }
 

@@ -3,6 +3,8 @@ package prober
 import (
 	"slices"
 	"time"
+
+	"gossipmap/internal/measurement"
 )
 
 // dialClass is the reason for a dial, in order of priority.
@@ -46,6 +48,8 @@ type dialScheduler struct {
 	pending []*Stream
 	// errorCounts holds the number of entries with each peerConnection.dialError.
 	errorCounts map[string]int
+	// unreportedFailures is the next control.Heartbeat.FailedDials.
+	unreportedFailures []measurement.PeerIndex
 }
 
 func newDialScheduler() dialScheduler {
@@ -94,6 +98,10 @@ func (d *dialScheduler) recordSuccess(peer *peerConnection) {
 	queue := &d.queues[peer.dialClass]
 	queue.emptyAt -= tokensPerSuccess * queue.interval
 	d.setError(peer, "")
+}
+
+func (d *dialScheduler) reportFailure(peer *peerConnection) {
+	d.unreportedFailures = append(d.unreportedFailures, peer.index)
 }
 
 // setError replaces the cause of the latest failed dial of peer. An empty cause removes it.

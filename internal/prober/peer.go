@@ -24,6 +24,8 @@ type peerConnection struct {
 	// stays open until lastBatch is observed.
 	isAssigned bool
 	lastBatch  *batchRecorder
+	// hasLostRequest is true from the close of a connection with an unanswered request until the next answer.
+	hasLostRequest bool
 
 	dialClass      dialClass
 	nextDialAt     time.Duration
@@ -75,6 +77,18 @@ func (c *peerConnection) markLive() {
 	}
 }
 
+// replaceEntry makes the next dial use the addresses of entry, without a back-off. An open connection stays open.
+func (c *peerConnection) replaceEntry(entry gossip.DirectoryEntry) {
+	if c.stream != nil && c.stream.connection == nil {
+		c.closeStream()
+	}
+	c.entry, c.dialFailureCount, c.nextDialAt, c.redialInterval = entry, 0, 0, 0
+	c.prober.session.reportedUsable = nil // control.Heartbeat.AddressIndexes refers to entry
+	if c.prober.dials.setError(c, ""); c.dialClass == dialRetry {
+		c.dialClass = dialDeferred
+	}
+}
+
 func (c *peerConnection) closeStream() {
 	if c.stream != nil {
 		c.stream.close(false)
@@ -87,6 +101,9 @@ func (c *peerConnection) disconnect() {
 	c.closeStream()
 	class, limit := c.dialClass, timing.MaxRedialInterval
 	if c.dialError == "" || c.getAddressIndex() == 0 { // otherwise an address is untried
+		if c.dialError != "" {
+			c.prober.dials.reportFailure(c)
+		}
 		if class != dialLive {
 			if class = dialRetry; c.prober.Statistics.ConnectionCount > 0 { // otherwise the prober's own network may be down
 				limit = timing.DeadRedialInterval

@@ -73,6 +73,8 @@ type Prober struct {
 	scope      control.Scope
 	// sweepJoinedAt is control.Heartbeat.SweepJoinedAt.
 	sweepJoinedAt time.Duration
+	// shardConfirmedAt is the time of the latest command of a session that has had a Scope.
+	shardConfirmedAt time.Duration
 	// peers holds the live values of peersByIndex in a deterministic order.
 	peers        []*peerConnection
 	peersByIndex map[measurement.PeerIndex]*peerConnection
@@ -119,6 +121,7 @@ func New(config Config) *Prober {
 func (p *Prober) HandleTick(lag time.Duration) {
 	p.Statistics.Lag += (min(lag, maxLagSample) - p.Statistics.Lag) / lagSmoothing
 	now := p.Runtime.ReadClock()
+	p.applyLeaderTimeout(now)
 	if now >= p.nextMaintenanceAt {
 		p.nextMaintenanceAt, p.unmaintainedTime = now+timing.MaintenanceInterval, p.unmaintainedTime+timing.MaintenanceInterval
 		if p.hasConnectionChanged || p.unmaintainedTime >= maxMaintenanceInterval {
@@ -128,7 +131,9 @@ func (p *Prober) HandleTick(lag time.Duration) {
 	p.refillQuota()
 	p.advanceWrites(now)
 	p.advanceChecks(now)
-	p.dials.startDials(now)
+	if now-p.shardConfirmedAt < timing.Lease { // otherwise the sweep may have ended, and a peer may have opted out
+		p.dials.startDials(now)
+	}
 	p.sendHeartbeat(now)
 }
 

@@ -18,6 +18,7 @@ import (
 type session struct {
 	// sender is nil while there is no leader.
 	sender                           control.Sender
+	hasScope                         bool
 	commandSentAt, commandReceivedAt time.Duration
 	heartbeatAt                      time.Duration
 	reportedUsable                   *bitset.BitSet
@@ -28,7 +29,11 @@ type session struct {
 // HandleCommand applies a command that arrived on the connection of sender. After an
 // error, the caller closes that connection.
 func (p *Prober) HandleCommand(sender control.Sender, command *control.Command, receivedAt time.Duration) error {
+	wasOpen := p.session.sender == sender
+	p.applyLeaderTimeout(receivedAt)
 	switch {
+	case wasOpen && p.session.sender == nil:
+		return fmt.Errorf("the session had no command for over %s", timing.LeaderTimeout)
 	case command.Rejection != "":
 		return errors.New("rejected: " + command.Rejection)
 	case command.Term < p.term && receivedAt-p.termSeenAt < timing.LeaderTimeout:
@@ -39,8 +44,24 @@ func (p *Prober) HandleCommand(sender control.Sender, command *control.Command, 
 		p.openSession(sender)
 	}
 	p.session.commandSentAt, p.session.commandReceivedAt = command.SentAt, receivedAt
+	if p.session.hasScope = p.session.hasScope || command.Scope != nil; p.session.hasScope {
+		p.shardConfirmedAt = receivedAt
+	}
 	p.applyCommand(command)
 	return nil
+}
+
+// applyLeaderTimeout ends a silent session, and frees the peers' connection slots for other
+// probers. The credits in use and the batches remain, because the sweep can continue.
+func (p *Prober) applyLeaderTimeout(now time.Duration) {
+	if sender := p.session.sender; sender != nil && now-p.session.commandReceivedAt > timing.LeaderTimeout {
+		sender.Close()
+		p.CloseSession(sender)
+	}
+	if len(p.peersByIndex) > 0 && now-p.shardConfirmedAt > timing.LeaderTimeout {
+		p.Logger.Warn("closing all peer connections: no leader has confirmed the shard", "timeout", timing.LeaderTimeout)
+		p.removeAllPeers()
+	}
 }
 
 // CloseSession reports that the connection of sender has ended.
@@ -92,10 +113,6 @@ func (p *Prober) sendHeartbeat(now time.Duration) {
 	if age := now - s.heartbeatAt; s.sender == nil || age < timing.UpdateInterval || age < timing.HeartbeatInterval-timing.ProberTick/2 && !isAwaited {
 		return
 	}
-	if now-s.commandReceivedAt > timing.LeaderTimeout {
-		s.sender.Close()
-		return
-	}
 	heartbeat := &control.Heartbeat{
 		Time: now, CommandSentAt: s.commandSentAt, CommandReceivedAt: s.commandReceivedAt,
 		ClockOrigin: p.scope.ClockOrigin, WallOrigins: p.Runtime.ReadWallOrigins(),
@@ -114,6 +131,7 @@ func (p *Prober) sendHeartbeat(now time.Duration) {
 	if p.anomalies != (control.Anomalies{}) {
 		heartbeat.Anomalies, p.anomalies = new(p.anomalies), control.Anomalies{}
 	}
+	heartbeat.FailedDials, p.dials.unreportedFailures = p.dials.unreportedFailures, nil
 	s.heartbeatAt = now
 	s.sender.Send(&control.Report{Heartbeat: heartbeat})
 }

@@ -105,6 +105,10 @@ func (s *Stream) HandleDial(connection protocol.Connection, err error) {
 		s.peer.prober.dials.recordSuccess(s.peer)
 		s.peer.markLive()
 		s.peer.prober.hasConnectionChanged = true
+		if s.peer.hasLostRequest { // a path can pass handshakes and nothing else, so only an answer makes s usable
+			s.waitTime = timing.AnswerTimeout
+			s.sendRequest(keepalive{}, nil, nil)
+		}
 	}
 }
 
@@ -162,7 +166,7 @@ func (s *Stream) HandleAnswer(requestID uint32, held []bool, received Timestamp)
 	if s.waitTime >= timing.AnswerTimeout {
 		s.peer.prober.hasConnectionChanged = true
 	}
-	s.waitTime, s.peer.redialInterval = 0, 0
+	s.waitTime, s.peer.redialInterval, s.peer.hasLostRequest = 0, 0, false
 	s.minRoundTrip = min(s.minRoundTrip, received.At-answered.sentAt)
 	answered.handleAnswer(s, held, received.At-answered.sentAt, received)
 }
@@ -183,6 +187,7 @@ func (s *Stream) close(isClosedByPeer bool) {
 		s.peer.prober.hasConnectionChanged = true
 	}
 	for _, lost := range s.pending {
+		s.peer.hasLostRequest = true
 		lost.handleLoss(isClosedByPeer)
 	}
 	s.connection, s.pending = nil, nil
