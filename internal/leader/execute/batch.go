@@ -54,6 +54,8 @@ type batchRecord struct {
 type checkRecord struct {
 	Incarnation uint64
 	Cutoff      time.Duration
+	// An observation with an Epoch before MinEpoch is of a lost sweep with the same sweep and batch IDs.
+	MinEpoch time.Duration `cbor:",omitempty"`
 }
 
 // batch is a batch in execution.

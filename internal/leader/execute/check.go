@@ -58,7 +58,7 @@ func (c checker) startCheck(b *batch, window fleet.SendWindow, now time.Time) {
 	}
 	for _, prober := range c.fleet.Probers {
 		if prober.IsHeardWithin(timing.ReassignTimeout, now) {
-			b.Checks[prober.Name] = checkRecord{Incarnation: prober.Incarnation, Cutoff: prober.Heartbeat.Time}
+			b.Checks[prober.Name] = checkRecord{Incarnation: prober.Incarnation, Cutoff: prober.Heartbeat.Time, MinEpoch: prober.Heartbeat.SweepJoinedAt}
 			notBefore, answerBy := prober.ConvertWindow(window, now)
 			b.sendCheck(prober, notBefore, answerBy)
 		}
@@ -86,7 +86,8 @@ func (e *Executor) AddObservation(observation *measurement.Observation) {
 	if b == nil || b.state != batchChecking || b.hasObservation(observation.Prober) {
 		return
 	}
-	if check, found := b.Checks[observation.Prober]; found && check.Incarnation == observation.Incarnation && observation.Validate(&b.Batch) == nil {
+	check, found := b.Checks[observation.Prober]
+	if found && check.Incarnation == observation.Incarnation && observation.Epoch >= check.MinEpoch && observation.Validate(&b.Batch) == nil {
 		b.observations = append(b.observations, observation)
 	}
 }

@@ -1,0 +1,29 @@
+package execute
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/leader/fleet"
+	"gossipmap/internal/measurement"
+)
+
+func TestObservationOfALostSweepWithTheSameIDsIsNoEvidence(t *testing.T) {
+	s := newScript(t)
+	b := s.addBatch(1)
+	for b.state < batchAwaitingHits {
+		s.advanceTime(time.Millisecond)
+	}
+	prober := s.fleet.Probers[0]
+	prober.Heartbeat.SweepJoinedAt = time.Second
+	s.checker.startCheck(b, fleet.SendWindow{}, s.now)
+
+	observation := &measurement.Observation{Sweep: s.sweep.ID, Batch: b.Batch.ID, Prober: prober.Name, Incarnation: prober.Incarnation, Epoch: time.Second - 1}
+	s.AddObservation(observation)
+	require.Empty(t, b.observations)
+	observation.Epoch++
+	s.AddObservation(observation)
+	require.Len(t, b.observations, 1)
+}
