@@ -36,7 +36,7 @@ func NewDirectoryCommand(capabilities protocol.Capabilities) *cobra.Command {
 			return err
 		}
 		if *printsJSON {
-			err = json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"peers": listing.Peers, "omissions": listing.Omissions})
+			err = json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"peers": splitDescriptions(listing.Peers), "omissions": listing.Omissions})
 		} else {
 			_, err = fmt.Fprint(command.OutOrStdout(), formatListing(listing))
 		}
@@ -46,6 +46,22 @@ func NewDirectoryCommand(capabilities protocol.Capabilities) *cobra.Command {
 		return err
 	}
 	return command
+}
+
+// splitDescriptions gives each address with its own description an entry, as a directory has it.
+func splitDescriptions(entries []gossip.DirectoryEntry) (split []gossip.DirectoryEntry) {
+	for _, entry := range entries {
+		if entry.AlternateDescriptions == nil {
+			split = append(split, entry)
+			continue
+		}
+		for index := range 1 + len(entry.AlternateAddresses) {
+			row, description := entry.SelectAddress(index), entry.GetDescription(index)
+			row.Region, row.Attributes = description.Region, description.Attributes
+			split = append(split, row)
+		}
+	}
+	return split
 }
 
 func formatListing(listing *gossip.Directory) string {

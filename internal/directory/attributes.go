@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -40,6 +41,10 @@ func ReadAttributeFile(file io.Reader, keyColumn string) (map[string]map[string]
 		reader = newCSVReader(text) // its first row gives the error
 	} else if err := table.setHeader(header); err != nil {
 		return nil, err
+	}
+	if ambiguities := findAmbiguousRows(text, reader.Comma, header, []string{attribute.Fold(table.keyColumn)}); len(ambiguities) > 0 {
+		line := slices.Min(slices.Collect(maps.Keys(ambiguities)))
+		return nil, fmt.Errorf("line %d %w", line, ambiguities[line])
 	}
 	for {
 		row, line, err := readRow(reader)

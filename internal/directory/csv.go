@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -54,6 +55,11 @@ func newCSVReader(text []byte) *csv.Reader {
 
 func (b *listingBuilder) addCSV(text []byte) error {
 	reader, header, paths, err := b.readHeader(text)
+	keyPaths := []string{b.mapping.pathsByName[nameID], b.mapping.pathsByName[nameAddress]}
+	ambiguities := findAmbiguousRows(text, reader.Comma, header, keyPaths)
+	for _, line := range slices.Sorted(maps.Keys(ambiguities)) {
+		b.skipEntry("line", line, ambiguities[line])
+	}
 	for err == nil {
 		row, line, readErr := readRow(reader)
 		if row == nil {
@@ -62,11 +68,43 @@ func (b *listingBuilder) addCSV(text []byte) error {
 		for len(paths) < len(row) && b.mapping.isPositional() {
 			paths = append(paths, strconv.Itoa(len(paths)))
 		}
-		if !slices.Equal(row, header) { // concatenated files repeat the header
+		if ambiguities[line] == nil && !slices.Equal(row, header) { // concatenated files repeat the header
 			err = b.addRow(line, paths, row)
 		}
 	}
 	return err
+}
+
+// findAmbiguousRows returns, by line number, why a row below header has two readings.
+// Each error continues the sentence "line 5". keyPaths are the required columns.
+func findAmbiguousRows(text []byte, separator rune, header, keyPaths []string) map[int]error {
+	if header == nil {
+		return nil
+	}
+	keyIndex := slices.IndexFunc(foldNames(header), func(path string) bool { return slices.Contains(keyPaths, path) })
+	splitLine := func(line string) []string {
+		reader := csv.NewReader(strings.NewReader(strings.TrimSpace(line)))
+		reader.Comma, reader.TrimLeadingSpace, reader.LazyQuotes = separator, separator != '\t', true
+		row, _ := reader.Read() // readRow reports invalid CSV
+		return row
+	}
+	ambiguities, number, isBelowHeader := map[int]error{}, 0, false
+	for line := range strings.Lines(string(text)) {
+		switch number++; {
+		case !isBelowHeader:
+			row, _, _ := readRow(newCSVReader([]byte(line))) // a title need not be valid CSV
+			isBelowHeader = slices.Equal(row, header)
+		case line[0] == '#':
+			if keyIndex > 0 && !strings.HasPrefix(line, "# ") && len(splitLine(line)) > keyIndex {
+				ambiguities[number] = errors.New("starts with #: quote its first value, or put a space after the # of a comment")
+			}
+		case separator == ' ' && strings.Contains(" "+strings.TrimRight(line, " \n"), "  "):
+			if count := len(splitLine(line)); count < len(header) {
+				ambiguities[number] = fmt.Errorf(`has %d of %d fields and consecutive spaces: write an empty field as ""`, count, len(header))
+			}
+		}
+	}
+	return ambiguities
 }
 
 // readHeader returns a reader of the rows after any titles and header, and the path of each column.

@@ -25,13 +25,16 @@ const (
 	keyPath = "@key"
 	// firstAddressPath, as the path of the id, selects the first address with its port.
 	firstAddressPath = "@address"
+	// attributesPrefix starts the path of an attribute in the JSON of a gossip.DirectoryEntry.
+	attributesPrefix = "attributes."
 )
 
 // field is one nonempty value of an entry. The elements of a JSON array share a path.
 type field struct {
 	// path is a result of attribute.Fold.
 	path, value string
-	isElement   bool
+	// indexes has the index in each enclosing array, the outermost first, each followed by a slash.
+	indexes string
 }
 
 // record is one entry of the document, before validation.
@@ -75,28 +78,29 @@ func (m fieldMapping) isPositional() bool {
 
 // buildRecord returns an error that continues the sentence "entry 5".
 func (m fieldMapping) buildRecord(fields []field) (r record, err error) {
-	var key, port string
+	var key string
+	var hosts, ports []field
 	var alternates []string
 	for _, f := range fields {
 		names := m.namesByPath[f.path]
 		if f.path == keyPath {
 			key = f.value
 		} else if names == nil && m.keepsOthers {
-			r.addAttribute(f.path, f.value)
+			r.addAttribute(strings.TrimPrefix(f.path, attributesPrefix), f.value)
 		}
 		for _, name := range names {
 			switch name {
 			case nameID:
-				if f.isElement || r.id != "" && r.id != f.value {
+				if f.indexes != "" || r.id != "" && r.id != f.value {
 					return r, fmt.Errorf("has a field %q that is not one string", f.path)
 				}
 				r.id = f.value
 			case nameAddress:
-				r.addresses = append(r.addresses, f.value)
+				hosts = append(hosts, f)
 			case nameAlternates:
 				alternates = append(alternates, f.value)
 			case namePort:
-				port = f.value
+				ports = append(ports, f)
 			case nameRegion:
 				r.Region = cmp.Or(r.Region, f.value)
 			default:
@@ -105,22 +109,40 @@ func (m fieldMapping) buildRecord(fields []field) (r record, err error) {
 		}
 	}
 	r.id = cmp.Or(r.id, key)
-	r.addresses, err = m.joinPort(r.addresses, port)
+	r.addresses, err = m.joinPort(hosts, ports)
 	if r.addresses = append(r.addresses, alternates...); m.pathsByName[nameID] == firstAddressPath && len(r.addresses) > 0 {
 		r.id = r.addresses[0]
 	}
 	return r, err
 }
 
-func (m fieldMapping) joinPort(hosts []string, port string) ([]string, error) {
+// joinPort gives each host the ports of its own array element, or of an enclosing or enclosed one.
+func (m fieldMapping) joinPort(hosts, ports []field) (addresses []string, _ error) {
 	path := m.pathsByName[namePort]
-	if path != "" && port == "" {
-		return nil, fmt.Errorf("has no port in the field %q", path)
+	if len(ports) > maxPortCount {
+		return nil, fmt.Errorf("has over %d ports in the field %q", maxPortCount, path)
 	}
-	for index := 0; path != "" && index < len(hosts); index++ {
-		hosts[index] = net.JoinHostPort(strings.Trim(hosts[index], "[]"), strings.TrimSuffix(port, ".0")) // pandas can write a column as floats
+	for _, host := range hosts {
+		if path == "" {
+			addresses = append(addresses, host.value)
+			continue
+		}
+		var previous field
+		for _, port := range ports {
+			if !strings.HasPrefix(host.indexes, port.indexes) && !strings.HasPrefix(port.indexes, host.indexes) {
+				continue
+			}
+			if previous.value != "" && previous.indexes == port.indexes && previous.value != port.value {
+				return nil, fmt.Errorf("has the field %q twice", path)
+			}
+			previous = port
+			addresses = append(addresses, net.JoinHostPort(strings.Trim(host.value, "[]"), strings.TrimSuffix(port.value, ".0"))) // pandas can write a column as floats
+		}
+		if previous.value == "" {
+			return nil, fmt.Errorf("has no port in the field %q", path)
+		}
 	}
-	return hosts, nil
+	return addresses, nil
 }
 
 // addAttribute joins the distinct values of one name with commas, until they are oversized.

@@ -106,10 +106,20 @@ func (p *jsonParser) readEnvelope(path, entriesPath string) {
 		p.readEntries()
 	case kind == '{':
 		p.readMembers(func(name string) { p.readEnvelope(p.joinPath(path, name), entriesPath) })
+	case kind == '[' && strings.HasSuffix(path, "links"):
+		p.readMembers(func(string) { p.readRelation(path) })
 	case kind == '[':
 		p.recordError(p.decoder.SkipValue())
 	default:
 		p.envelope = append(p.envelope, field{path: path, value: p.readText()})
+	}
+}
+
+// readRelation reads an element of an array of links, and adds to the envelope that it refers to a next page.
+func (p *jsonParser) readRelation(path string) {
+	value, err := p.decoder.ReadValue()
+	if p.recordError(err); nextRelationPattern.Match(value) {
+		p.envelope = append(p.envelope, field{path: path + ".next", value: "true"})
 	}
 }
 
@@ -125,12 +135,12 @@ func (p *jsonParser) readEntry(key string) {
 	}
 	position := 0
 	readElement := func(string) {
-		p.readFields(strconv.Itoa(position), false)
+		p.readFields(strconv.Itoa(position), "")
 		position++
 	}
 	switch p.decoder.PeekKind() {
 	case '{':
-		p.readFields("", false)
+		p.readFields("", "")
 	case '[':
 		p.readMembers(readElement)
 	default:
@@ -141,15 +151,19 @@ func (p *jsonParser) readEntry(key string) {
 	}
 }
 
-func (p *jsonParser) readFields(path string, isElement bool) {
+func (p *jsonParser) readFields(path, indexes string) {
 	switch p.decoder.PeekKind() {
 	case '{':
-		p.readMembers(func(name string) { p.readFields(p.joinPath(path, name), isElement) })
+		p.readMembers(func(name string) { p.readFields(p.joinPath(path, name), indexes) })
 	case '[':
-		p.readMembers(func(string) { p.readFields(path, true) })
+		index := 0
+		p.readMembers(func(string) {
+			p.readFields(path, indexes[:min(len(indexes), maxFieldSize)]+strconv.Itoa(index)+"/")
+			index++
+		})
 	default:
 		if value := p.readText(); value != "" && path != "" {
-			p.fields = append(p.fields, field{path, value, isElement})
+			p.fields = append(p.fields, field{path, value, indexes})
 		}
 	}
 }

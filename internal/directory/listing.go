@@ -16,6 +16,7 @@ const MaxEntryCount = 125_000
 const (
 	maxFieldSize           = 512
 	maxAddressCount        = 16
+	maxPortCount           = 256
 	maxAttributeNameCount  = 1024
 	maxAttributeValueCount = 32 * MaxEntryCount
 )

@@ -20,6 +20,11 @@ var (
 	// multiaddrPattern matches the host, the port and the key of a libp2p address.
 	multiaddrPattern    = regexp.MustCompile(`^/(?:ip[46]|dns[^/]*)/([^/]+)(?:/(?:tcp|udp)/(\d+))?(?:.*/p2p/([^/]+))?`)
 	leadingZerosPattern = regexp.MustCompile(`\b0+(\d)`)
+	// unsupportedNamePattern matches a wildcard, a domain suffix, a port range, a netmask, and a multiaddr of a network or a key.
+	unsupportedNamePattern = regexp.MustCompile(`[.:]\*|\*[.:]|^\.\w|[\w\]]:\d+-\d+$|^255\.[\d.]+$|^/\d+$|/ipcidr/|^/(p2p|ipfs)/`)
+	// partialIPPattern matches a host that is meant as one or more IP addresses.
+	partialIPPattern = regexp.MustCompile(`^\W*\d{1,3}\.\d{1,3}\.(\d{1,3}|x+)([^\da-z][^a-wyz]*)?$|^\[?[\da-f:]*::`)
+	rangePattern     = regexp.MustCompile(`(\.\d+\.\d+|::[\da-fA-F:]*)\s+(\p{Pd}|to|\.\.+)\s*(\d+\.\d+\.\d+\.\d|[\da-fA-F:]*::)`)
 )
 
 // optOutList names the peers that are never dialed. The zero value is empty.
@@ -80,6 +85,10 @@ func readOptOutList(path string, resolveAddress func(string) (string, error)) (o
 		return list, err
 	}
 	for index, line := range strings.Split(string(text), "\n") {
+		line = strings.Trim(line, "\ufeff\u200b") // a concatenated or pasted text can have these
+		if err := checkOptOutLine(line); err != nil {
+			return list, fmt.Errorf("line %d of %s: %w", index+1, path, err)
+		}
 		for _, name := range splitOptOutLine(line) {
 			if resolveAddress != nil {
 				if resolved, err := resolveAddress(name); err == nil {
@@ -95,16 +104,38 @@ func readOptOutList(path string, resolveAddress func(string) (string, error)) (o
 	return list, nil
 }
 
+func isOptOutSeparator(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`,;"`, r) }
+
+// checkOptOutLine refuses a line that is meant as hosts, but would match only an id with that text.
+func checkOptOutLine(line string) error {
+	content, _, _ := strings.Cut(line, "#")
+	if rangePattern.MatchString(content) || slices.ContainsFunc(listBareNames(content), func(name string) bool {
+		parsed := parseAddress(name)
+		return unsupportedNamePattern.MatchString(name) || !isNetwork(name) && !parsed.ip.IsValid() && partialIPPattern.MatchString(parsed.host)
+	}) {
+		return errors.New("it has a range, a wildcard or an incomplete address, expected an id, an address, a host or a network in CIDR notation")
+	}
+	return nil
+}
+
+// listBareNames returns the fields of line before any #, without enclosing punctuation.
+func listBareNames(line string) []string {
+	content, _, _ := strings.Cut(line, "#")
+	return strings.FieldsFunc(content, func(r rune) bool {
+		return isOptOutSeparator(r) || strings.ContainsRune("|<>()`", r) || unicode.Is(unicode.Quotation_Mark, r)
+	})
+}
+
 // splitOptOutLine returns the fields of line, and also the whole line, because an id can contain separators.
 func splitOptOutLine(line string) []string {
-	names := strings.FieldsFunc(line, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`,;"`, r) })
+	names := strings.FieldsFunc(line, isOptOutSeparator)
 	if index := slices.IndexFunc(names, func(name string) bool { return name[0] == '#' }); index >= 0 {
 		names = names[:index]
 	}
 	if whole, _, _ := strings.Cut(line, " #"); len(names) > 1 && !isNetwork(names[0]) {
 		names = append(names, strings.Trim(whole, "\" \t"))
 	}
-	return names
+	return append(slices.DeleteFunc(names, isNetwork), listBareNames(line)...)
 }
 
 func isNetwork(name string) bool {

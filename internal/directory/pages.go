@@ -12,33 +12,54 @@ import (
 )
 
 var (
-	nextLinkPattern = regexp.MustCompile(`(?i)<([^>]*)>[^<]*\brel="?(?:[^",;]* )?next\b`)
+	nextLinkPattern     = regexp.MustCompile(`(?i)<([^>]*)>[^<]*\brel="?(?:[^",;]* )?next\b`)
+	nextRelationPattern = regexp.MustCompile(`(?i)"rel(ation)?"\s*:\s*"next"`)
 	// These match the paths of fields around the entries of a JSON document.
 	nextURLPattern      = regexp.MustCompile(`(^|\.)next(_?page)?(_?url|_?link|\.href)?$`)
-	continuationPattern = regexp.MustCompile(`(^|\.)(next(_?page)?(_?(url|link|token|cursor|key|offset))?|has_?(more|next(_?page)?))$`)
-	pagePattern         = regexp.MustCompile(`(^|\.)(page|per_?page|page_?size|offset|limit)$`)
-	totalPattern        = regexp.MustCompile(`(^|\.)(count|total(_?(count|items|results))?)$`)
+	continuationPattern = regexp.MustCompile(`(^|\.)(next([_-]?page)?([_-]?(ur[il]|link|token|cursor|key|offset|marker|id))?(\..*)?|(is_?)?truncated)$`)
+	hasMorePattern      = regexp.MustCompile(`(^|\.)(more|has[_-]?(more|next([_-]?page)?))$`)
+	// A last page can have a cursor too, if it also matches hasMorePattern.
+	cursorPattern    = regexp.MustCompile(`(cursor|continu(e|ation)|(continuation|page|pagination)[_-]?token|scroll_?id|evaluatedkey|(^|\.)(marker|bookmark)|(paging|cursors)\.after)$`)
+	pageCountPattern = regexp.MustCompile(`(^|\.)((total|num)?[_-]?pages|last[_-]?page|page[_-]?count)$`)
+	pagePattern      = regexp.MustCompile(`(^|\.)(page|per_?page|page_?size|offset|limit)$`)
+	totalPattern     = regexp.MustCompile(`(^|\.)(count|total([_-]?(count|items|results|elements|entries|records|peers|nodes))?)$`)
+	// listFieldPattern matches a path that describes the entries even without a page number.
+	listFieldPattern = regexp.MustCompile(`^((meta(data)?|pagination|paging|page_?info)\.)*[^.]*$`)
 )
 
-// findNextPage returns the location of the page after current, or nil if that is the last one.
-// It fails if there are signs of further pages that it cannot read. entryCount includes the earlier pages.
-func findNextPage(current *url.URL, header http.Header, envelope []field, entryCount int) (*url.URL, error) {
+// findNextPage returns the location of the page after current, or nil if it names none.
+func findNextPage(current *url.URL, header http.Header, envelope []field) (*url.URL, error) {
 	if match := nextLinkPattern.FindStringSubmatch(strings.Join(header.Values("Link"), ",")); match != nil {
 		return resolvePage(current, match[1])
 	}
-	var err error
+	if index := slices.IndexFunc(envelope, func(f field) bool { return isNextURL(current, f) }); index >= 0 {
+		return resolvePage(current, envelope[index].value)
+	}
+	return nil, nil
+}
+
+func isNextURL(current *url.URL, f field) bool {
+	return nextURLPattern.MatchString(f.path) && current.Scheme != "file" && strings.ContainsAny(f.value, "/?")
+}
+
+// checkLastPage fails if last has a sign of further pages other than a URL. Both counts include the earlier pages.
+func checkLastPage(last *page, envelope []field, pageCount, entryCount int) error {
+	for _, name := range []string{"total", "total-count", "total-pages", "next-page", "next-cursor"} {
+		envelope = append(envelope, field{path: name, value: last.header.Get("X-" + name)})
+	}
 	isPage := slices.ContainsFunc(envelope, func(f field) bool { return pagePattern.MatchString(f.path) })
+	deniesMore := slices.ContainsFunc(envelope, func(f field) bool { return f.value == "false" && hasMorePattern.MatchString(f.path) })
 	for _, f := range envelope {
-		total, _ := strconv.Atoi(f.value) // 0 unless it is a number
+		number, _ := strconv.Atoi(f.value) // 0 unless it is a number
 		switch {
-		case f.value == "" || f.value == "false" || f.value == "0":
-		case nextURLPattern.MatchString(f.path) && current.Scheme != "file" && strings.ContainsAny(f.value, "/?"):
-			return resolvePage(current, f.value)
-		case continuationPattern.MatchString(f.path) || isPage && total > entryCount && totalPattern.MatchString(f.path):
-			err = fmt.Errorf("the field %q shows that entries follow the first %d, without a URL that can be read: join all pages in one document", f.path, entryCount)
+		case f.value == "" || f.value == "false" || f.value == "0" || isNextURL(last.location, f):
+		case continuationPattern.MatchString(f.path), hasMorePattern.MatchString(f.path), !deniesMore && cursorPattern.MatchString(f.path),
+			number > pageCount && pageCountPattern.MatchString(f.path),
+			number > entryCount && totalPattern.MatchString(f.path) && (isPage || listFieldPattern.MatchString(f.path)):
+			return fmt.Errorf("the field %q shows that entries follow the first %d, without a URL that can be read: join all pages in one document without that field", f.path, entryCount)
 		}
 	}
-	return nil, err
+	return nil
 }
 
 // resolvePage stays on the server of current, so that no other gets its credentials.

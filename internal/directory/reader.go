@@ -18,6 +18,9 @@ import (
 // pagedReadInterval is the least time between two readings of a directory with several pages.
 const pagedReadInterval = 30 * time.Second
 
+// maxEmptyPageCount consecutive empty pages end a directory, because some servers give every page a successor.
+const maxEmptyPageCount = 16
+
 // Reader reads one directory repeatedly. It is not safe for concurrent use.
 type Reader struct {
 	// Location is an http, https or file URL, or a path.
@@ -89,19 +92,25 @@ func (r *Reader) readChangedListing(ctx context.Context, location *url.URL) (*go
 
 // addPages adds current and the pages after it.
 func (b *listingBuilder) addPages(ctx context.Context, current *page) (pageCount int, err error) {
-	isVisited, size := map[string]bool{}, 0
+	isVisited, size, emptyCount := map[string]bool{}, 0, 0
 	for {
 		if isVisited[current.location.String()], size = true, size+len(current.content); size > maxDocumentSize {
 			return len(isVisited), newSizeError(maxDocumentSize)
 		}
 		previousCount := b.entryCount
 		envelope, err := b.addDocument(current.content)
-		if err != nil || b.entryCount == previousCount { // some servers give every page a successor
+		if err != nil {
 			return len(isVisited), err
 		}
-		next, err := findNextPage(current.location, current.header, envelope, b.entryCount)
-		if next == nil {
+		if emptyCount++; b.entryCount > previousCount {
+			emptyCount = 0
+		}
+		next, err := findNextPage(current.location, current.header, envelope)
+		if err != nil {
 			return len(isVisited), err
+		}
+		if next == nil || emptyCount == maxEmptyPageCount || emptyCount > 0 && isVisited[next.String()] {
+			return len(isVisited), checkLastPage(current, envelope, len(isVisited), b.entryCount)
 		}
 		if isVisited[next.String()] {
 			return len(isVisited), fmt.Errorf("page %d links to an earlier page", len(isVisited))

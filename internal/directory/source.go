@@ -113,8 +113,11 @@ func readFile(path string) ([]byte, error) {
 	return os.ReadFile(path)
 }
 
+// ErrTooLarge means that a document exceeds its limit of bytes.
+var ErrTooLarge = errors.New("the size exceeds the limit")
+
 func newSizeError(limit int) error {
-	return fmt.Errorf("the size exceeds the limit of %d bytes", limit)
+	return fmt.Errorf("%w of %d bytes", ErrTooLarge, limit)
 }
 
 func readLimited(source io.Reader, limit int) ([]byte, error) {
