@@ -15,7 +15,7 @@ import (
 
 func getAttribute(peer *snapshot.Peer, name string) string {
 	if name == query.RegionAttribute {
-		return cmp.Or(peer.Attributes[name], peer.Region)
+		return peer.Region
 	}
 	return peer.Attributes[name]
 }

@@ -11,7 +11,7 @@ import (
 	"gossipmap/snapshot"
 )
 
-// RegionAttribute names Peer.Region for a peer that has no attribute of this name.
+// RegionAttribute names Peer.Region, even for a peer that has an attribute of this name.
 const RegionAttribute = "region"
 
 // ErrNoMatchingID means that a table of attributes describes no peer of the snapshot.
@@ -59,10 +59,12 @@ func normalizePeers(peers []snapshot.Peer, attributesByID map[string]map[string]
 		peer := &normalized[index]
 		peer.Region, peer.Attributes = regions.Unify(peer.Region), nil
 		addAttributes(peer, original.Attributes)
-		for _, alias := range peer.Aliases {
-			addAttributes(peer, attributesByID[alias])
+		for _, id := range append(slices.Clip(peer.Aliases), peer.ID) {
+			addAttributes(peer, attributesByID[id])
+			if region, exists := attributesByID[id][RegionAttribute]; exists {
+				peer.Region = regions.Unify(region)
+			}
 		}
-		addAttributes(peer, attributesByID[peer.ID])
 	}
 	return normalized
 }
