@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -65,6 +66,8 @@ type Client struct {
 	handleWithdrawal func(uint64, snapshot.Withdrawal)
 	handleWarning    func(string)
 	preferredIndex   atomic.Int64
+	// withdrawalReasons maps the decimal number of each snapshot that a response has shown withdrawn to its reason.
+	withdrawalReasons sync.Map
 }
 
 // New validates config. It opens no connection.

@@ -105,12 +105,12 @@ func (c *Client) DownloadEvidence(ctx context.Context, number uint64, w io.Write
 
 // GetNeighborhood returns a peer and its neighbors.
 func (c *Client) GetNeighborhood(ctx context.Context, number uint64, id string) (Neighborhood, error) {
-	return fetchJSON[Neighborhood](ctx, c, request{path: getSnapshotPath(number) + "/peers/" + escapeSegment(id)})
+	return fetchJSON[Neighborhood](ctx, c, request{path: getSnapshotPath(number) + "/peers/" + escapeSegment(id), hasDigest: true})
 }
 
 // GetPair returns the state of two peers.
 func (c *Client) GetPair(ctx context.Context, number uint64, a, b string) (Pair, error) {
-	return fetchJSON[Pair](ctx, c, request{path: getSnapshotPath(number) + "/pairs/" + escapeSegment(a) + "/" + escapeSegment(b)})
+	return fetchJSON[Pair](ctx, c, request{path: getSnapshotPath(number) + "/pairs/" + escapeSegment(a) + "/" + escapeSegment(b), hasDigest: true})
 }
 
 // ListUndecided returns the undecided pairs of mapped peers.

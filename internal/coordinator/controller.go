@@ -15,7 +15,7 @@ func callLeader[T any](ctx context.Context, c *Coordinator, request func(l *lead
 	var l *leadership
 	replies := make(chan func() (T, error), 1)
 	c.runInLoop(func(now time.Time) {
-		if ctx.Err() == nil && c.leadership != nil && c.leadership.IsLoaded() {
+		if ctx.Err() == nil && c.leadership != nil && c.leadership.ctx.Err() == nil && c.leadership.IsLoaded() {
 			l = c.leadership
 			request(l.Leader, now, func(value T, err error) { replies <- func() (T, error) { return value, err } })
 		}

@@ -44,6 +44,12 @@ func (s *server) getNode(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func (s *server) getCluster(r *http.Request, _ []byte) (any, error) {
+	if _, err := s.Controller.GetCluster(r.Context()); err != nil { // A follower forwards without a read index.
+		return nil, err
+	}
+	if err := s.Node.AwaitReadIndex(r.Context()); err != nil { // A deposed leader still has its view.
+		return nil, err
+	}
 	cluster, err := s.Controller.GetCluster(r.Context())
 	cluster.Coordinators = s.Node.GetStatus().Members
 	return cluster, err
