@@ -9,6 +9,8 @@ import (
 	"net/url"
 	"runtime"
 	"slices"
+	"strconv"
+	"time"
 
 	"gossipmap/internal/directory"
 	"gossipmap/internal/serve/analysis"
@@ -26,6 +28,9 @@ const (
 	// coresPerAnalysisWorker leaves three quarters of the leader's cores to a running sweep.
 	coresPerAnalysisWorker = 4
 )
+
+// unlistedCountHeader counts the IDs of uploaded attributes that the snapshot does not list.
+const unlistedCountHeader = "Gossipmap-Unlisted-Id-Count"
 
 // findingQuery computes a finding from query parameters.
 type findingQuery func(context.Context, *analysis.Analyzer, url.Values) (any, error)
@@ -76,14 +81,21 @@ func (s *server) serveFinding(compute findingQuery, results *cache[string, *docu
 }
 
 func (s *server) serveWithAttributes(w http.ResponseWriter, r *http.Request, manifest snapshot.Manifest, computations limiter, evaluate indexQuery) error {
+	// The wait for a slot does not count. Only a closed connection or a recorder rejects a deadline.
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(readTimeout))
 	attributes, err := directory.ReadAttributeFile(r.Body, r.URL.Query().Get("key_column"))
+	if errors.Is(err, directory.ErrTooLarge) {
+		return newStatusError(http.StatusRequestEntityTooLarge, "attributes in the request body: %w", err)
+	}
 	if err != nil {
 		return newStatusError(http.StatusBadRequest, "invalid attributes in the request body: %w", err)
 	}
 	return s.serveLookup(w, r, manifest, func(index *query.Index) (value any, err error) {
-		if index, _, err = index.WithAttributes(attributes); err != nil {
+		index, unlistedIDs, err := index.WithAttributes(attributes)
+		if err != nil {
 			return nil, err
 		}
+		w.Header().Set(unlistedCountHeader, strconv.Itoa(len(unlistedIDs)))
 		err = computations.run(r.Context(), func() (err error) {
 			value, err = evaluate(index)
 			return err

@@ -63,6 +63,9 @@ type deadlineWriter struct {
 	hasWritten bool
 }
 
+// Unwrap gives http.ResponseController access to the connection.
+func (w *deadlineWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
 func (w *deadlineWriter) Write(data []byte) (int, error) {
 	w.hasWritten = true
 	// Only a closed connection or a recorder rejects a deadline, and neither blocks.

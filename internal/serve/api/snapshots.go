@@ -1,10 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"gossipmap/internal/serve/export/evidence"
@@ -27,12 +29,18 @@ func (s *server) bindManifest(handle snapshotHandler) func(http.ResponseWriter, 
 		if err != nil {
 			return err
 		}
-		if r.PathValue("number") == latestReference && r.Header.Get("If-Range") == "" {
-			r.Header.Del("Range") // The client's earlier bytes may be from another snapshot.
+		if mayHaveChanged(r, manifest) && r.Header.Get("If-Range") == "" {
+			r.Header.Del("Range") // The client's earlier bytes may be from another response.
 		}
 		w.Header().Set(snapshotHeader, strconv.FormatUint(manifest.Number, 10))
 		return handle(w, r, manifest)
 	}
+}
+
+// mayHaveChanged reports whether an earlier response to r can have had other bytes.
+func mayHaveChanged(r *http.Request, manifest snapshot.Manifest) bool {
+	isStoredDocument := strings.HasSuffix(r.Pattern, "{number}") && cmp.Or(r.URL.Query().Get("format"), "json") == "json"
+	return r.PathValue("number") == latestReference || r.PathValue("other") != "" || manifest.Withdrawal.Reason != "" && !isStoredDocument
 }
 
 // findManifest returns the manifest that a path parameter names, and states its withdrawal in the response.

@@ -13,7 +13,9 @@ import (
 const escapedPrefixes = "=+-@ \t\r\n'"
 
 // escapeFormula makes a spreadsheet display text that it would otherwise evaluate.
+// It also replaces NUL, at which CSV readers fail or truncate a field.
 func escapeFormula(text string) string {
+	text = strings.ReplaceAll(text, "\x00", replacementCharacter)
 	if text != "" && strings.IndexByte(escapedPrefixes, text[0]) >= 0 {
 		return "'" + text
 	}

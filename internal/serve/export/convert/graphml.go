@@ -12,6 +12,8 @@ import (
 	"gossipmap/snapshot"
 )
 
+const replacementCharacter = "\uFFFD"
+
 // graphmlWriter retains its first error.
 type graphmlWriter struct {
 	output *bytes.Buffer
@@ -55,7 +57,7 @@ func formatGraphMLNodes(text *bytes.Buffer, peers []snapshot.Peer, extend func(n
 	g := &graphmlWriter{output: text}
 	nodes := newTextFormatter(extend(nodeRow{}, nil), g.escapeText)
 	for _, peer := range peers {
-		g.writeStrings("\n", `<node id="`, g.escapeText(peer.ID), `">`)
+		g.writeStrings("\n", `<node id="`, g.escapeID(peer.ID), `">`)
 		g.writeData(nodes.columns, nodes.formatRow(extend(nodeRow{newPeerColumns(peer), newAliasColumn(peer)}, peer.Attributes)))
 		g.writeStrings("</node>")
 	}
@@ -91,19 +93,23 @@ func (g *graphmlWriter) writeData(columns []column, texts []string) {
 	}
 }
 
-// escapeText fails on a character that XML 1.0 excludes: a replacement character
-// could merge two peers.
+// escapeText writes replacementCharacter for a character that XML 1.0 excludes.
 func (g *graphmlWriter) escapeText(text string) string {
 	if !strings.ContainsFunc(text, mayNeedEscape) {
 		return text
 	}
-	const replacement = "\uFFFD"
 	var escaped strings.Builder
 	_ = xml.EscapeText(&escaped, []byte(text)) // A strings.Builder does not fail.
-	if g.err == nil && strings.Count(escaped.String(), replacement) != strings.Count(text, replacement) {
+	return escaped.String()
+}
+
+// escapeID fails where escapeText replaces a character, because that could merge two peers.
+func (g *graphmlWriter) escapeID(text string) string {
+	escaped := g.escapeText(text)
+	if g.err == nil && strings.Count(escaped, replacementCharacter) != strings.Count(text, replacementCharacter) {
 		g.err = fmt.Errorf("%w: %q contains a character that XML excludes; use json or parquet", export.ErrUnrepresentable, text)
 	}
-	return escaped.String()
+	return escaped
 }
 
 func mayNeedEscape(r rune) bool { return r <= '\'' || r == '<' || r == '>' || r > '~' }
