@@ -37,6 +37,8 @@ type Placement struct {
 	placements                    []shard.Placement
 	// live holds the entries that have been available. The others get no ranks, and are dialed slowly.
 	live bitset.BitSet
+	// disconnected holds the peers that DisconnectPeer has named.
+	disconnected bitset.BitSet
 	// The first dialedCount entries have had their first dial.
 	dialedCount int
 	// senders holds the probers that can write to each peer now, the preferred one first.
@@ -89,6 +91,13 @@ func (p *Placement) ApplyRosterChange(change measurement.RosterChange) {
 // ExcludePeer closes the connections to peer for the rest of the sweep.
 func (p *Placement) ExcludePeer(peer measurement.PeerIndex) {
 	p.excluded, p.Roster.Listed[peer], p.hasRosterChanged = append(p.excluded, peer), false, true
+}
+
+// DisconnectPeer makes peer unavailable to this leader, and closes its connections. It stays listed.
+func (p *Placement) DisconnectPeer(peer measurement.PeerIndex, now time.Time) {
+	p.disconnected.Set(uint(peer))
+	p.senders[peer], p.hasRosterChanged = nil, true
+	p.updateAvailability(peer, p.connectDeadline, now)
 }
 
 // SetSuspended closes all connections, or opens them again.
@@ -200,7 +209,7 @@ func (p *Placement) assignShards(now time.Time) {
 	shards, ownedCounts := make([]bitset.BitSet, len(probers)), make([]int, len(probers))
 	for peer, placement := range slices.Backward(p.placements) { // each set is allocated once
 		for slot, index := range placement {
-			if index != shard.None && !p.isSuspended {
+			if index != shard.None && !p.isSuspended && !p.disconnected.Test(uint(peer)) {
 				shards[index].Set(uint(peer))
 				ownedCounts[index] += 1 - slot
 			}
@@ -279,7 +288,7 @@ func (p *Placement) applyConnections(prober *Prober, now time.Time) {
 			break
 		}
 		peer := measurement.PeerIndex(index)
-		if p.senders[peer] = slices.DeleteFunc(p.senders[peer], func(other *Prober) bool { return other == prober }); usable.Test(index) {
+		if p.senders[peer] = slices.DeleteFunc(p.senders[peer], func(other *Prober) bool { return other == prober }); usable.Test(index) && !p.disconnected.Test(index) {
 			p.senders[peer] = append(p.senders[peer], prober)
 			p.sortSenders(peer)
 		}
