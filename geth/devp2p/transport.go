@@ -28,6 +28,11 @@ const (
 	codeAnnouncement = ethCodeOffset + eth.NewPooledTransactionHashesMsg
 	codeQuery        = ethCodeOffset + eth.GetPooledTransactionsMsg
 	codeAnswer       = ethCodeOffset + eth.PooledTransactionsMsg
+
+	// The response to each of these has the next code.
+	codeHeaderRequest       = ethCodeOffset + eth.GetBlockHeadersMsg
+	codeBodyRequest         = ethCodeOffset + eth.GetBlockBodiesMsg
+	codeBlockReceiptRequest = ethCodeOffset + eth.GetReceiptsMsg
 )
 
 // writeTimeout bounds a write that finds the socket buffer full.
@@ -56,7 +61,7 @@ func (t *transport) writePacket(code uint64, packet any) error {
 	return err
 }
 
-// readMessage answers pings and returns the next other message. The payload is
+// readMessage answers pings and requests for blocks, and returns the next other message. The payload is
 // valid until the next call.
 func (t *transport) readMessage() (code uint64, payload []byte, err error) {
 	for {
@@ -66,13 +71,30 @@ func (t *transport) readMessage() (code uint64, payload []byte, err error) {
 			return 0, nil, err
 		case code == codeDisconnect:
 			return 0, nil, decodeDisconnect(payload)
-		case code != codePing:
+		case code == codePing:
+			err = t.writePacket(codePong, []any{})
+		case code == codeHeaderRequest, code == codeBodyRequest, code == codeBlockReceiptRequest:
+			err = t.answerBlockRequest(code, payload)
+		default:
 			return code, payload, nil
 		}
-		if err := t.writePacket(codePong, []any{}); err != nil {
+		if err != nil {
 			return 0, nil, err
 		}
 	}
+}
+
+// answerBlockRequest sends an empty list, because a node drops a peer that leaves a request unanswered.
+func (t *transport) answerBlockRequest(code uint64, payload []byte) error {
+	var packet struct {
+		RequestID uint64
+		Content   rlp.RawValue
+	}
+	if err := rlp.DecodeBytes(payload, &packet); err != nil {
+		return err
+	}
+	packet.Content = rlp.EmptyList
+	return t.writePacket(code+1, &packet)
 }
 
 // disconnectError is the reason that a node gave for closing a connection. It does not wrap
