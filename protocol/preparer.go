@@ -5,7 +5,8 @@ import "context"
 // Preparer runs in the leading coordinator, for a protocol whose messages depend on the
 // state of the network or have a cost. It is safe for concurrent use.
 type Preparer interface {
-	// PrepareSweep precedes a sweep's first message. An error is the reason of a refusal.
+	// PrepareSweep precedes a sweep's first message. An error is the public reason of a refusal.
+	// ctx ends with the sweep.
 	PrepareSweep(ctx context.Context) (Preparation, error)
 	// FinishSweep follows the end of a prepared sweep, whatever its outcome. A change of
 	// leader can omit the call.
@@ -22,6 +23,20 @@ type Preparation struct {
 	// before its cost exceeds CostLimit, unless that is 0.
 	KeyCost, CostLimit uint64
 	CostUnit           string
+	// DelayableReleaseReserve is the most that a release with DelayableRank can cost above KeyCost.
+	// It counts toward CostLimit, but not toward the reported cost.
+	DelayableReleaseReserve uint64
+	// State is only saved, and passed to a UsageRecorder.
+	State []byte
+}
+
+// UsageRecorder is implemented by a Preparer that must know which messages a sweep can have left in the peers.
+// It requires a KeyCost above 0.
+type UsageRecorder interface {
+	// RecordUsage describes the latest prepared sweep, if any, before each PrepareSweep and FinishSweep, also
+	// after a change of leader. keyCounts maps each channel to its releases and layers, including those of
+	// batches that were staged and never released. It must not block. An error is only logged.
+	RecordUsage(preparation Preparation, keyCounts map[uint64]int) error
 }
 
 // SweepConfigurer is implemented by a Dialer that needs Preparation.Parameters.

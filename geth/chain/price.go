@@ -32,12 +32,13 @@ func (p Prices) getFeeCaps(rank uint32) (tipCap, feeCap *big.Int) {
 	return scalePrice(p.MinTip, rank), scalePrice(new(big.Int).Add(p.MinTip, p.BaseFee), rank)
 }
 
-// GetSettlementCaps returns caps that replace any version of a batch, and pay a miner at least minerTip.
+// GetSettlementCaps returns caps that replace any version of a batch at these prices, and leave a miner
+// at least minerTip above the base fee.
 func (p Prices) GetSettlementCaps(minerTip *big.Int) (tipCap, feeCap *big.Int) {
 	if tipCap, feeCap = p.getFeeCaps(maxRank); minerTip.Cmp(tipCap) > 0 {
-		return minerTip, feeCap.Div(feeCap.Mul(feeCap, minerTip), tipCap) // a higher tip must also replace an earlier settlement
+		tipCap = minerTip
 	}
-	return tipCap, feeCap
+	return tipCap, feeCap.Add(feeCap, new(big.Int).Lsh(tipCap, 1))
 }
 
 // GetRequiredBalance returns the balance with which a pool accepts the largest batch.

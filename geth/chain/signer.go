@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"gossipmap/gossip"
@@ -24,6 +25,8 @@ const (
 	// transaction. The settlement replaces a release, so none of delayableGas is spent.
 	delayableDataSize = 4096
 	delayableGas      = 400_000
+	// DelayableDataGas is what that data adds to GasPerKey if the release is mined before its settlement (EIP-7623).
+	DelayableDataGas = delayableDataSize * params.TxCostFloorPerToken
 )
 
 // ErrAccountNotFunded means that the secret gives no funded account for a message.

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rpc"
 
 	"gossipmap/geth/chain"
 )
@@ -17,30 +19,41 @@ const (
 	settlementInterval = 200 * time.Millisecond
 	// maxSpreadTime is the time in which a sweep's last release reaches the node.
 	maxSpreadTime = 10 * time.Second
-	pollInterval  = 2 * time.Second
+	// defaultReleaseInterval covers the spread of a burst, its last fetch and a flood window.
+	defaultReleaseInterval = 25 * time.Second
+	pollInterval           = 2 * time.Second
 	// defaultMiningTimeout is 10 blocks of 12 s.
 	defaultMiningTimeout = 2 * time.Minute
 )
 
-// settlement is one call of Wallet.FinishSweep.
+// settlement is one call of Wallet.runSettlement.
 type settlement struct {
 	*Wallet
 	// nextNonces maps an account number to the nonce after its last replaced transaction.
 	nextNonces map[uint32]uint64
-	// pendingCount is the number of pending transactions, which last changed at progressAt.
+	// pendingCount is the number of unmined transactions, which last changed at progressAt.
 	pendingCount uint64
 	progressAt   time.Time
-	tipCap       *big.Int
+	// releasedAt is the latest time at which a staged batch can have been released.
+	releasedAt time.Time
+	tipCap     *big.Int
 }
 
-// FinishSweep has the pending transactions of all accounts mined, which empties the pools and
+// FinishSweep has the transactions of all accounts mined, which empties the pools and
 // frees the accounts. It fails if none is mined for the mining timeout. It stops when the next
 // sweep starts, whose batches must stay pending.
-func (w *Wallet) FinishSweep(ctx context.Context) error {
-	sweepCount, spreadAt := w.sweepCount.Load(), time.Now().Add(w.spreadTime)
-	s := settlement{Wallet: w, nextNonces: map[uint32]uint64{}, progressAt: time.Now()}
+func (w *Wallet) FinishSweep(ctx context.Context) error { return w.runSettlement(ctx, w.spreadTime) }
+
+// runSettlement waits for an earlier settlement to end, and for spreadTime for releases that are still spreading.
+func (w *Wallet) runSettlement(ctx context.Context, spreadTime time.Duration) error {
+	sweepCount, spreadAt := w.sweepCount.Load(), time.Now().Add(spreadTime)
+	if err := w.settlementSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer w.settlementSlot.Release(1)
+	s := settlement{Wallet: w, nextNonces: map[uint32]uint64{}, progressAt: time.Now(), releasedAt: time.Now()}
 	for {
-		hasSpread := time.Now().After(spreadAt)
+		hasSpread := !time.Now().Before(spreadAt)
 		node, err := w.openSession(ctx)
 		isSuperseded := w.sweepCount.Load() != sweepCount
 		if err == nil {
@@ -79,22 +92,31 @@ func (s *settlement) settleAccounts(ctx context.Context, node *session) error {
 	}
 	var pendingCount uint64
 	var failure error
-	for index, account := range node.accounts {
-		if !account.hasPendingTransaction() {
+	for _, account := range node.accounts {
+		if !account.isUnsettled() {
 			continue
 		}
-		first, end := uint64(account.nonce), uint64(account.pendingNonce)
+		first, end := uint64(account.nonce), account.endNonce
 		pendingCount += end - first
-		if next, isStarted := s.nextNonces[account.number]; !isStarted {
-			end = first + 1
-		} else if first < next {
+		next, isStarted := s.nextNonces[account.number]
+		isStaged := !isStarted && !account.hasPendingTransaction() // the transfer then releases a burst, which counts against the budget
+		switch {
+		case first < next, isStaged && time.Since(s.releasedAt) < s.releaseInterval:
 			continue
+		case !isStarted:
+			end = first + 1
 		}
-		for template.Nonce, template.To = first, &s.addresses[index]; template.Nonce < end; template.Nonce++ {
-			transfer := types.MustSignNewTx(s.keyring.GetKey(account.number), types.NewLondonSigner(template.ChainID), template)
-			if err := errors.Join(removeURL(node.SendTransaction(ctx, transfer)), waitFor(ctx, settlementInterval)); err != nil {
-				failure = fmt.Errorf("settle account %d: %w", account.number, err)
+		for template.Nonce = first; template.Nonce < end; template.Nonce++ {
+			err := s.sendTransfer(ctx, node, &account, *template)
+			if rejection, ok := errors.AsType[rpc.Error](err); ok {
+				failure = fmt.Errorf("settle account %d: %w", account.number, rejection)
 				break
+			}
+			if isStaged {
+				s.releasedAt = time.Now()
+			}
+			if err := errors.Join(err, waitFor(ctx, settlementInterval)); err != nil {
+				return fmt.Errorf("settle account %d: %w", account.number, err)
 			}
 			s.nextNonces[account.number], s.progressAt = template.Nonce+1, time.Now()
 		}
@@ -105,15 +127,43 @@ func (s *settlement) settleAccounts(ctx context.Context, node *session) error {
 	return failure
 }
 
+// sendTransfer tries each offer until the node accepts one. It returns the rejection of the first.
+func (w *Wallet) sendTransfer(ctx context.Context, node *session, account *accountState, transfer types.DynamicFeeTx) (rejection error) {
+	gas := new(big.Int).SetUint64((account.endNonce - uint64(account.nonce)) * chain.GasPerKey)
+	transfer.To = &w.addresses[account.number-1]
+	for _, offer := range listOffers(transfer, new(big.Int).Div(account.balance.ToInt(), gas)) {
+		signed := types.MustSignNewTx(w.keyring.GetKey(account.number), types.NewLondonSigner(transfer.ChainID), &offer)
+		_, err := callNode(ctx, w.callTimeout, func(ctx context.Context) (any, error) { return nil, node.SendTransaction(ctx, signed) })
+		if _, isRejected := errors.AsType[rpc.Error](err); !isRejected {
+			return err
+		}
+		rejection = cmp.Or(rejection, err)
+	}
+	return rejection
+}
+
+// listOffers doubles the fee cap of transfer up to maxFeeCap, because the version to replace can date from a far
+// higher base fee. That does not change the price paid. The last offer raises the tip instead, and so
+// replaces only an earlier settlement whose fee cap has become too low.
+func listOffers(transfer types.DynamicFeeTx, maxFeeCap *big.Int) (offers []types.DynamicFeeTx) {
+	for ; transfer.GasFeeCap.Cmp(maxFeeCap) < 0; transfer.GasFeeCap = new(big.Int).Lsh(transfer.GasFeeCap, 1) {
+		offers = append(offers, transfer)
+	}
+	transfer.GasFeeCap = maxFeeCap
+	offers = append(offers, transfer)
+	transfer.GasFeeCap, transfer.GasTipCap = offers[0].GasFeeCap, new(big.Int).Add(transfer.GasTipCap, new(big.Int).Rsh(transfer.GasTipCap, 3))
+	return append(offers, transfer)
+}
+
 // buildTransfer returns a transfer without a nonce or a recipient.
 func (w *Wallet) buildTransfer(ctx context.Context, node *session) (*types.DynamicFeeTx, error) {
-	chainID, err := node.ChainID(ctx)
+	chainID, err := callNode(ctx, w.callTimeout, node.ChainID)
 	tip := new(big.Int).SetUint64(w.config.SettlementTip)
 	if err == nil && tip.Sign() == 0 {
-		tip, err = node.SuggestGasTipCap(ctx)
+		tip, err = callNode(ctx, w.callTimeout, node.SuggestGasTipCap)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read the chain ID and the suggested tip: %w", removeURL(err))
+		return nil, fmt.Errorf("read the chain ID and the suggested tip: %w", err)
 	}
 	tipCap, feeCap := node.prices.GetSettlementCaps(tip)
 	return &types.DynamicFeeTx{ChainID: chainID, GasTipCap: tipCap, GasFeeCap: feeCap, Gas: chain.GasPerKey}, nil

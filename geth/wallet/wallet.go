@@ -4,19 +4,20 @@ package wallet
 
 import (
 	"context"
-	"errors"
+	"encoding/json"
 	"fmt"
 	"math/big"
-	"net/url"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rpc"
+	"golang.org/x/sync/semaphore"
 
 	"gossipmap/geth/chain"
 	"gossipmap/protocol"
@@ -41,20 +42,26 @@ type Config struct {
 	MaxGas uint64
 }
 
-// Wallet implements protocol.Preparer.
+// Wallet implements protocol.Preparer and protocol.UsageRecorder.
 type Wallet struct {
 	config     Config
 	keyring    *chain.Keyring
 	addresses  []common.Address
 	sweepCount atomic.Uint64
-	// spreadTime and miningTimeout are fields so that tests can shorten them.
-	spreadTime, miningTimeout time.Duration
+	usedNonces atomic.Pointer[usedNonces]
+	// settlementSlot admits one settlement at a time.
+	settlementSlot *semaphore.Weighted
+	// The durations are fields so that tests can shorten them. settlementWait limits the settlement before a sweep.
+	spreadTime, miningTimeout, callTimeout, releaseInterval, settlementWait time.Duration
 }
 
 // New returns the wallet of the accounts that derive from secret. It opens no connection.
 func New(config Config, secret []byte) (*Wallet, error) {
 	if config.MinTip == 0 {
 		return nil, fmt.Errorf("minimum tip is %d wei, expected at least 1", config.MinTip)
+	}
+	if err := checkURL(config.URL); err != nil {
+		return nil, err
 	}
 	keyring, err := chain.NewKeyring(secret)
 	if err != nil {
@@ -64,12 +71,25 @@ func New(config Config, secret []byte) (*Wallet, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Wallet{config: config, keyring: keyring, addresses: addresses, spreadTime: maxSpreadTime, miningTimeout: defaultMiningTimeout}, nil
+	w := &Wallet{
+		config: config, keyring: keyring, addresses: addresses, settlementSlot: semaphore.NewWeighted(1), spreadTime: maxSpreadTime,
+		miningTimeout: defaultMiningTimeout, callTimeout: defaultCallTimeout, releaseInterval: defaultReleaseInterval, settlementWait: defaultMiningTimeout,
+	}
+	w.usedNonces.Store(&usedNonces{})
+	return w, nil
 }
 
-// PrepareSweep gives the sweep every account that can pay for a batch and has no pending transaction.
+// PrepareSweep gives the sweep every account that can pay for a batch and is settled. It first tries
+// to settle the others, because a sweep that runs out of accounts has wasted its gas.
 func (w *Wallet) PrepareSweep(ctx context.Context) (protocol.Preparation, error) {
 	node, err := w.openSession(ctx)
+	if err == nil && slices.ContainsFunc(node.accounts, func(account accountState) bool { return account.isUnsettled() }) {
+		node.Close()
+		settlementCtx, cancel := context.WithTimeout(ctx, w.settlementWait)
+		_ = w.runSettlement(settlementCtx, 0) // the sweep omits the accounts that stay unsettled
+		cancel()
+		node, err = w.openSession(ctx)
+	}
 	if err != nil {
 		return protocol.Preparation{}, err
 	}
@@ -79,22 +99,27 @@ func (w *Wallet) PrepareSweep(ctx context.Context) (protocol.Preparation, error)
 			w.config.MinTip, node.prices.BaseFee)
 	}
 	parameters, requiredBalance := chain.Parameters{Prices: node.prices, FirstAddress: w.addresses[0]}, node.prices.GetRequiredBalance()
-	unsettledCount := 0
+	unsettled := usedNonces{}
 	for _, account := range node.accounts {
-		if account.hasPendingTransaction() {
-			unsettledCount++
+		if account.isUnsettled() {
+			unsettled[account.number] = nonceRange{uint64(account.nonce), account.endNonce}
 		} else if account.balance.ToInt().Cmp(requiredBalance) >= 0 {
 			parameters.Accounts = append(parameters.Accounts, chain.Account{Number: account.number, Nonce: uint64(account.nonce)})
 		}
 	}
 	if len(parameters.Accounts) == 0 {
 		return protocol.Preparation{}, fmt.Errorf("none of the %d accounts has %s wei and no pending transaction; %d have transactions that were not mined",
-			len(w.addresses), requiredBalance, unsettledCount)
+			len(w.addresses), requiredBalance, len(unsettled))
+	}
+	state, err := json.Marshal(unsettled)
+	if err != nil {
+		return protocol.Preparation{}, err
 	}
 	w.sweepCount.Add(1)
 	encoded, err := parameters.Encode()
 	return protocol.Preparation{
 		Parameters: encoded, ChannelLimit: len(parameters.Accounts), KeyCost: chain.GasPerKey, CostLimit: w.config.MaxGas, CostUnit: "gas",
+		DelayableReleaseReserve: chain.DelayableDataGas, State: state,
 	}, err
 }
 
@@ -109,12 +134,16 @@ type accountState struct {
 	number              uint32
 	balance             hexutil.Big
 	nonce, pendingNonce hexutil.Uint64
+	// endNonce follows the last transaction that any pool can hold.
+	endNonce uint64
 }
+
+func (a *accountState) isUnsettled() bool { return a.endNonce > uint64(a.nonce) }
 
 func (a *accountState) hasPendingTransaction() bool { return a.pendingNonce > a.nonce }
 
 func (w *Wallet) openSession(ctx context.Context) (*session, error) {
-	client, err := ethclient.DialContext(ctx, w.config.URL)
+	client, err := callNode(ctx, w.callTimeout, func(ctx context.Context) (*ethclient.Client, error) { return ethclient.DialContext(ctx, w.config.URL) })
 	if err == nil {
 		node := &session{Client: client}
 		if err = w.readState(ctx, node); err == nil {
@@ -122,11 +151,11 @@ func (w *Wallet) openSession(ctx context.Context) (*session, error) {
 		}
 		client.Close()
 	}
-	return nil, fmt.Errorf("read the accounts from the node at --rpc-url: %w", removeURL(err))
+	return nil, fmt.Errorf("read the accounts from the node at --rpc-url: %w", err)
 }
 
 func (w *Wallet) readState(ctx context.Context, node *session) error {
-	head, err := node.HeaderByNumber(ctx, nil)
+	head, err := callNode(ctx, w.callTimeout, func(ctx context.Context) (*types.Header, error) { return node.HeaderByNumber(ctx, nil) })
 	if err != nil {
 		return err
 	}
@@ -145,22 +174,20 @@ func (w *Wallet) readState(ctx context.Context, node *session) error {
 			rpc.BatchElem{Method: "eth_getTransactionCount", Args: []any{address, "pending"}, Result: &account.pendingNonce})
 	}
 	for request := range slices.Chunk(calls, callsPerRequest) {
-		if err := node.Client.Client().BatchCallContext(ctx, request); err != nil {
+		sendRequest := func(ctx context.Context) (any, error) {
+			return nil, node.Client.Client().BatchCallContext(ctx, request)
+		}
+		if _, err := callNode(ctx, w.callTimeout, sendRequest); err != nil {
 			return err
 		}
 	}
 	for _, call := range calls {
 		if call.Error != nil {
-			return fmt.Errorf("%s%v: %w", call.Method, call.Args, call.Error)
+			return fmt.Errorf("%s%v: %w", call.Method, call.Args, callError{call.Error})
 		}
 	}
-	return nil
-}
-
-// removeURL keeps the URL, which may contain a token, out of the public reason of a refusal.
-func removeURL(err error) error {
-	if wrapper, ok := errors.AsType[*url.Error](err); ok {
-		return wrapper.Err
+	for index, account := range node.accounts {
+		node.accounts[index].endNonce = max(uint64(account.pendingNonce), w.usedNonces.Load().getEndNonce(account.number, uint64(account.nonce)))
 	}
-	return err
+	return nil
 }

@@ -44,7 +44,7 @@ func newFixture(t *testing.T, minTip uint64, options ...testnet.Option) *fixture
 	t.Cleanup(server.Close)
 	wallet, err := New(Config{URL: server.URL + "/token", AccountCount: 300, MinTip: minTip}, []byte(testSecret))
 	require.NoError(t, err)
-	wallet.spreadTime = time.Second
+	wallet.spreadTime, wallet.settlementWait = time.Second, 0
 	return &fixture{node: node, server: server, faucet: faucet, wallet: wallet}
 }
 
@@ -74,8 +74,13 @@ func (f *fixture) prepareBatch(t *testing.T) (batch types.Transactions) {
 // finishSweep produces a block every second until FinishSweep returns.
 func (f *fixture) finishSweep(t *testing.T) error {
 	t.Helper()
+	return f.runWithBlocks(t, func() error { return f.wallet.FinishSweep(t.Context()) })
+}
+
+func (f *fixture) runWithBlocks(t *testing.T, action func() error) error {
+	t.Helper()
 	result := make(chan error)
-	go func() { result <- f.wallet.FinishSweep(t.Context()) }()
+	go func() { result <- action() }()
 	for {
 		select {
 		case err := <-result:

@@ -27,6 +27,7 @@ type savedSweep struct {
 func (r *sweepRun) loadSweep(now time.Time) {
 	r.runtime.Logger.Info("sweep started", "sweep", r.record.ID, "resumed", r.isResumed)
 	r.enterState(sweepLoading, now)
+	r.preparer = newSweepPreparer(r.config.Preparer, r.runtime.Logger)
 	r.fleet.SetSweepStart(r.record.StartedAt)
 	if r.record.Settings.AbsenceHorizon == 0 { // its batches have other ranks
 		r.refuseSweep(measurement.NewRefusal(measurement.RefusalSettings, "an earlier release started the sweep"), now)
@@ -45,7 +46,7 @@ func (r *sweepRun) loadSweep(now time.Time) {
 		if err := r.directory.loadHistory(ctx, r.runtime.Store, saved.config.State, previous); err != nil {
 			return err
 		}
-		return saved.prepare(ctx, r.runtime.Store, r.config.Preparer)
+		return saved.prepare(ctx, r.runtime.Store, r.preparer)
 	}, func(now time.Time) {
 		if saved.refusal != nil {
 			r.refuseSweep(saved.refusal, now)
@@ -118,7 +119,7 @@ func (s *savedSweep) load(ctx context.Context, store Store, engine Engine) (err 
 }
 
 // prepare loads the peer protocol's preparation of the sweep, or makes and saves it.
-func (s *savedSweep) prepare(ctx context.Context, store Store, preparer protocol.Preparer) (err error) {
+func (s *savedSweep) prepare(ctx context.Context, store Store, preparer *sweepPreparer) (err error) {
 	var saved struct {
 		Sweep measurement.SweepID
 		protocol.Preparation
@@ -127,12 +128,19 @@ func (s *savedSweep) prepare(ctx context.Context, store Store, preparer protocol
 		return err
 	}
 	if saved.Sweep != s.config.Sweep.ID {
-		if saved.Preparation, err = preparer.PrepareSweep(ctx); err != nil {
+		keyCounts, err := execute.LoadKeyCounts(s.config.State, saved.Sweep)
+		if err != nil {
+			return err
+		}
+		if saved.Sweep != 0 {
+			preparer.recordUsage(saved.Preparation, keyCounts)
+		}
+		if saved.Preparation, err = preparer.prepareSweep(ctx); err != nil {
 			s.refusal = measurement.NewRefusal(measurement.RefusalPreparation, "%v", err)
 			return ctx.Err()
 		}
 	}
-	saved.Sweep, s.config.Preparation = s.config.Sweep.ID, saved.Preparation
+	saved.Sweep, s.config.Preparation, preparer.preparation = s.config.Sweep.ID, saved.Preparation, saved.Preparation
 	changes, err := state.Changes{state.PreparationKey: saved}.TakeEncoded()
 	if err != nil {
 		return err

@@ -49,6 +49,9 @@ type sweepRun struct {
 	executorConfig execute.Config
 	observations   []*measurement.Observation
 
+	// preparer is nil without Config.Preparer.
+	preparer *sweepPreparer
+
 	directory directoryPoller
 	roster    measurement.Roster
 	// shortageTime is how long the sweep had lacked probers or a reachable peer at checkedAt.
@@ -68,6 +71,10 @@ func (r *sweepRun) isRunning() bool { return r.state > sweepCreating && r.state 
 
 func (r *sweepRun) step(now time.Time) {
 	switch r.state {
+	case sweepLoading:
+		if maxWindow := r.record.Settings.MaxWindow; r.preparer != nil && now.Sub(r.enteredAt) > maxWindow {
+			r.refuseSweep(measurement.NewRefusal(measurement.RefusalWindow, "the sweep exceeded max_window (%s) before it was loaded and prepared", maxWindow), now)
+		}
 	case sweepAwaitingProbers:
 		r.awaitProbers(now)
 	case sweepMeasuring:
@@ -86,7 +93,7 @@ func (r *sweepRun) step(now time.Time) {
 		if r.stateJobs.isIdle() { // the next executor must load everything that this one has saved
 			r.run, r.executorStoppedAt = nil, now
 		}
-	case sweepCreating, sweepLoading, sweepBuilding, sweepEnding, sweepSettling:
+	case sweepCreating, sweepBuilding, sweepEnding, sweepSettling:
 	}
 }
 
@@ -112,6 +119,9 @@ func (r *sweepRun) endSweep(outcome measurement.Outcome, cause *measurement.Refu
 	if r.enterState(sweepEnding, now); r.executor != nil {
 		r.executor.Stop(now)
 	}
+	if r.preparer != nil {
+		r.preparer.cancel()
+	}
 	record := r.record
 	if record.Outcome, record.EndedAt = outcome, r.readClusterTime(now); cause != nil {
 		record.ReasonCode, record.Reason = cause.Code, cause.Reason
@@ -130,6 +140,7 @@ func (r *sweepRun) endSweep(outcome measurement.Outcome, cause *measurement.Refu
 		}
 		r.reportOutcome(record)
 		if preparer := r.config.Preparer; preparer != nil && r.executor != nil {
+			r.preparer.recordUsage(r.preparer.preparation, r.executor.GetKeyCounts())
 			r.startJob(nil, JobNetwork, func(ctx context.Context) error {
 				if err := preparer.FinishSweep(ctx); err != nil {
 					r.runtime.Logger.Warn("the peer protocol could not finish the sweep", "sweep", record.ID, "error", err)

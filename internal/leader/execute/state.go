@@ -48,6 +48,9 @@ type sweepRecord struct {
 	BatchCount       int
 	Cost             uint64
 	GapTest          gapTest
+	// ReservedCost is the most that the batches can cost above Cost. KeyCounts maps each channel to its charged keys.
+	ReservedCost uint64         `cbor:",omitempty"`
+	KeyCounts    map[uint64]int `cbor:",omitempty"`
 }
 
 // Config holds what an executor starts from.

@@ -1,0 +1,133 @@
+package wallet
+
+import (
+	"errors"
+	"math/big"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/eth/ethconfig"
+	"github.com/ethereum/go-ethereum/p2p"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/geth/chain"
+	"gossipmap/gossip"
+	"gossipmap/protocol"
+)
+
+func requireGweiTip(_ *p2p.Config, config *ethconfig.Config) {
+	config.Miner.GasPrice = big.NewInt(params.GWei)
+}
+
+func (f *fixture) produceBlocks(t *testing.T, blockCount int) {
+	t.Helper()
+	for range blockCount {
+		require.NoError(t, f.node.ProduceBlock(t.Context()))
+	}
+}
+
+// addMessages adds the sequences of channel from firstSequence up to keyCount to the pool.
+func (f *fixture) addMessages(t *testing.T, preparation protocol.Preparation, channel uint64, firstSequence, rank uint32) {
+	t.Helper()
+	signer, err := (&chain.Chain{Genesis: f.faucet.Genesis, Keyring: f.wallet.keyring}).NewSigner(preparation.Parameters)
+	require.NoError(t, err)
+	for sequence := firstSequence; sequence < keyCount; sequence++ {
+		transaction, err := signer.SignMessage(gossip.Message{Channel: channel, Sequence: sequence, Rank: rank})
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(f.node.Pool.Add(types.Transactions{transaction}, true)...))
+	}
+}
+
+// restartWallet imitates another leader, which has only the saved preparation and keyCounts.
+func (f *fixture) restartWallet(t *testing.T, preparation protocol.Preparation, keyCounts map[uint64]int) {
+	t.Helper()
+	var err error
+	f.wallet, err = New(f.wallet.config, []byte(testSecret))
+	require.NoError(t, err)
+	require.NoError(t, f.wallet.RecordUsage(preparation, keyCounts))
+}
+
+// prepareSweep produces a block every second until PrepareSweep returns.
+func (f *fixture) prepareSweep(t *testing.T) (preparation protocol.Preparation) {
+	t.Helper()
+	require.NoError(t, f.runWithBlocks(t, func() (err error) {
+		preparation, err = f.wallet.PrepareSweep(t.Context())
+		return err
+	}))
+	return preparation
+}
+
+func TestSettlementIsMinedAtAnyBaseFee(t *testing.T) {
+	for name, blockCounts := range map[string][2]int{"low": {60, 0}, "fallen during the sweep": {0, 60}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1, requireGweiTip)
+			f.wallet.config.SettlementTip, f.wallet.miningTimeout = params.GWei, 30*time.Second
+			f.fundAccount(t, 1, params.Ether/20)
+			f.produceBlocks(t, blockCounts[0])
+			require.NoError(t, errors.Join(f.node.Pool.Add(f.prepareBatch(t), true)...))
+			f.produceBlocks(t, blockCounts[1])
+			require.NoError(t, f.finishSweep(t))
+			require.Equal(t, keyCount*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
+		})
+	}
+}
+
+func TestSettlementReplacesEarlierOneWithLowFeeCap(t *testing.T) {
+	f := newFixture(t, 1, requireGweiTip)
+	f.wallet.config.SettlementTip, f.wallet.miningTimeout = params.GWei, 30*time.Second
+	f.fundAccount(t, 1, params.Ether/20)
+	f.produceBlocks(t, 60)
+	chainID, price := f.faucet.Genesis.Config.ChainID, big.NewInt(params.GWei)
+	earlier := types.MustSignNewTx(f.wallet.keyring.GetKey(1), types.NewLondonSigner(chainID), &types.DynamicFeeTx{
+		ChainID: chainID, GasTipCap: price, GasFeeCap: price, Gas: chain.GasPerKey, To: &f.wallet.addresses[0],
+	})
+	require.NoError(t, errors.Join(f.node.Pool.Add(types.Transactions{earlier}, true)...))
+	require.NoError(t, f.finishSweep(t))
+	require.Equal(t, chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
+}
+
+func TestPreparationSettlesAccountsAfterRestart(t *testing.T) {
+	f := newFixture(t, 1)
+	f.fundAccount(t, 1, params.Ether/2)
+	preparation := f.prepareSweep(t)
+	f.addMessages(t, preparation, 1, 0, 1<<19)
+	f.restartWallet(t, preparation, nil)
+	require.Equal(t, 1, f.prepareSweep(t).ChannelLimit)
+	require.Equal(t, keyCount*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
+}
+
+func TestStagedBatchesAreSettledBeforeTheirAccountsAreReused(t *testing.T) {
+	const releaseInterval = 5 * time.Second
+	f := newFixture(t, 1)
+	for number := range uint32(3) {
+		f.fundAccount(t, 1+number, params.Ether/10)
+	}
+	first := f.prepareSweep(t)
+	f.addMessages(t, first, 1, 1, 1<<19)
+	f.addMessages(t, first, 2, 1, 1<<19)
+
+	f.restartWallet(t, first, map[uint64]int{1: keyCount, 2: keyCount})
+	f.wallet.settlementWait = 0
+	second := f.prepareSweep(t)
+	require.Equal(t, 1, second.ChannelLimit)
+
+	f.restartWallet(t, second, nil)
+	f.wallet.releaseInterval = releaseInterval
+	startedAt := time.Now()
+	require.Equal(t, 3, f.prepareSweep(t).ChannelLimit)
+	require.Greater(t, time.Since(startedAt), 2*releaseInterval, "each transfer releases a burst")
+	require.Equal(t, 2*keyCount*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
+	_, queuedCount := f.node.Pool.Stats()
+	require.Zero(t, queuedCount)
+}
+
+func TestReserveCoversDelayableReleaseThatIsMinedEarly(t *testing.T) {
+	f := newFixture(t, params.GWei/10)
+	f.fundAccount(t, 1, params.Ether/2)
+	preparation := f.prepareSweep(t)
+	f.addMessages(t, preparation, 1, 0, protocol.DelayableRank)
+	f.produceBlocks(t, 30)
+	require.Equal(t, keyCount*preparation.KeyCost+preparation.DelayableReleaseReserve, f.node.SumGas(f.wallet.addresses))
+}

@@ -1,0 +1,40 @@
+package execute
+
+import (
+	"maps"
+
+	"gossipmap/internal/leader/state"
+	"gossipmap/internal/measurement"
+)
+
+// chargePlan also reserves the worst case of a delayable release. A refusal ends the sweep.
+func (e *Executor) chargePlan(plan *measurement.Plan) *measurement.RefusalError {
+	if plan.Receipts != nil {
+		e.record.ReservedCost += e.preparation.DelayableReleaseReserve
+	}
+	return e.chargeBatch(len(plan.Layers))
+}
+
+// recordUsage saves the keys of b with its plan, and so before any of its messages is granted.
+func (e *Executor) recordUsage(b *batch) {
+	if e.preparation.KeyCost == 0 {
+		return
+	}
+	if e.record.KeyCounts == nil {
+		e.record.KeyCounts = map[uint64]int{}
+	}
+	e.record.KeyCounts[b.Slot.Channel] += 1 + len(b.Batch.Layers)
+	e.changes[state.SweepKey] = &e.record
+}
+
+// GetKeyCounts returns the argument of protocol.UsageRecorder.RecordUsage.
+func (e *Executor) GetKeyCounts() map[uint64]int { return maps.Clone(e.record.KeyCounts) }
+
+// LoadKeyCounts returns the last result of GetKeyCounts in sweep, or nil unless that sweep had the latest executor.
+func LoadKeyCounts(saved map[string][]byte, sweep measurement.SweepID) (map[uint64]int, error) {
+	var record sweepRecord
+	if err := state.DecodeValue(saved, state.SweepKey, &record); err != nil || record.Sweep != sweep {
+		return nil, err
+	}
+	return record.KeyCounts, nil
+}

@@ -1,0 +1,80 @@
+package leader
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/leader/state"
+	"gossipmap/internal/measurement"
+	"gossipmap/protocol"
+)
+
+// recordingPreparer keeps the arguments of its latest calls.
+type recordingPreparer struct {
+	preparationErr error
+	state          []byte
+	keyCounts      map[uint64]int
+}
+
+func (p *recordingPreparer) PrepareSweep(ctx context.Context) (protocol.Preparation, error) {
+	p.preparationErr = ctx.Err()
+	return protocol.Preparation{KeyCost: 1, State: []byte("accounts")}, nil
+}
+
+func (p *recordingPreparer) FinishSweep(context.Context) error { return nil }
+
+func (p *recordingPreparer) RecordUsage(preparation protocol.Preparation, keyCounts map[uint64]int) error {
+	p.state, p.keyCounts = preparation.State, keyCounts
+	return nil
+}
+
+func startPreparedSweep(t *testing.T, arguments ...string) (*script, *recordingPreparer) {
+	s, preparer := newScript(t, arguments...), new(recordingPreparer)
+	s.config.Preparer = preparer
+	s.connectProbers(0, "p0", "p1")
+	s.requestSweep()
+	return s, preparer
+}
+
+func TestPreparationEndsWithTheWindow(t *testing.T) {
+	s, preparer := startPreparedSweep(t, "--max-window=40s", "--reused-channels=false")
+	s.holdsJobs = true
+	for s.advanceTime(time.Second); s.run == nil || s.run.state != sweepLoading; s.advanceTime(time.Second) {
+		require.NotEmpty(t, s.jobs)
+		job := s.jobs[0]
+		s.jobs = s.jobs[1:]
+		s.FinishJob(job, job.Run(t.Context()), s.now)
+	}
+	s.advanceTime(41 * time.Second)
+	require.Equal(t, sweepEnding, s.run.state)
+
+	s.holdsJobs = false
+	s.advanceTime(time.Second)
+	require.Equal(t, measurement.RefusalWindow, s.getLatestSweep().ReasonCode)
+	require.ErrorIs(t, preparer.preparationErr, context.Canceled)
+	saved, err := s.runtime.Store.LoadState(t.Context())
+	require.NoError(t, err)
+	require.NotContains(t, saved, state.PreparationKey)
+}
+
+func TestSuccessorRecordsUsageOfLatestSweep(t *testing.T) {
+	s, _ := startPreparedSweep(t)
+	s.advanceTime(time.Second)
+	ended, keyCounts := s.getLatestSweep(), map[uint64]int{7: 3}
+	ended.Outcome = measurement.OutcomeRefused
+	require.NoError(t, s.runtime.Store.UpdateSweep(t.Context(), ended))
+	changes, err := state.Changes{state.SweepKey: map[string]any{"Sweep": ended.ID, "KeyCounts": keyCounts}}.TakeEncoded()
+	require.NoError(t, err)
+	require.NoError(t, s.runtime.Store.SaveState(t.Context(), changes))
+
+	successor := new(recordingPreparer)
+	s.config.Preparer = successor
+	s.changeLeader()
+	s.connectProbers(0, "p0", "p1")
+	s.requestSweep()
+	s.advanceTime(time.Second)
+	require.Equal(t, &recordingPreparer{state: []byte("accounts"), keyCounts: keyCounts}, successor)
+}
