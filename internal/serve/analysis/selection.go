@@ -58,6 +58,23 @@ func formatKeys[Value any](values map[string]Value) string {
 	return fmt.Sprintf("%q", keys)
 }
 
+// splitTerm splits NAME=VALUE at the first "=" that follows the name of an attribute, or else at the first one.
+func (g *graph) splitTerm(term string) (name, value string, hasValue bool) {
+	names := map[string]string{query.RegionAttribute: ""}
+	for index := range g.peers {
+		maps.Copy(names, g.peers[index].Attributes)
+	}
+	for index, character := range term {
+		if character != '=' {
+			continue
+		}
+		if _, exists := names[attribute.Fold(term[:index])]; exists {
+			return term[:index], term[index+1:], true
+		}
+	}
+	return strings.Cut(term, "=")
+}
+
 // selectPeers fails on any term that selects no peer: a misspelling must not look like a harmless removal.
 func (a *Analyzer) selectPeers(selection finding.Selection) (isSelected []bool, count int, _ error) {
 	var peers []int
@@ -73,7 +90,7 @@ func (a *Analyzer) selectPeers(selection finding.Selection) (isSelected []bool, 
 		peers = append(peers, peer)
 	}
 	for _, term := range selection.Attributes {
-		name, value, hasValue := strings.Cut(term, "=")
+		name, value, hasValue := a.graph.splitTerm(term)
 		if !hasValue {
 			return nil, 0, fmt.Errorf("%w: attribute %q is not NAME=VALUE", ErrInvalidOptions, term)
 		}

@@ -100,7 +100,7 @@ func TestComparisonAndTrends(t *testing.T) {
 	p.waitForText("trend", "Snapshots 1 to 4", "up to 7 hidden peers", "at most 22.8 ms (17.5 over", "1 → 2 2 1 1 0 0 0 1 6.76%", "6.0 h 2 1 66.7%")
 	p.selectOption("trend-metric", "bridge_count")
 	p.waitForText("trend", "Bridges among measured peers")
-	assert.Equal(t, []string{"Snapshot 1: at\u00a0most 1", "Snapshot 2: at\u00a0most 3", "Snapshot 3: 0", "Snapshot 4: 1"},
+	assert.Equal(t, []string{"Snapshot 1: at\u00a0most 1", "Snapshot 2: at\u00a0most 3", "Snapshot 3: at\u00a0most 0", "Snapshot 4: at\u00a0most 1"},
 		evaluateScript[[]string](p, `[...document.querySelectorAll("#trend circle")].map(point => point.textContent)`))
 
 	c.cluster.Withdraw(3, "wrong directory")

@@ -16,7 +16,7 @@ export async function showInspector(manifest, topology, { peer, other, search = 
   const snapshot = manifest.number;
   const context = { topology, listParameters: { snapshot, search, status, list } };
   let isNewSelection = false;
-  await panel.load([context.listParameters, peer, other], async (signal) => {
+  await panel.load([manifest.sha256, context.listParameters, peer, other], async (signal) => {
     isNewSelection = Boolean(peer || list);
     if (other) return createPairDetails(context, await fetchJson(buildSnapshotPath(snapshot, "pairs", peer, other), signal), manifest.coverage);
     if (peer) return createPeerDetails(context, await fetchJson(buildSnapshotPath(snapshot, "peers", peer), signal));

@@ -13,14 +13,14 @@ const graphView = new GraphView(selectPeers);
 let topology = null;
 
 export function showMap({ manifest }) {
-  if (topology?.number === manifest.number) {
+  if (topology?.sha256 === manifest.sha256) {
     showSelection(manifest);
     return;
   }
   topology = null;
   getElement("map-body").hidden = true;
-  panel.load(manifest.number, async (signal) => {
-    topology = await loadTopology(manifest.number, signal);
+  panel.load(manifest.sha256, async (signal) => {
+    topology = await loadTopology(manifest, signal);
     getElement("map-body").hidden = false;
     renderSummary(manifest);
     graphView.setTopology(topology);

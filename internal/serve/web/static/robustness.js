@@ -17,7 +17,7 @@ const panel = new Panel("analysis", "the analysis");
 
 export function showRobustness({ manifest }) {
   panel.load(manifest, async (signal) => {
-    const [report, { delays }] = await Promise.all([fetchJson(buildSnapshotPath(manifest.number, "analysis"), signal), loadTopology(manifest.number, signal)]);
+    const [report, { delays }] = await Promise.all([fetchJson(buildSnapshotPath(manifest.number, "analysis"), signal), loadTopology(manifest, signal)]);
     return [
       createMetricsCard(manifest, report),
       createBroadcastCard(manifest, report),

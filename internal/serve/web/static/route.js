@@ -3,7 +3,9 @@ import { createElement } from "./dom.js";
 
 export function getRoute() {
   const [, view, query] = /^#?([^?]*)(.*)/.exec(location.hash);
-  return { view: view || "map", parameters: Object.fromEntries(new URLSearchParams(query)) };
+  const parameters = Object.fromEntries(new URLSearchParams(query));
+  if (parameters.snapshot === "latest") delete parameters.snapshot;
+  return { view: view || "map", parameters };
 }
 
 /** Omits empty parameters. */

@@ -6,16 +6,17 @@ const regionColors = ["#5ab0ff", "#ffb454", "#4fd6a5", "#f27eb2", "#b59cff", "#e
 let cachedTopology = null;
 
 /** Returns the Topology of a snapshot. The last one is cached, because several views need it. */
-export async function loadTopology(number, signal) {
-  if (cachedTopology?.number !== number) {
-    cachedTopology = new Topology(...await Promise.all(["graph", "undecided"].map((name) => fetchJson(buildSnapshotPath(number, name), signal))));
+export async function loadTopology({ number, sha256 }, signal) {
+  if (cachedTopology?.sha256 !== sha256) {
+    cachedTopology = new Topology(sha256, ...await Promise.all(["graph", "undecided"].map((name) => fetchJson(buildSnapshotPath(number, name), signal))));
   }
   return cachedTopology;
 }
 
 /** The responses of /graph and /undecided with lookup tables. Peers and links are identified by index. */
 class Topology {
-  constructor({ snapshot, peers, a, b, delay_ms }, undecided) {
+  constructor(sha256, { snapshot, peers, a, b, delay_ms }, undecided) {
+    this.sha256 = sha256;
     this.undecided = undecided;
     this.number = snapshot;
     this.peers = peers;

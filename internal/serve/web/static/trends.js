@@ -28,8 +28,12 @@ export function showTrends(selection) {
     return;
   }
   const path = buildSnapshotPath(first.number, "trend", manifest.number);
-  panel.load([path, metric.name, manifests.filter(({ withdrawal }) => withdrawal)], async (signal) => {
+  panel.load([first, manifest, metric.name, manifests.filter(({ withdrawal }) => withdrawal)], async (signal) => {
     const trend = await fetchJson(path, signal);
+    for (const point of trend.points) {
+      point.withdrawal = manifests.find(({ number }) => number === point.snapshot)?.withdrawal;
+      point.withdrawal_unconfirmed = manifest.withdrawal_unconfirmed;
+    }
     const omissions = trend.withdrawn.map((withdrawal) => createWithdrawalNotice(withdrawal.snapshot, withdrawal));
     const cards = trend.points.length === 0 ? [] : [
       createElement("div.columns", createSeriesChart(trend, metric), createLifetimeCard(trend)),

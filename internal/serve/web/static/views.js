@@ -23,32 +23,47 @@ let manifests = null;
 let listError;
 /** The result of the latest request for getUnlistedManifestPath. */
 let unlisted = {};
+/** Every withdrawal that the page has seen, by the checksum of its snapshot. */
+const withdrawals = new Map();
 let appliedParameters = {};
 let currentView;
 let currentManifest;
 
+function recordWithdrawal({ sha256, withdrawal }) {
+  if (withdrawal) withdrawals.set(sha256, withdrawal);
+}
+
+/** Returns manifest with any withdrawal seen so far. Only the list confirms that there is none. */
+function applyWithdrawal(manifest) {
+  return manifest && { ...manifest, withdrawal: withdrawals.get(manifest.sha256), withdrawal_unconfirmed: Boolean(listError) };
+}
+
 /** Takes the result of /snapshots. Snapshots are immutable, so those already listed stay available after an error. */
 export function setSnapshotList({ body, error }) {
   manifests = body?.snapshots.toReversed() ?? manifests;
+  body?.snapshots.forEach(recordWithdrawal);
   listError = error;
   renderView();
 }
 
 /** The list requires a quorum, but a coordinator serves its snapshots by number without one. */
 export function getUnlistedManifestPath() {
-  const { snapshot } = getRoute().parameters;
+  const { snapshot = manifests?.[0]?.number } = getRoute().parameters;
   return listError && snapshot && buildSnapshotPath(snapshot, "manifest");
 }
 
 export function setUnlistedManifest(result) {
   unlisted = result;
+  if (result.body) recordWithdrawal(result.body);
   renderView();
 }
 
 function renderView() {
   const { view: name, parameters } = getRoute();
   const view = views.find((candidate) => candidate.name === name) ?? views[0];
-  const manifest = renderSnapshotHeader({ manifests, listError, unlisted: listError ? unlisted : {} }, parameters.snapshot);
+  const listed = manifests?.map(applyWithdrawal);
+  const fallback = listError ? { ...unlisted, body: applyWithdrawal(unlisted.body) } : {};
+  const manifest = renderSnapshotHeader({ manifests: listed, listError, unlisted: fallback }, parameters.snapshot);
   getElement("snapshot-header").hidden = !view.show;
   for (const candidate of views) {
     candidate.section.hidden = candidate !== view || Boolean(view.show && !manifest);
@@ -59,7 +74,7 @@ function renderView() {
   if (view !== currentView) scrollTo(0, 0);
   currentView = view;
   currentManifest = manifest;
-  if (manifest) view.show?.({ manifest, manifests: manifests ?? [], parameters });
+  if (manifest) view.show?.({ manifest, manifests: listed ?? [], parameters });
 }
 
 function applyRoute() {
@@ -72,13 +87,13 @@ function applyRoute() {
   renderView();
 }
 
-/** Sets the route parameters that selectParameters returns for the manifests of the form's date, latest first. */
-function bindDateForm(id, selectParameters) {
+/** Sets the route parameters that selectParameters returns for the manifests whose date matches the form's, latest first. */
+function bindDateForm(id, matchesDate, selectParameters) {
   const field = getElement(id);
   field.oninput = () => field.setCustomValidity("");
   field.form.onsubmit = (event) => {
     event.preventDefault();
-    const matches = manifests.filter(({ window }) => window.instant.startsWith(field.value));
+    const matches = manifests.filter(({ window }) => matchesDate(window.instant.slice(0, 10), field.value));
     if (matches.length > 0) updateRoute(selectParameters(matches));
     else field.setCustomValidity(`No snapshot has the date ${field.value} in UTC.`);
     field.reportValidity();
@@ -86,8 +101,8 @@ function bindDateForm(id, selectParameters) {
 }
 
 export function bindViews() {
-  bindDateForm("snapshot-date", (matches) => ({ snapshot: matches[0].number, from: null }));
-  bindDateForm("trend-date", (matches) => ({ from: matches.at(-1).number }));
+  bindDateForm("snapshot-date", (date, entered) => date === entered, (matches) => ({ snapshot: matches[0].number, from: null }));
+  bindDateForm("trend-date", (date, entered) => date >= entered, (matches) => ({ from: matches.at(-1).number }));
   setContent("navigation", ...views.map(({ link }) => link));
   getElement("snapshot-select").onchange = ({ target }) => updateRoute({ snapshot: target.value, from: null });
   for (const form of document.querySelectorAll("form.parameters")) {

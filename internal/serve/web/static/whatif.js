@@ -18,13 +18,13 @@ export function showWhatIf({ manifest, parameters: { peers = "", attributes = ""
     removalPanel.show();
   } else {
     removalPanel.load([manifest, peers, attributes], async (signal) => {
-      const terms = parseTerms(await loadTopology(manifest.number, signal), peers, attributes);
+      const terms = parseTerms(await loadTopology(manifest, signal), peers, attributes);
       const result = await fetchFinding("what-if", terms, signal);
       return [createElement("div.columns", createRemovalCard(manifest, terms, result), createDisconnectionCard(manifest, result))];
     });
   }
   rankingPanel.load([manifest, by], async (signal) => {
-    const topology = await loadTopology(manifest.number, signal);
+    const topology = await loadTopology(manifest, signal);
     setOptions("ranked-attribute", topology.listAttributeNames().map((name) => [name, name]), by);
     return [createRankingCard(manifest, await fetchFinding("ranking", { by }, signal))];
   });

@@ -22,3 +22,11 @@ func TestOnlyAttributeFileOverridesRegion(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, []string{"europe", "asia"}, []string{index.Snapshot.Peers[0].Region, index.Snapshot.Peers[1].Region})
 }
+
+func TestAttributeNameCanContainEqualsSign(t *testing.T) {
+	source := snapshottest.New([]string{"a", "b", "c"})
+	source.Peers[0].Attributes, source.Peers[1].Attributes = map[string]string{"k=v": "x"}, map[string]string{"key": "v=x"}
+	whatIf, err := newTestAnalyzer(t, source, finding.Options{}).ComputeWhatIf(t.Context(), finding.Selection{Attributes: []string{"k=v=x", "key=v=x"}})
+	require.NoError(t, err)
+	assert.Equal(t, 2, whatIf.RemovedPeerCount)
+}
