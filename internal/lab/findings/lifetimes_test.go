@@ -11,6 +11,7 @@ import (
 
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/lab/truth"
+	"gossipmap/internal/platform/knownbug"
 	"gossipmap/internal/serve/analysis"
 	"gossipmap/internal/serve/finding"
 	"gossipmap/internal/serve/query"
@@ -27,9 +28,9 @@ network:
   directory: {dead_fraction: 0.2, alias_fraction: 0.2}
 mapper: {probers: 3, sweeps: 5}`
 
-func TestLifetimesEqualTruth(t *testing.T) {
-	t.Parallel()
-	snapshots, history := simulateSweeps(t, churningScenario, simulator.Options{Gap: 15 * time.Minute})
+// simulateTrend returns the trend of churningScenario with gap between its sweeps, and the true mean lifetime.
+func simulateTrend(t *testing.T, gap time.Duration) (_ *finding.Trend, expectedHours float64) {
+	snapshots, history := simulateSweeps(t, churningScenario, simulator.Options{Gap: gap})
 	trend, err := analysis.ComputeTrend(t.Context(), snapshots, func(_ context.Context, s *snapshot.Snapshot) (*query.Index, error) {
 		return query.NewIndex(s), nil
 	}, finding.Options{})
@@ -54,7 +55,18 @@ func TestLifetimesEqualTruth(t *testing.T) {
 			endCount++
 		}
 	}
-	expectedHours := exposureHours / endCount
+	return trend, exposureHours / endCount
+}
+
+func TestKnownBugLifetimeIsOverstatedByConsecutiveSweeps(t *testing.T) {
+	t.Parallel()
+	trend, expectedHours := simulateTrend(t, 0)
+	knownbug.RequireSymptom(t, "client-10", *trend.MeanLifetimeHours > 1.15*expectedHours, "the mean lifetime is %.3f h, and the true one %.3f h", *trend.MeanLifetimeHours, expectedHours)
+}
+
+func TestLifetimesEqualTruth(t *testing.T) {
+	t.Parallel()
+	trend, expectedHours := simulateTrend(t, 15*time.Minute)
 	t.Logf("mean lifetime: truth %.3f h, trend %.3f h (%.3f to %.3f)", expectedHours, *trend.MeanLifetimeHours, *trend.MinMeanLifetimeHours, *trend.MaxMeanLifetimeHours)
 	assert.InEpsilon(t, expectedHours, *trend.MinMeanLifetimeHours, 0.07)
 	assert.InEpsilon(t, expectedHours, *trend.MeanLifetimeHours, 0.15, "sweeps take 8% of the time, and a link that ends during one can be undecided")

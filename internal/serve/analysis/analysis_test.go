@@ -195,7 +195,7 @@ func TestEverySignOfMissingLinksGivesBounds(t *testing.T) {
 	} {
 		assert.Equal(t, finding.BoundAtMost, getBound(modify), name)
 	}
-	assert.Empty(t, getBound(func(*snapshot.Snapshot) {}))
+	assert.Equal(t, finding.BoundAtMost, getBound(func(*snapshot.Snapshot) {}), "an undetected hidden peer leaves no sign")
 	assert.Equal(t, finding.BoundMapOnly, getBound(func(s *snapshot.Snapshot) { s.Quality.Weakens = []snapshot.ResultKind{snapshot.ResultLinks} }))
 }
 

@@ -28,7 +28,7 @@ func newBasis(index *query.Index, g *graph) finding.Basis {
 			basis.PartialPeerCount++
 		}
 	}
-	basis.Bounds = listBounds(&basis, source.Settings)
+	basis.Bounds = listBounds(&basis)
 	return basis
 }
 
@@ -43,14 +43,9 @@ var incompleteMapBounds = map[finding.Bound][]string{
 	finding.BoundMapOnly: {"average_clustering", "transitivity", "assortativity", "mean_betweenness", "robustness_by_degree", "robustness_by_region"},
 }
 
-func listBounds(basis *finding.Basis, settings snapshot.Settings) map[string]finding.Bound {
-	// A sweep that relies on receipts cannot count hidden peers.
-	isComplete := basis.EstimatedHiddenRelays == 0 && !settings.Receipts && basis.UndecidedPairCount == 0 &&
-		basis.ExcludedPeerCount+basis.SkippedEntryCount+basis.OptOutCount == 0
+// listBounds calls no value exact, because a hidden peer with few links can leave no sign.
+func listBounds(basis *finding.Basis) map[string]finding.Bound {
 	mayHaveFalseLinks := slices.Contains(basis.Quality.Weakens, snapshot.ResultLinks)
-	if isComplete && !mayHaveFalseLinks {
-		return nil
-	}
 	bounds := map[string]finding.Bound{}
 	for bound, quantities := range incompleteMapBounds {
 		if mayHaveFalseLinks {

@@ -46,8 +46,7 @@ type Basis struct {
 	// SkippedEntryCount and OptOutCount are those of snapshot.Coverage.
 	SkippedEntryCount int `json:"skipped_entry_count"`
 	OptOutCount       int `json:"opt_out_count"`
-	// Bounds states, by quantity, what a value computed on the map implies for the network. It
-	// is empty if the map shows no sign of a missing peer or link.
+	// Bounds states, by quantity, what a value computed on the map implies for the network.
 	Bounds map[string]Bound `json:"bounds,omitempty"`
 	// EstimatedHiddenRelays estimates the peers that relay but are not in the graph.
 	EstimatedHiddenRelays float64             `json:"estimated_hidden_relays"`
