@@ -32,7 +32,7 @@ const IgnoreDuration = 10 * time.Minute
 type Fill struct {
 	// SequenceCount is the number of sequences with such versions, from 0.
 	SequenceCount uint32
-	// ReleasedAt is the cluster time of the last release among them.
+	// ReleasedAt is the cluster time of their release. A new leader moves it back by as much as its cluster time can lag.
 	ReleasedAt time.Time
 }
 

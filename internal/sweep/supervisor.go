@@ -51,8 +51,11 @@ func NewSupervisor(record measurement.Sweep, previous *snapshot.Snapshot, seed u
 // GetSupervisor returns s, also through the types that embed it.
 func (s *Supervisor) GetSupervisor() *Supervisor { return s }
 
-// Apply is Engine.Apply, and also takes an alarm.
+// Apply is Engine.Apply, and also takes an alarm and the result of a fill.
 func (s *Supervisor) Apply(event measurement.Event) {
+	if event.Result != nil && event.Result.Batch != nil && event.Result.Batch.IsFill {
+		return
+	}
 	if event.Alarm == nil {
 		if s.Engine.Apply(event); event.Roster != nil || event.Calibration != nil {
 			s.peerEvents = append(s.peerEvents, event)

@@ -13,6 +13,7 @@ func (v *Verifier) applyAlarm() error {
 		return errors.New("it is an alarm, but canaries is false")
 	}
 	v.batches, v.instant, v.channels.hasAlarm = nil, time.Time{}, true
+	v.channels.fills = map[uint64]observedFill{}
 	for peer := range v.peers {
 		state := &v.peers[peer]
 		state.passes, state.missingSince, state.hasAnswered = nil, time.Time{}, state.calibration != nil
@@ -28,7 +29,7 @@ func (v *Verifier) getExpiry(record *measurement.Batch) time.Duration {
 	switch {
 	case !v.channels.hasAlarm && !v.settings.ReusedChannels:
 		return v.channels.expiry
-	case history == nil || history.Fill == nil || int(history.Slot.ReleaseSequence)+len(record.Layers) >= int(history.Fill.SequenceCount):
+	case history == nil || history.Fill == nil || !coversSequences(history.Fill, record):
 		return 0
 	case v.channels.latest[history.Slot.Channel].members != nil || v.channels.expiry == 0:
 		return v.channels.expiry

@@ -18,6 +18,9 @@ type batch struct {
 	releasedAt, checkedAt time.Time
 	// isExclusive is true if no hidden peer can have relayed the batch.
 	isExclusive bool
+	// If needsFill, that holds only for the hidden neighbors of filledPeers.
+	needsFill   bool
+	filledPeers pairs.Set
 	// observations and probers are parallel to Result.Observations.
 	observations []measurement.ObservationID
 	probers      []string
@@ -120,6 +123,7 @@ func (v *Verifier) readBatch(result *measurement.Result) *batch {
 	for _, observation := range result.Observations {
 		b.probers = append(b.probers, observation.Prober)
 	}
+	b.filledPeers, b.needsFill = v.findFilledPeers(record)
 	reader.required, b.departed = v.selectRequiredPeers(record, members)
 	b.requiredCount = reader.required.Count()
 	parallel.ProcessIndexes(len(b.layers), func(index int) { b.layers[index] = reader.readLayer(index) })

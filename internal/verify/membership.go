@@ -16,8 +16,9 @@ type channelTable struct {
 	// expiry is the longest measured channel expiry, or 0 while it is unknown.
 	expiry time.Duration
 	latest map[uint64]channelState
-	// hasAlarm is true after a measurement.Alarm.
+	// hasAlarm is true after a measurement.Alarm. fills holds, by channel, those since the latest.
 	hasAlarm bool
+	fills    map[uint64]observedFill
 }
 
 // channelState describes a channel at its latest batch.

@@ -67,6 +67,8 @@ func (c *proofChecker) checkProof(link claimedLink, cited *snapshot.Evidence, ne
 	switch {
 	case needsExclusive && !p.isExclusive:
 		return errors.New("the batch is not exclusive, but exclusive_channels is true")
+	case needsExclusive && p.needsFill && !p.filledPeers.Contains(p.sink):
+		return errors.New("no result since the baseline shows that the sink has relayed the stated fill of the channel")
 	case !containsPeer(holders, p.sink) || slices.Contains(p.unaccounted, p.source) || slices.Contains(p.unaccounted, p.sink):
 		return errors.New("the source or the sink is unaccounted for")
 	case slices.ContainsFunc(holders, func(holder peerIndex) bool { return !p.sinks.Contains(holder) }):

@@ -5,6 +5,7 @@
 //
 //	peers.go       which peers a batch must account for
 //	membership.go  which peers can have relayed on a batch's channel
+//	fill.go        which peers have relayed the fill of a reused channel
 //	layer.go       who held each marker, and which pairs a layer shows absent
 //
 // Check compares a snapshot with that:
@@ -34,8 +35,10 @@ import (
 const (
 	// firstRulesVersion applies to maps that state none. It takes Batch.Members on trust.
 	firstRulesVersion = 1
+	// fillRulesVersion is the first that does not take ChannelHistory.Fill on trust.
+	fillRulesVersion = 3
 	// RulesVersion is the version under which the leader publishes.
-	RulesVersion = 2
+	RulesVersion = 3
 )
 
 // maxPeerCount bounds the time and memory that an untrusted archive can take.
@@ -140,6 +143,9 @@ func (v *Verifier) applyResult(result *measurement.Result) error {
 	}
 	if err := v.validateResult(result); err != nil {
 		return fmt.Errorf("batch %d: %w", result.Batch.ID, err)
+	}
+	if result.Batch.IsFill && v.version >= fillRulesVersion {
+		return v.applyFill(result)
 	}
 	v.receipts.addResult(result)
 	v.applyHorizons(result)

@@ -24,6 +24,8 @@ type Cluster struct {
 	HandleEvent func(measurement.Event)
 	// EditDirectory, if set, is applied to each changed listing. It must not modify its argument.
 	EditDirectory func(gossip.Directory) gossip.Directory
+	// WallClockOffset is the error of the wall clocks of all processes.
+	WallClockOffset time.Duration
 
 	config  leader.Config
 	network *virtual.Network
@@ -32,6 +34,8 @@ type Cluster struct {
 	term    uint64
 	leader  *leaderProcess
 	probers []*proberProcess
+	// peerRequests passes the requests of all probers to their peers.
+	peerRequests gate
 }
 
 type leaderProcess struct {
@@ -54,12 +58,17 @@ func StartCluster(network *virtual.Network, config leader.Config, regions []scen
 // GetLeader returns the core of the latest term.
 func (c *Cluster) GetLeader() *leader.Leader { return c.leader.core }
 
+// StallPeerRequests delays the requests of all probers to their peers for duration. Control traffic continues.
+func (c *Cluster) StallPeerRequests(duration time.Duration) {
+	c.network.ScheduleAfter(duration, c.peerRequests.close())
+}
+
 func (c *Cluster) startLeader() {
 	c.term++
 	l := &leaderProcess{process: process{network: c.network}}
 	l.core = leader.New(c.config, leader.Runtime{
 		Term: c.term, Store: c.Store, OpenDirectory: c.openDirectory, StartJob: l.startJob, NewEngine: leader.NewSweepEngine,
-		ListWallTimes: func(now time.Time) []time.Time { return []time.Time{now} },
+		ListWallTimes: func(now time.Time) []time.Time { return []time.Time{now.Add(c.WallClockOffset)} },
 		HandleEvent: func(event measurement.Event) {
 			if l.readProgress(); c.HandleEvent != nil {
 				c.HandleEvent(event)

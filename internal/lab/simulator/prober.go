@@ -58,7 +58,7 @@ func (p *proberProcess) ReadClock() time.Duration {
 }
 
 func (p *proberProcess) ReadWallOrigins() [2]time.Time {
-	origin := p.network.GetWallTime().Add(-p.ReadClock())
+	origin := p.network.GetWallTime().Add(p.cluster.WallClockOffset - p.ReadClock())
 	return [2]time.Time{origin, origin}
 }
 
@@ -113,10 +113,12 @@ func (c *peerConnection) handleClose(err error) {
 }
 
 func (c *peerConnection) Send(request protocol.Request) error {
-	if c.traffic.closeCount > 0 {
-		delayed := protocol.Request{ID: request.ID, Messages: slices.Clone(request.Messages), Query: slices.Clone(request.Query)}
-		c.traffic.passEvent(func() { _ = c.Send(delayed) })
-		return nil
+	for _, g := range [...]*gate{&c.traffic, &c.cluster.peerRequests} {
+		if g.closeCount > 0 {
+			delayed := protocol.Request{ID: request.ID, Messages: slices.Clone(request.Messages), Query: slices.Clone(request.Query)}
+			g.passEvent(func() { _ = c.Send(delayed) })
+			return nil
+		}
 	}
 	if len(request.Messages) > 0 {
 		c.connection.SendMessages(request.Messages)

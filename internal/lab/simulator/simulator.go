@@ -51,6 +51,8 @@ type Options struct {
 	MapperFlags []string
 	// HandleEvent, if set, is called after the engine has applied each event.
 	HandleEvent func(event measurement.Event, sweep *Sweep)
+	// HandleCluster, if set, is called before the first sweep.
+	HandleCluster func(*Cluster)
 }
 
 // Result is the outcome of all sweeps of a scenario. Its JSON form is report.json.
@@ -107,7 +109,9 @@ func Run(ctx context.Context, config *scenario.Scenario, options Options) (*Resu
 	s := &simulation{options: options, network: network, faults: slices.Clone(config.Faults)}
 	s.cluster = StartCluster(network, *mapperConfig, config.Network.AssignRegions(config.Mapper.Probers), rand.New(rand.NewPCG(config.Seed, 2)), s.newLogger())
 	s.cluster.EditDirectory = options.EditDirectory
-	network.AdvanceTime(startupTime)
+	if network.AdvanceTime(startupTime); options.HandleCluster != nil {
+		options.HandleCluster(s.cluster)
+	}
 	result := &Result{Simulated: true, Scenario: config.Name, Seed: config.Seed}
 	for index := range config.Mapper.Sweeps {
 		if index > 0 {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"gossipmap/gossip"
 	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
@@ -28,6 +30,9 @@ type filledChannel struct {
 	RelayedUntil poolTime
 	// GossipedCount is supplyRecord.GossipedCount before the fill.
 	GossipedCount int
+	// Unfilled holds the tested peers that no observation shows with the whole fill. It is nil until the fill
+	// has a result. A peer that is tested later is in no baseline, and so has no published link.
+	Unfilled *bitset.BitSet
 }
 
 type supplyRecord struct {
@@ -98,13 +103,44 @@ func (s *Supply) NeedsFill(interval time.Duration, now time.Time) bool {
 
 // NeedsSeed returns the channel that is due for its second seed, if there is one.
 func (s *Supply) NeedsSeed(now time.Time) (id uint64, isDue bool) {
-	for s.GetWait(now) == 0 && len(s.Pool.channels) >= 2*maxChannelCount { // a later seed would lengthen its wait
+	isPoolFull := len(s.Pool.channels) >= 2*maxChannelCount // a later seed would lengthen its wait
+	for s.GetWait(now) == 0 && (isPoolFull || !s.isWorthSeeding(s.record.Channels[0], now)) {
 		s.removeChannel(s.record.Channels[0].ID, now)
 	}
 	if s.GetWait(now) > 0 {
 		return 0, false
 	}
 	return s.record.Channels[0].ID, true
+}
+
+// isWorthSeeding reports whether the fill of c has spread, and c would be exclusive sooner than a new fill.
+func (s *Supply) isWorthSeeding(c *filledChannel, now time.Time) bool {
+	return s.hasSpread(c) && c.GetLongestExpiry(s.Pool.Anchor.Convert(now))-s.Pool.getLongestExpiry() < PreparationTime
+}
+
+// hasSpread reports whether the result of the fill shows it at most of the relaying peers.
+func (s *Supply) hasSpread(c *filledChannel) bool {
+	relaying := s.Pool.ListRelaying()
+	return c.Unfilled != nil && 2*relaying.IntersectionCardinality(c.Unfilled) < relaying.Count()
+}
+
+// recordFill takes the result of the fill of a channel, and discards the channel unless the fill has spread.
+func (s *Supply) recordFill(id uint64, result *measurement.Result, now time.Time) {
+	c := s.findChannel(id)
+	if c == nil {
+		return
+	}
+	c.Unfilled = s.Pool.Tested.Clone()
+	for _, observation := range result.Observations {
+		for _, record := range observation.Peers {
+			if (record.Held | record.Echoed).Count() == len(result.Batch.Layers) {
+				c.Unfilled.Clear(uint(record.Peer))
+			}
+		}
+	}
+	if s.saveRecord(now); !s.hasSpread(c) {
+		s.removeChannel(id, now)
+	}
 }
 
 func (s *Supply) findChannel(id uint64) *filledChannel {
@@ -125,10 +161,11 @@ func (s *Supply) removeChannel(id uint64, now time.Time) {
 func (s *Supply) RecordRelease(slot measurement.Slot, plan *measurement.Plan, now time.Time) {
 	if seeded := s.findChannel(slot.Channel); seeded != nil {
 		s.Pool.AddChannel(measurement.Slot{Channel: slot.Channel, ReleaseSequence: 1}, &seeded.Fill, now)
+		s.Pool.findChannel(slot.Channel).Unfilled = seeded.Unfilled
 		s.removeChannel(slot.Channel, now)
 	} else if plan.IsFill {
 		fill := measurement.Fill{SequenceCount: 1 + uint32(len(plan.Layers)), ReleasedAt: s.Pool.Anchor.Convert(now)}
-		s.record.Channels = append(s.record.Channels, &filledChannel{fill, slot.Channel, s.Pool.readClock(now), s.record.GossipedCount})
+		s.record.Channels = append(s.record.Channels, &filledChannel{Fill: fill, ID: slot.Channel, RelayedUntil: s.Pool.readClock(now), GossipedCount: s.record.GossipedCount})
 	}
 	if len(s.record.Channels) > 0 {
 		s.record.GossipedCount += 1 + len(plan.Layers)

@@ -30,7 +30,7 @@ type Choice struct {
 	Channel *Channel
 	// Usable holds the members that are expected to relay.
 	Members, Usable *bitset.BitSet
-	// mismatchCount weighs the members that would relay unobserved, and the missing peers other than joiners.
+	// mismatchCount weighs the members that would relay unobserved, the missing peers other than joiners, and the unfilled ones.
 	mismatchCount uint
 }
 
@@ -54,6 +54,9 @@ func (p *Pool) ChooseChannel(leadTime time.Duration, now time.Time) (best *Choic
 			continue
 		}
 		choice.mismatchCount = unobservedWeight*members.DifferenceCardinality(relaying) + p.countMissingPeers(choice.Usable, relaying)
+		if c.Unfilled != nil {
+			choice.mismatchCount += c.Unfilled.IntersectionCardinality(relaying)
+		}
 		// A tie goes to the channel in use, so that the others stay idle.
 		if best == nil {
 			best = choice

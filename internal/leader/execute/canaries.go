@@ -31,7 +31,9 @@ func (e *Executor) stepCanaries(now time.Time) {
 				firstOffset = 1
 			}
 			seed := b.describeRelay()
-			seed.Slot.Channel += uint64(firstOffset)
+			if seed.Slot.Channel += uint64(firstOffset); b.isRestored {
+				test.SkipSeed(seed)
+			}
 			test.AddSeed(seed, min(b.SeedCount, e.rules.budget)-firstOffset, b.Batch.ReleasedAt, now)
 		}
 	}

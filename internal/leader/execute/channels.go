@@ -17,6 +17,7 @@ import (
 func (e *Executor) restoreChannels(config Config, areUsable bool) error {
 	p := e.pool
 	p.Anchor, p.Canaries, p.Supply = &e.anchor, channel.CanaryTest{Pool: p, Guard: &e.guard, IsEnabled: e.sweep.Settings.Canaries}, channel.Supply{Pool: p}
+	defer p.RetainSavedClocks()
 	return errors.Join(p.Start(config.State, areUsable, config.PredecessorStoppedAt),
 		p.Canaries.Start(config.State, areUsable, config.PredecessorStoppedAt), p.Supply.Start(config.State, areUsable))
 }

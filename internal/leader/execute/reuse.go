@@ -79,10 +79,10 @@ func (e *Executor) queueOwnBatch(request *PlanRequest, channel uint64, plan meas
 	e.queueBatch(b, request.encodedPlan)
 }
 
-// finishFills ends each fill that has spread, because it needs no check.
+// finishFills ends each fill whose result is saved, because it needs no horizon query.
 func (e *Executor) finishFills(now time.Time) {
 	for _, b := range e.batches {
-		if b.state == batchAwaitingHits && b.Batch.IsFill {
+		if b.state == batchAwaitingHorizon && b.Batch.IsFill {
 			b.enterState(batchFinished, now)
 		}
 	}

@@ -59,10 +59,21 @@ func (r *Run) listLeaks(canary uint8) (leaks []measurement.Leak) {
 	return leaks
 }
 
-// newFill returns nil unless the sweep reuses channels.
-func (r *Run) newFill() *measurement.Fill {
-	if !r.record.ReusesChannels() {
+// newFill applies the result of a fill of the channel of batch. It returns nil unless the sweep has a baseline.
+func (r *Run) newFill(batch *measurement.Batch) *measurement.Fill {
+	if r.engine.GetBaselineCount() == 0 {
 		return nil
 	}
-	return &measurement.Fill{SequenceCount: 2 * measurement.MaxLayerCount, ReleasedAt: r.getTime().Add(-gossip.ChannelExpiry - measurement.IgnoreDuration)}
+	const layerCount = measurement.MaxLayerCount
+	observation := &measurement.Observation{Sweep: batch.Sweep, Batch: batch.ID, Prober: "fill"}
+	for peer := range measurement.PeerIndex(batch.PeerCount) {
+		observation.Peers = append(observation.Peers, measurement.PeerRecord{Peer: peer, Held: 1<<layerCount - 1})
+	}
+	fill := &measurement.Batch{
+		Plan: measurement.Plan{Layers: make([]measurement.Layer, layerCount), IsFill: true}, ID: batch.ID, Sweep: batch.Sweep, PeerCount: batch.PeerCount,
+		Channel:    &measurement.ChannelHistory{Slot: measurement.Slot{Channel: uint64(batch.ID)}},
+		ReleasedAt: r.getTime().Add(-gossip.ChannelExpiry - measurement.IgnoreDuration), Observations: []measurement.ObservationID{observation.ID()},
+	}
+	r.applyEvent(measurement.Event{Result: &measurement.Result{Batch: fill, Observations: []*measurement.Observation{observation}}})
+	return &measurement.Fill{SequenceCount: 1 + layerCount, ReleasedAt: fill.ReleasedAt}
 }

@@ -187,7 +187,7 @@ func (r *Run) startBatch() {
 		renewedAt := r.getTime().Add(-renewalAge)
 		batch.Channel = &measurement.ChannelHistory{
 			Slot: measurement.Slot{Channel: uint64(batch.ID), ReleaseSequence: 1}, RelayedUntil: r.getTime().Add(-gossip.ChannelExpiry),
-			Renewals: []measurement.Renewal{{StartedAt: renewedAt, EndedAt: renewedAt, Peers: *batch.Members}}, Fill: r.newFill(),
+			Renewals: []measurement.Renewal{{StartedAt: renewedAt, EndedAt: renewedAt, Peers: *batch.Members}}, Fill: r.newFill(batch),
 		}
 	}
 	var isUseful bool

@@ -1,0 +1,68 @@
+package calibrationtest
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/lab/simulator"
+	"gossipmap/internal/measurement"
+)
+
+// runRingWithKeeper requires all 18 links between the reachable peers of a ring with one hidden peer, and no other.
+func runRingWithKeeper(t *testing.T, keeperExpiry string, options simulator.Options, overrides ...string) *simulator.Sweep {
+	t.Helper()
+	options.MapperFlags = []string{"--reused-channels"}
+	sweep := runSmallNetwork(t, options, append([]string{
+		"network.peers=20", "network.links=20", "network.topology={model: small_world, rewire_probability: 0}", "network.unreachable_fraction=0.05", "mapper.probers=3",
+		"network.peer_classes=[{share: 1, unreachable_only: true, channel_expiry: " + keeperExpiry + "}]",
+	}, overrides...)...).Sweeps[0]
+	require.Equal(t, measurement.OutcomePublished, sweep.Outcome, sweep.Reason)
+	require.Zero(t, sweep.Score.FalseLinks.Count)
+	require.Len(t, sweep.Snapshot.Links, 18)
+	return sweep
+}
+
+func TestFillThatIsLostInAStallLeavesNoFalseLink(t *testing.T) {
+	for _, duration := range []time.Duration{5500 * time.Millisecond, 8 * time.Second, 15 * time.Second} {
+		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+			t.Run(fmt.Sprint(duration, "/", seed), func(t *testing.T) {
+				var cluster *simulator.Cluster
+				runRingWithKeeper(t, "0s", simulator.Options{
+					HandleCluster: func(started *simulator.Cluster) { cluster = started },
+					HandleEvent: func(event measurement.Event, _ *simulator.Sweep) {
+						if event.Alarm != nil { // the fills follow the end of the baseline
+							cluster.StallPeerRequests(duration)
+						}
+					},
+				}, fmt.Sprint("seed=", seed))
+			})
+		}
+	}
+}
+
+// offsetWallClocks returns options that add offset to all wall clocks once the sweep has started.
+func offsetWallClocks(offset time.Duration) simulator.Options {
+	var cluster *simulator.Cluster
+	return simulator.Options{
+		HandleCluster: func(started *simulator.Cluster) { cluster = started },
+		HandleEvent:   func(measurement.Event, *simulator.Sweep) { cluster.WallClockOffset = offset },
+	}
+}
+
+func TestRestartWithWrongWallClocksLeavesNoFalseLink(t *testing.T) {
+	for _, offset := range []time.Duration{-120 * time.Second, 120 * time.Second} {
+		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+			t.Run(fmt.Sprint(offset, "/", seed), func(t *testing.T) {
+				runRingWithKeeper(t, "120s", offsetWallClocks(offset), fmt.Sprint("seed=", seed), "faults=[{at: 150s, action: kill, target: everything, duration: 90s}]")
+			})
+		}
+	}
+}
+
+func TestOutageOfTheCoordinatorsCountsTowardTheWaitForReusedChannels(t *testing.T) {
+	sweep := runRingWithKeeper(t, "120s", simulator.Options{MaxWindow: 20 * time.Minute}, "faults=[{at: 300s, action: kill, target: all_coordinators, duration: 300s}]")
+	require.Less(t, sweep.DurationSeconds, 900.0)
+}
