@@ -76,15 +76,15 @@ func (i *incarnation) exchangeHello(connection net.Conn, isTransfer bool) (*hell
 		return nil, err
 	case received.Version != protocolVersion:
 		return nil, fmt.Errorf("member %q has protocol version %d, expected %d", received.Name, received.Version, protocolVersion)
-	case received.ClusterID != clusterID && received.ClusterID != 0 && clusterID != 0:
+	case areDifferentClusters(received.ClusterID, clusterID):
 		return nil, fmt.Errorf("%w: member %q has the data of cluster %x, expected %x", ErrInvalidMember, received.Name, received.ClusterID, clusterID)
 	case !slices.Equal(received.Members, i.names) || i.names.getID(received.Name) == 0 || received.Name == i.config.Name:
 		return nil, fmt.Errorf("%w: the remote is %q of members %q, this is %q of members %q",
 			ErrInvalidMember, received.Name, received.Members, i.config.Name, i.names)
-	case own.checkPosition(received.History.Applied) != nil:
+	case own.checkPosition(received.History.Last) != nil:
 		return nil, fmt.Errorf("%w: member %q has a data directory from before the restore of the cluster", ErrInvalidMember, received.Name)
 	}
-	return received, errors.Join(received.History.checkPosition(own.Applied), connection.SetDeadline(time.Time{}))
+	return received, errors.Join(received.History.checkPosition(own.Last), connection.SetDeadline(time.Time{}))
 }
 
 // idleConnection fails a read or a write that takes longer than timeout.

@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"gossipmap/internal/platform/codec"
 )
 
 // A backup does not show which terms and entries followed it, or how often it was restored.
@@ -29,29 +32,78 @@ type restoreRecord struct {
 
 func (r restoreRecord) getTime() time.Time { return time.Unix(int64(r.Term/termsPerSecond), 0).UTC() }
 
-// history identifies the sequence of entries that a member has applied.
+// checkPosition fails if the restore has discarded the entry at last.
+func (r restoreRecord) checkPosition(last position) error {
+	if !r.Last.isBefore(last) || last.Term >= r.Term {
+		return nil
+	}
+	return fmt.Errorf("%w at %s, and has writes that the backup lacks: move it away, and start with an empty one; "+
+		"to keep these writes instead, stop all members that still run, move their data directories away, and start all members",
+		ErrDiscardedHistory, r.getTime().Format(time.RFC3339))
+}
+
+// history identifies the sequence of entries that a member has stored.
 type history struct {
-	Applied position
+	// Last is the end of the log. The applied position, which earlier releases send,
+	// is not synced, so after a crash it can precede an acknowledged write.
+	Last position `cbor:"Applied"`
 	// Restores is in log order.
 	Restores []restoreRecord
 }
 
-// checkPosition fails if a restore in h has discarded the entry at applied.
-func (h history) checkPosition(applied position) error {
+// checkPosition fails if a restore in h has discarded the entry at last.
+func (h history) checkPosition(last position) error {
 	for _, restore := range h.Restores {
-		if restore.Last.isBefore(applied) && applied.Term < restore.Term {
-			return fmt.Errorf("%w at %s, and has writes that the backup lacks: move it away, and start with an empty one",
-				ErrDiscardedHistory, restore.getTime().Format(time.RFC3339))
+		if err := restore.checkPosition(last); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
 func readHistory(reader pebble.Reader) (h history, err error) {
-	if h.Applied, err = getRecord[position](reader, []byte(keyApplied)); err == nil {
+	if h.Last, err = readLastPosition(reader); err == nil {
 		h.Restores, err = getRecord[[]restoreRecord](reader, []byte(keyRestores))
 	}
 	return h, err
+}
+
+// readLastPosition returns the end of the log. It may run while the loop changes the log.
+func readLastPosition(reader pebble.Reader) (last position, err error) {
+	iterator, err := newPrefixIterator(reader, prefixLogSummary)
+	if err != nil {
+		return last, err
+	}
+	if iterator.Last() {
+		var summary entrySummary
+		err = codec.Unmarshal(iterator.Value(), &summary)
+		last = position{summary.Term, parseKeyNumber(iterator.Key())}
+	}
+	return last, errors.Join(err, iterator.Close())
+}
+
+// readLastRestore returns the last applied restore, or the zero value.
+func readLastRestore(reader pebble.Reader) (restoreRecord, error) {
+	restores, err := getRecord[[]restoreRecord](reader, []byte(keyRestores))
+	if len(restores) == 0 {
+		return restoreRecord{}, err
+	}
+	return restores[len(restores)-1], err
+}
+
+// isRestoredStore reports whether the store has had no term since Restore created it.
+func (l *loop) isRestoredStore() bool { return l.raft.BasicStatus().GetTerm() < l.log.last.Term }
+
+// applyRestoreDecision adds the restore of this member's store to the view, once the reports show that it takes effect.
+func (l *loop) applyRestoreDecision() error {
+	restore, isRestore := l.recovery.decideRestore(l.log.last)
+	if !isRestore {
+		return nil
+	}
+	if err := restore.checkPosition(l.log.last); err != nil { // another member has an older backup
+		return err
+	}
+	return errors.Join(l.adoptView(mergeViews(restore.Term, l.view, clusterView{Restore: restore})), l.adoptRestoredTerm())
 }
 
 // reserveRestoredTerm waits for the next second, so that every later call returns a higher term.
@@ -78,9 +130,9 @@ func recordRestore(batch *pebble.Batch, previous position, term uint64) error {
 // the zero time. It reads the local copy. Each restore gives a later time than the one before.
 func (n *Node) GetRestoreTime() (restoredAt time.Time, err error) {
 	err = n.useContents(func(current *incarnation) error {
-		restores, err := getRecord[[]restoreRecord](current.db, []byte(keyRestores))
-		if len(restores) > 0 {
-			restoredAt = restores[len(restores)-1].getTime()
+		restore, err := readLastRestore(current.db)
+		if restore.Term > 0 {
+			restoredAt = restore.getTime()
 		}
 		return err
 	})

@@ -57,9 +57,14 @@ func (n *Node) openIncarnation(trustDisk bool) (*loop, error) {
 		opened.cancel(err)
 		return nil, fmt.Errorf("open %q: %w", n.directory.getStorePath(), classifyOpenError(err))
 	}
-	isEmpty := created.log.last.Index == 0
-	created.recovery.requiresData = isEmpty && n.directory.hasQuarantinedStore
-	created.recovery.hasTarget = len(n.names) == 1 || trustDisk && !isEmpty
+	if created.isRestoredStore() {
+		created.recovery.restoredTerm = reserveRestoredTerm(created.log.last.Term)
+	}
+	created.recovery.requiresData = created.log.last.Index == 0 && n.directory.hasQuarantinedStore
+	created.recovery.hasTarget = len(n.names) == 1
+	if trustDisk {
+		created.trustDisk()
+	}
 	created.publishStatus(0, 0)
 	n.current.Store(opened)
 	return created, nil

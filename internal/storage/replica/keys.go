@@ -28,6 +28,8 @@ const (
 	transferEnd      = "m"
 	keyMembers       = "n" // map of name to memberRecord
 	keyVote          = "s" // voteRecord
+	keyTarget        = "t" // position: the restart rule's target, until the log reaches it
+	keyView          = "v" // clusterView
 	// The prefix "p" is reserved. Format version 2 stored fence records there, which are never read.
 )
 

@@ -32,6 +32,11 @@ type loop struct {
 	raft     *raft.RawNode
 	recovery recovery
 	remotes  map[uint64]*remote
+	// view is the value of keyView. isViewStale is true if it may lack an applied move.
+	view        clusterView
+	isViewStale bool
+	// savedTarget is the value of keyTarget.
+	savedTarget position
 
 	tickCount uint64
 	// catchUpIndex is the index from which a majority must have equal contents before isCaughtUp is set, or 0.
@@ -50,15 +55,7 @@ func newLoop(opened *incarnation, shared *sharedState) (*loop, error) {
 		recovery: recovery{ownID: opened.names.getID(opened.config.Name), memberCount: len(opened.names), reports: make(map[uint64]report)},
 		remotes:  make(map[uint64]*remote), writes: make(map[uint64]chan<- error),
 	}
-	records, err := saveMembers(l.db, l.config)
-	if err != nil {
-		return nil, err
-	}
-	for name, record := range records {
-		if name != l.config.Name {
-			l.remotes[l.names.getID(name)] = &remote{record: record}
-		}
-	}
+	var err error
 	if l.log, err = openRaftLog(l.db, l.names); err != nil {
 		return nil, err
 	}
@@ -70,10 +67,11 @@ func newLoop(opened *incarnation, shared *sharedState) (*loop, error) {
 		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
 		Logger: libraryLogger{l.config.Logger, func(message string) { panic(message) }},
 	})
-	if err == nil && l.raft.BasicStatus().GetTerm() < l.log.last.Term { // see Restore
-		l.recovery.restoredTerm = reserveRestoredTerm(l.log.last.Term)
+	if err != nil {
+		return nil, err
 	}
-	return l, err
+	l.savedTarget, err = getRecord[position](l.db, []byte(keyTarget))
+	return l, errors.Join(err, l.loadMembers())
 }
 
 // processEvents runs until the incarnation ends, and returns the reason.
@@ -81,14 +79,13 @@ func (l *loop) processEvents() (err error) {
 	defer recoverError(&err)
 	ticker := time.NewTicker(l.config.TickInterval)
 	defer ticker.Stop()
-	if err = l.updateDialers(); l.recovery.hasTarget {
-		err = errors.Join(err, l.raiseTerm(l.recovery.restoredTerm))
-	}
+	err = l.adoptRestoredTerm()
 	if len(l.remotes) == 0 {
 		l.closeDialed()
-		err = errors.Join(err, l.raft.Campaign())
+		err = errors.Join(err, l.applyRestoreDecision(), l.raft.Campaign())
 	}
 	for err == nil {
+		l.updateDialers()
 		l.awaitDiskSpace()
 		if err = l.handleEvents(ticker.C); err == nil {
 			l.requestReadIndex()
@@ -141,7 +138,7 @@ func (l *loop) handleTick() error {
 	if l.tickCount%waitWarningTicks == 0 {
 		if names := l.listAwaitedMembers(); len(names) > 0 {
 			l.config.Logger.Warn("waiting for other members", "members", names, "remedy", membership.WaitRemedy)
-		} else if !l.recovery.hasTarget {
+		} else if !l.recovery.hasTarget && l.recovery.requiresData {
 			l.config.Logger.Warn("the store was corrupt, and no other member has data", "remedy", "restore a backup")
 		}
 	}
@@ -152,7 +149,7 @@ func (l *loop) handleTick() error {
 	if l.tickCount%electionTicks != 0 {
 		return nil
 	}
-	return l.updateDialers()
+	return l.refreshView()
 }
 
 // processReady performs one round of Raft's output: persist, send, apply.
@@ -182,6 +179,11 @@ func (l *loop) processReady() error {
 	l.reads.completeBatches(ready.ReadStates, l.log.applied.Index)
 	l.raft.Advance(ready)
 	l.reportDroppedMessages()
+	if l.isViewStale || !raft.IsEmptySnap(ready.Snapshot) {
+		if err := l.refreshView(); err != nil {
+			return err
+		}
+	}
 	if err := l.updateRole(); err != nil || l.isTransferring() {
 		return err // the receiver of a transfer needs the entries that follow it
 	}

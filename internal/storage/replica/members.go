@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,7 +24,8 @@ type memberRecord struct {
 // addressRecord is the result of one call of SetMemberAddress.
 type addressRecord struct {
 	Address string
-	// Term and CommandID distinguish calls with equal addresses.
+	// Term and CommandID order the calls for one member. CommandID is that of the
+	// previous call plus 1 or, from an earlier release, the ID of the command.
 	Term, CommandID uint64
 }
 
@@ -37,65 +39,111 @@ func (n *Node) SetMemberAddress(ctx context.Context, name, address string) error
 	if err := validateMember(name, address); err != nil {
 		return err
 	}
-	term := n.GetStatus().Term
-	value, err := codec.Marshal(addressRecord{address, term, n.lastCommandID.Add(1)})
+	for {
+		term := n.GetStatus().Term
+		var transaction *Transaction
+		err := n.useIncarnation(func(current *incarnation) (err error) {
+			transaction, err = current.newMoveTransaction(name, address, term)
+			return err
+		})
+		if err == nil {
+			err = n.Write(ctx, term, transaction)
+		}
+		if !errors.Is(err, ErrConflict) {
+			return err
+		}
+	}
+}
+
+// newMoveTransaction returns a transaction that fails with ErrConflict if another
+// move of the member commits first, so that the order of the records is that of the log.
+func (i *incarnation) newMoveTransaction(name, address string, term uint64) (*Transaction, error) {
+	key := []byte(prefixAddress + name)
+	applied, appliedErr := getValue(i.db, key)
+	view, viewErr := readView(i.db, i.names, term)
+	previous := view.Moves[i.names.getID(name)].Record
+	value, err := codec.Marshal(addressRecord{address, max(term, previous.Term), previous.CommandID + 1})
+	operations := []operation{{Kind: operationRequire, Key: key, Value: applied}, {Kind: operationPut, Key: key, Value: value}}
+	return &Transaction{operations: operations}, errors.Join(appliedErr, viewErr, err)
+}
+
+// saveMembers records the configured members, and adds each address that has changed since a move
+// to the overrides of that move in view. It refuses names that differ from the stored ones,
+// since majorities of different sets need not intersect.
+func saveMembers(db *store, config *Config, view clusterView) error {
+	stored, err := getRecord[map[string]memberRecord](db, []byte(keyMembers))
 	if err != nil {
 		return err
 	}
-	change := operation{Kind: operationPut, Key: []byte(prefixAddress + name), Value: value}
-	return n.Write(ctx, term, &Transaction{operations: []operation{change}})
-}
-
-// saveMembers records the configured members. It refuses names that differ from
-// the stored ones, since majorities of different sets need not intersect.
-func saveMembers(db *store, config *Config) (map[string]memberRecord, error) {
-	stored, err := getRecord[map[string]memberRecord](db, []byte(keyMembers))
-	if err != nil {
-		return nil, err
-	}
 	if names := slices.Sorted(maps.Keys(stored)); stored != nil && !slices.Equal(names, config.listNames()) {
-		return nil, fmt.Errorf("%w: members are %q, but the store was created with %q", ErrInvalidMember, config.listNames(), names)
+		return fmt.Errorf("%w: members are %q, but the store was created with %q", ErrInvalidMember, config.listNames(), names)
 	}
 	records := make(map[string]memberRecord)
 	for name, address := range config.Members {
-		record := stored[name]
+		id := config.listNames().getID(name)
+		record, move := stored[name], view.Moves[id]
 		if record.Configured != address {
-			record.Configured = address
-			if record.Superseded, err = getRecord[addressRecord](db, []byte(prefixAddress+name)); err != nil {
-				return nil, err
-			}
+			record = memberRecord{address, move.Record}
+		}
+		if record.Superseded == move.Record && move.selectAddress(address) != address {
+			view.Moves[id] = mergeMoves(move, memberMove{move.Record, []string{address}})
 		}
 		records[name] = record
 	}
-	return records, db.saveRecord([]byte(keyMembers), records)
+	return db.commitChanges(pebble.Sync, func(batch *pebble.Batch) error {
+		return errors.Join(setRecord(batch, []byte(keyMembers), records), setRecord(batch, []byte(keyView), view))
+	})
 }
 
-// updateDialers starts a dialer for each member whose address is new or has changed.
-func (l *loop) updateDialers() error {
-	for id, remote := range l.remotes {
-		name := l.names.getName(id)
-		replicated, err := getRecord[addressRecord](l.db, []byte(prefixAddress+name))
-		if err != nil {
-			return err
+// loadMembers sets the view and the remotes at a start.
+func (l *loop) loadMembers() (err error) {
+	if l.view, err = readView(l.db, l.names, l.raft.BasicStatus().GetTerm()); err != nil {
+		return err
+	}
+	if l.isRestoredStore() {
+		clear(l.view.Moves)
+	}
+	if err := saveMembers(l.db, l.config, l.view); err != nil {
+		return err
+	}
+	for _, name := range l.names {
+		if name != l.config.Name {
+			l.remotes[l.names.getID(name)] = new(remote)
 		}
-		address := replicated.Address
-		// A member adopts the term of a restored cluster before it receives any of its data.
-		if replicated == remote.record.Superseded || CountRestores(replicated.Term) < CountRestores(l.raft.BasicStatus().GetTerm()) {
-			address = remote.record.Configured
-		}
-		if address == remote.address {
+	}
+	l.updateAddresses()
+	return nil
+}
+
+// updateAddresses disconnects from each process that the view has replaced, and forgets what it has acknowledged.
+func (l *loop) updateAddresses() {
+	for _, name := range l.names {
+		id := l.names.getID(name)
+		remote, address := l.remotes[id], l.view.Moves[id].selectAddress(l.config.Members[name])
+		if remote == nil || address == remote.address {
 			continue
 		}
 		if remote.stopDialer != nil {
 			remote.stopDialer()
-			// After a crash the restart rule needs the address before the log is applied again.
-			if err := l.db.commitBatch(l.db.NewBatch(), pebble.Sync); err != nil {
-				return err
-			}
+		}
+		if remote.cancelTransfer != nil {
+			remote.cancelTransfer()
+		}
+		remote.address, remote.stopDialer, remote.link = address, nil, nil
+		remote.comparison, remote.matchedIndex = contentsUncompared, 0
+		l.resetProgress(id)
+	}
+}
+
+// updateDialers starts a dialer for each member whose address is new or has changed.
+func (l *loop) updateDialers() {
+	for id, remote := range l.remotes {
+		if remote.stopDialer != nil {
+			continue
 		}
 		ctx, cancel := context.WithCancel(l.ctx)
-		remote.address, remote.stopDialer, remote.link = address, cancel, nil
+		address := remote.address
+		remote.stopDialer = cancel
 		l.tasks.Go(func() { l.runDialer(ctx, id, address) })
 	}
-	return nil
 }

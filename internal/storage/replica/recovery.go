@@ -25,10 +25,9 @@ type recovery struct {
 	// requiresData rejects an empty target: a member that has quarantined its
 	// store must not help to create a new, empty cluster.
 	requiresData bool
-	// restoredTerm is the first term of a restored store, or 0. It is discarded if a
-	// majority is already running, to which the store is only an old disk.
+	// restoredTerm is the term that a restored store proposes until decideRestore has decided, and otherwise 0.
 	restoredTerm uint64
-	// round counts the incarnations of other members to which this one has connected.
+	// round counts the incarnations of other members to which this one has connected, and the changes of its view.
 	round   uint64
 	reports map[uint64]report
 
@@ -48,6 +47,10 @@ type reportSummary struct {
 	// hasLeader is true if the leader of highestTerm has reported.
 	hasLeader      bool
 	recoveredCount int
+	// runningCount counts the members that take part in Raft.
+	runningCount int
+	// restoredTerm is the highest term that an undecided restore proposes, or 0.
+	restoredTerm uint64
 }
 
 func (r *recovery) summarizeReports() (summary reportSummary) {
@@ -60,6 +63,10 @@ func (r *recovery) summarizeReports() (summary reportSummary) {
 		if current.IsRecovered {
 			summary.recoveredCount++
 		}
+		if current.IsRecovered || current.HasTarget {
+			summary.runningCount++
+		}
+		summary.restoredTerm = max(summary.restoredTerm, current.RestoredTerm)
 		if current.IsLeader {
 			leaderTerm = max(leaderTerm, current.Term)
 		}
@@ -95,6 +102,8 @@ func (r *recovery) addReport(from uint64, received report, last position) (minim
 	switch {
 	case !isComplete && !hasMajority, r.requiresData && summary.target.Index == 0:
 		return 0
+	case r.restoredTerm > 0, summary.restoredTerm > 0 && summary.runningCount <= r.memberCount/2:
+		return 0 // see decideRestore
 	case r.hasTarget:
 		// Every sufficient set of reports gives a safe target. The lowest neither
 		// follows a busy leader nor waits for an uncommitted entry that was lost.
@@ -103,16 +112,40 @@ func (r *recovery) addReport(from uint64, received report, last position) (minim
 		}
 		r.isComplete, r.abstainTerm = r.isComplete || isComplete, min(r.abstainTerm, abstainTerm)
 		return 0
-	case summary.recoveredCount > r.memberCount/2:
-		r.restoredTerm = 0
 	}
 	r.hasTarget, r.isComplete, r.target, r.abstainTerm = true, isComplete, summary.target, abstainTerm
-	return max(summary.highestTerm, r.restoredTerm)
+	return summary.highestTerm
 }
 
+// decideRestore decides what a restored store, whose log ends at last, is. Beside a running majority
+// it is only an old disk. If the reports of all members show no such majority, it restores
+// the cluster, and isRestore is true. No member takes a target from an undecided report
+// meanwhile, so the restored cluster has no entry before every member has checked its
+// log against the restore.
+func (r *recovery) decideRestore(last position) (restore restoreRecord, isRestore bool) {
+	if r.restoredTerm == 0 {
+		return restore, false
+	}
+	summary := r.summarizeReports()
+	isOldDisk := summary.runningCount > r.memberCount/2
+	if !isOldDisk && len(r.reports) < r.memberCount-1 {
+		return restore, false
+	}
+	restore = restoreRecord{last, max(r.restoredTerm, summary.restoredTerm, summary.target.Term+termsPerSecond)}
+	for _, current := range r.reports {
+		if current.RestoredTerm > 0 && current.Last.isBefore(restore.Last) {
+			restore.Last = current.Last
+		}
+	}
+	r.restoredTerm = 0
+	r.startRound()
+	return restore, !isOldDisk
+}
+
+// hasReport reports whether member id has reported. Once all have, a member whose restore is undecided must report again.
 func (r *recovery) hasReport(id uint64) bool {
-	_, exists := r.reports[id]
-	return exists
+	received, exists := r.reports[id]
+	return exists && (received.RestoredTerm == 0 || len(r.reports) < r.memberCount-1)
 }
 
 // isReachedBy reports whether a log that ends at last has reached the target.

@@ -14,7 +14,6 @@ import (
 
 // remote is the loop's state for another member.
 type remote struct {
-	record     memberRecord
 	address    string
 	stopDialer context.CancelFunc
 	// link is the latest connection to address, which may have closed, or nil.
@@ -24,6 +23,8 @@ type remote struct {
 	// disconnectedAt is the time of the first failure since the last link opened.
 	disconnectedAt time.Time
 	comparison     comparison
+	// hasCurrentView is true if the member has shown that its view includes this member's.
+	hasCurrentView bool
 	// matchedIndex is the index at which the last report had this member's content digest, or 0.
 	matchedIndex uint64
 	// cancelTransfer is nil unless a state transfer to the member is running.
@@ -122,7 +123,7 @@ func decodeFrame(id uint64, received frame) (event, error) {
 
 // allowsExchange reports whether message may be sent to or received from other, which may be nil.
 func (l *loop) allowsExchange(other *remote, message *raftpb.Message) bool {
-	return other != nil && other.comparison == contentsCompatible && l.recovery.allowsMessage(message)
+	return other != nil && other.hasCurrentView && other.comparison == contentsCompatible && l.recovery.allowsMessage(message)
 }
 
 func (l *loop) stepMessage(message *raftpb.Message) error {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+
 	"go.etcd.io/raft/v3"
 
 	"gossipmap/internal/platform/codec"
@@ -11,6 +13,9 @@ type query struct {
 	// Sequence is recovery.round of the incarnation IncarnationID.
 	IncarnationID, Sequence uint64
 	AppliedIndex            uint64
+	// View and HasTarget are as in report.
+	View      *clusterView
+	HasTarget bool
 }
 
 // report is a member's durable state at some time after it received a query.
@@ -26,13 +31,19 @@ type report struct {
 	// applied. It is nil from a member whose store has format version 2.
 	CheckpointIndex uint64
 	Checkpoint      *checkpoint
+	// View is nil from a release without views, which sends none of the following fields.
+	View *clusterView
+	// HasTarget is true if the sender takes part in Raft.
+	HasTarget bool
+	// RestoredTerm is recovery.restoredTerm.
+	RestoredTerm uint64
 }
 
 // pollMembers runs at each tick. A member that has caught up only repeats the comparison of contents.
 func (l *loop) pollMembers() error {
 	isDue := !l.isCaughtUp || l.tickCount%electionTicks == 0
 	for _, remote := range l.remotes {
-		if !isDue && remote.comparison == contentsCompatible {
+		if !isDue && remote.hasCurrentView && remote.comparison == contentsCompatible {
 			continue
 		}
 		if err := l.requestReport(remote); err != nil {
@@ -43,10 +54,13 @@ func (l *loop) pollMembers() error {
 }
 
 func (l *loop) requestReport(from *remote) error {
-	return from.sendControlFrame(frameQuery, query{l.id, l.recovery.round, l.log.applied.Index})
+	return from.sendControlFrame(frameQuery, query{l.id, l.recovery.round, l.log.applied.Index, &l.view, l.recovery.hasTarget})
 }
 
 func (l *loop) answerQuery(id uint64, received query) error {
+	if err := l.receiveView(l.remotes[id], received.View, received.HasTarget); err != nil {
+		return err
+	}
 	if err := l.processReady(); err != nil { // a report states durable values
 		return err
 	}
@@ -56,17 +70,21 @@ func (l *loop) answerQuery(id uint64, received query) error {
 		return err
 	}
 	return l.remotes[id].sendControlFrame(frameReport, report{
-		Sequence: received.Sequence, Term: max(status.GetTerm(), l.recovery.restoredTerm), Last: l.log.last,
+		Sequence: received.Sequence, Term: status.GetTerm(), Last: l.log.last,
 		IsRecovered: l.recovery.isReachedBy(l.log.last), IsLeader: status.RaftState == raft.StateLeader,
 		CheckpointIndex: commonIndex, Checkpoint: &common,
+		View: &l.view, HasTarget: l.recovery.hasTarget, RestoredTerm: l.recovery.restoredTerm,
 	})
 }
 
 func (l *loop) applyReport(id uint64, received report) error {
+	if err := l.receiveView(l.remotes[id], received.View, received.HasTarget); err != nil || l.remotes[id].link == nil {
+		return err
+	}
 	if err := l.compareContents(id, received); err != nil {
 		return err
 	}
-	return l.raiseTerm(l.recovery.addReport(id, received, l.log.last))
+	return errors.Join(l.raiseTerm(l.recovery.addReport(id, received, l.log.last)), l.saveTarget(), l.applyRestoreDecision())
 }
 
 // sendControlFrame sends value or drops it. pollMembers repeats the queries.

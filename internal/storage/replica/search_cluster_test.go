@@ -9,13 +9,13 @@ import (
 )
 
 const (
-	maxSearchMembers = 5
+	maxSearchMembers = 6 // five, and the second process of the one that moves
 	maxSettleTicks   = 20
 )
 
 type actionKind string
 
-// Each of the four kinds of start first kills the member if it is running.
+// Each of the five kinds of start first kills the member if it is running.
 const (
 	actionPause      actionKind = "pause"
 	actionResume     actionKind = "resume"
@@ -28,7 +28,9 @@ const (
 	actionRollback   actionKind = "rollback" // start on the copy
 	actionWipe       actionKind = "wipe"     // start on an empty disk
 	actionWrite      actionKind = "write"
-	actionElect      actionKind = "elect" // campaign or, if there is a leader, request a transfer
+	actionElect      actionKind = "elect"   // campaign or, if there is a leader, request a transfer
+	actionMove       actionKind = "move"    // the leader moves searchBounds.MovedMember to its other process
+	actionRestore    actionKind = "restore" // start on a backup of the copy
 )
 
 // action is one step of a schedule. After it, the members that are not paused or killed
@@ -39,7 +41,7 @@ type action struct {
 	// pauseAtHop, if positive, pauses the member before it receives the messages of that hop.
 	// They are delayed until it resumes. Its own first messages are hop 1.
 	pauseAtHop uint8
-	// disk is the copy that actionCopy takes, or that actionRollback uses.
+	// disk is the copy that actionCopy takes, or that actionRollback or actionRestore uses.
 	disk *diskImage
 }
 
@@ -60,7 +62,7 @@ type process struct {
 	// delayed is the last delayedInput, or the zero value.
 	delayed  unique.Handle[any]
 	isPaused bool
-	// isFaulty is true from a rollback or wipe until the member has caught up.
+	// isFaulty is true from a rollback, wipe, restore or move until the member has caught up.
 	isFaulty bool
 	// knowsIncarnation is false for a peer that has started since the last link to it.
 	knowsIncarnation [maxSearchMembers]bool
@@ -75,11 +77,14 @@ type clusterState struct {
 	committedEntries string
 	// ledTerms has a bit for each term that had a leader.
 	ledTerms uint64
+	moveState
+	restoreState
 }
 
 var (
-	errLostEntry = errors.New("a committed entry is lost")
-	emptyDisk    = new(diskImage)
+	errLostEntry  = errors.New("a committed entry is lost")
+	errNoRecovery = errors.New("the cluster does not recover although all members run")
+	emptyDisk     = new(diskImage)
 )
 
 // simulatedCluster applies actions to a clusterState. err is the first violation.
@@ -90,9 +95,10 @@ type simulatedCluster struct {
 	err      error
 }
 
+// countProcesses leaves out a replaced process.
 func (c *clusterState) countProcesses(isCounted func(*process) bool) (count int) {
 	for index := range c.processes {
-		if p := &c.processes[index]; p.disk != nil && isCounted(p) {
+		if p := &c.processes[index]; p.disk != nil && !c.isReplaced(uint8(index)) && isCounted(p) {
 			count++
 		}
 	}
@@ -100,28 +106,42 @@ func (c *clusterState) countProcesses(isCounted func(*process) bool) (count int)
 }
 
 func (c *clusterState) hasActiveLeader() bool {
-	return c.countProcesses(func(p *process) bool { return p.isActive() && p.state.leaderTerm > 0 }) > 0
+	return c.countProcesses(func(p *process) bool { return c.isMember(p) && p.isActive() && p.state.leaderTerm > 0 }) > 0
+}
+
+func getTermBit(term uint64) uint64 {
+	if term >= minRestoredTerm {
+		return 1 << (32 + term%termsPerSecond)
+	}
+	return 1 << term
 }
 
 // applyInput runs one event of a member and checks the invariants.
 func (c *simulatedCluster) applyInput(member uint8, received input) {
-	if c.err != nil {
+	p := &c.processes[member]
+	if c.err != nil || p.state == nil {
 		return
 	}
-	p := &c.processes[member]
 	result := c.runners[member].getTransition(p.state, received)
+	if errors.Is(result.err, ErrDiscardedHistory) && c.mayRestore && c.hasDiscardedEntries(p.state) {
+		*p = process{disk: result.next.disk, isFaulty: p.isFaulty}
+		return
+	}
+	c.err = c.checkRestore(member, result.next)
 	switch next := result.next; {
+	case c.err != nil:
 	case result.err != nil:
 		c.err = fmt.Errorf("member %d stopped: %w", member, result.err)
-	case next.leaderTerm > p.state.leaderTerm && c.ledTerms&(1<<next.leaderTerm) != 0:
+	case next.leaderTerm > p.state.leaderTerm && c.ledTerms&getTermBit(next.leaderTerm) != 0:
 		c.err = fmt.Errorf("member %d is the second leader of term %d", member, next.leaderTerm)
+	case c.isRestored && c.hasDiscardedEntries(next) && next.appliedEntries == p.state.appliedEntries:
 	case strings.HasPrefix(next.appliedEntries, c.committedEntries):
-		c.committedEntries = next.appliedEntries
+		c.committedEntries, c.committedMoveCount = next.appliedEntries, next.appliedMoveCount
 	case !strings.HasPrefix(c.committedEntries, next.appliedEntries):
 		c.err = fmt.Errorf("%w: member %d applied %s, expected %s", errLostEntry, member, next.appliedEntries, c.committedEntries)
 	}
-	c.ledTerms |= 1 << result.next.leaderTerm
-	p.state, p.disk, p.isFaulty = result.next, result.next.disk, p.isFaulty && !result.next.loop.isCaughtUp
+	c.ledTerms |= getTermBit(result.next.leaderTerm)
+	p.state, p.disk, p.isFaulty = result.next, result.next.disk, p.isFaulty && !c.hasCaughtUp(member, result.next)
 	c.inFlight = append(c.inFlight, result.sent...)
 }
 
@@ -139,7 +159,7 @@ func (c *simulatedCluster) updateLinks() {
 		p := &c.processes[member]
 		for peer := range uint8(len(c.runners)) {
 			switch isReachable := p.isActive() && c.processes[peer].isActive(); {
-			case peer == member || p.state == nil || p.state.openLinks[peer] == isReachable:
+			case p.state == nil || !p.state.isDialed[peer] || p.state.openLinks[peer] == isReachable:
 			case !isReachable:
 				c.applyInput(member, input{kind: inputCloseLink, peer: peer})
 			case p.knowsIncarnation[peer]:
@@ -185,6 +205,7 @@ func (c *simulatedCluster) runUntilStable() {
 	c.broadcastInput(inputResetSequences)
 	for range maxSettleTicks {
 		previous := c.processes
+		c.updateLinks()
 		c.broadcastInput(inputTick)
 		c.deliverMessages(action{})
 		if c.broadcastInput(inputResetSequences); c.processes == previous {
@@ -224,6 +245,10 @@ func (c *simulatedCluster) beginAction(step action) {
 		c.startMember(step.member, startOptions{disk: step.disk}, true)
 	case actionWipe:
 		c.startMember(step.member, startOptions{disk: emptyDisk}, true)
+	case actionRestore:
+		c.restoreMember(step)
+	case actionMove:
+		c.moveMember(step.member)
 	case actionWrite:
 		c.applyInput(step.member, input{kind: inputWrite, payload: fmt.Sprint(step.member)})
 	case actionElect:
@@ -246,7 +271,7 @@ func (c *simulatedCluster) applyAction(step action) {
 // checkRecovery starts or resumes all members, and fails unless each then applies every committed entry.
 func (c *simulatedCluster) checkRecovery() {
 	for member := range uint8(len(c.runners)) {
-		if p := c.processes[member]; p.state == nil {
+		if p := c.processes[member]; p.state == nil && p.disk != nil && !c.isReplaced(member) {
 			c.beginAction(action{kind: actionStart, member: member})
 		}
 	}
@@ -254,11 +279,14 @@ func (c *simulatedCluster) checkRecovery() {
 		c.beginAction(action{kind: actionResume, member: member})
 	}
 	c.runUntilStable()
+	c.wipeStoppedMembers()
 	for attempt := 0; attempt < 2*len(c.runners) && !c.hasActiveLeader(); attempt++ {
 		c.applyAction(action{kind: actionElect, member: uint8(attempt % len(c.runners))})
 	}
-	isBehind := func(p *process) bool { return !p.state.loop.isCaughtUp || p.state.appliedEntries != c.committedEntries }
+	isBehind := func(p *process) bool {
+		return c.isMember(p) && (p.state == nil || !p.state.loop.isCaughtUp || p.state.appliedEntries != c.committedEntries)
+	}
 	if c.err == nil && (!c.hasActiveLeader() || c.countProcesses(isBehind) > 0) {
-		c.err = errors.New("the cluster does not recover although all members run")
+		c.err = errNoRecovery
 	}
 }

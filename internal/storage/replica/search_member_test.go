@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -34,10 +35,11 @@ const (
 	inputCampaign                        // the election timeout ends
 	inputTransfer                        // the member requests the leadership
 	inputWrite                           // of payload
+	inputMove                            // of the member of peer to that process
 	inputResetSequences                  // see resetSequences
 )
 
-// input is one event of a member's loop.
+// input is one event of a member's loop. peer is the index of a process.
 type input struct {
 	kind      inputKind
 	frameKind frameKind
@@ -61,7 +63,13 @@ type memberState struct {
 	// appliedEntries has the term and payload of each applied entry.
 	appliedEntries string
 	// leaderTerm is the term that the member leads, or 0.
-	leaderTerm  uint64
+	leaderTerm uint64
+	// lastOriginal is the position of the last entry before any restore.
+	lastOriginal position
+	// appliedMoveCount is the count of applied moves.
+	appliedMoveCount uint8
+	// isDialed is true for the process at each other member's address.
+	isDialed    [maxSearchMembers]bool
 	openLinks   [maxSearchMembers]bool
 	transitions map[input]transition
 }
@@ -81,9 +89,12 @@ type startOptions struct {
 type memberRunner struct {
 	t      *testing.T
 	config Config
-	states map[[sha256.Size]byte]*memberState
-	disks  map[string]*diskImage
-	starts map[startOptions]*memberState
+	// index is that of the process. memberIDs has the Raft ID of each process.
+	index     uint8
+	memberIDs []uint64
+	states    map[[sha256.Size]byte]*memberState
+	disks     map[string]*diskImage
+	starts    map[startOptions]*memberState
 
 	// All copies of the loop share the fields below.
 	incarnation *incarnation
@@ -91,12 +102,20 @@ type memberRunner struct {
 	queues      [maxSearchMembers]chan frame
 }
 
-func newMemberRunner(t *testing.T, index, memberCount int) *memberRunner {
-	r := &memberRunner{t: t, states: make(map[[sha256.Size]byte]*memberState), disks: make(map[string]*diskImage), starts: make(map[startOptions]*memberState)}
-	r.config = Config{Name: fmt.Sprint("c", index), Members: make(map[string]string), Logger: slog.New(slog.DiscardHandler)}
-	for peer := range memberCount {
-		r.config.Members[fmt.Sprint("c", peer)], r.queues[peer] = "", make(chan frame, linkQueueLength)
+func formatProcessAddress(index uint8) string { return fmt.Sprintf("process%d:1", index) }
+
+// newMemberRunner returns the runner of process index. A process beyond the
+// member count has an address that no other process has configured.
+func newMemberRunner(t *testing.T, index uint8, memberIDs []uint64) *memberRunner {
+	r := &memberRunner{
+		t: t, index: index, memberIDs: memberIDs,
+		states: make(map[[sha256.Size]byte]*memberState), disks: make(map[string]*diskImage), starts: make(map[startOptions]*memberState),
 	}
+	r.config = Config{Name: fmt.Sprint("c", memberIDs[index]-1), Members: make(map[string]string), Logger: slog.New(slog.DiscardHandler)}
+	for peer, id := range memberIDs {
+		r.config.Members[fmt.Sprint("c", id-1)], r.queues[peer] = formatProcessAddress(uint8(id-1)), make(chan frame, linkQueueLength)
+	}
+	r.config.Members[r.config.Name] = formatProcessAddress(index)
 	r.config.applyDefaults()
 	r.incarnation = &incarnation{config: &r.config, names: r.config.listNames(), db: new(store), ctx: context.Background(), closeDialed: func() {}}
 	r.openEmptyStore()
@@ -163,7 +182,13 @@ func (r *memberRunner) startMember(options startOptions) *memberState {
 	r.loadDisk(options.disk)
 	l, err := newLoop(r.incarnation, nil)
 	require.NoError(r.t, err)
-	l.recovery.hasTarget = options.trustsDisk && l.log.last.Index > 0
+	if l.raft.BasicStatus().GetTerm() < l.log.last.Term { // the members' clocks differ
+		l.recovery.restoredTerm = minRestoredTerm + uint64(r.index)*termsPerSecond
+	}
+	if options.trustsDisk {
+		applyTrustDisk(l)
+	}
+	require.NoError(r.t, refreshAddresses(l))
 	r.readDisk()
 	r.starts[options] = r.internState(l)
 	return r.starts[options]
@@ -172,8 +197,10 @@ func (r *memberRunner) startMember(options startOptions) *memberState {
 func (r *memberRunner) internState(l *loop) *memberState {
 	state := &memberState{loop: l, log: *l.log, disk: r.loadedDisk}
 	var knownLinks [maxSearchMembers]bool
-	for id, remote := range l.remotes {
-		state.openLinks[id-1], knownLinks[id-1] = remote.link.isOpen(), remote.link != nil
+	for peer, id := range r.memberIDs {
+		if remote := l.remotes[id]; remote != nil && remote.address == formatProcessAddress(uint8(peer)) {
+			state.isDialed[peer], state.openLinks[peer], knownLinks[peer] = true, remote.link.isOpen(), remote.link != nil
+		}
 	}
 	fingerprint := sha256.Sum256(appendFingerprint(fmt.Appendf(nil, "%p%v%v", state.disk, state.openLinks, knownLinks), reflect.ValueOf(l)))
 	if known := r.states[fingerprint]; known != nil {
@@ -183,6 +210,14 @@ func (r *memberRunner) internState(l *loop) *memberState {
 	require.NoError(r.t, err)
 	for _, entry := range entries {
 		state.appliedEntries += fmt.Sprintf("(%d %x)", entry.GetTerm(), entry.GetData())
+		if bytes.Contains(entry.GetData(), []byte("process")) {
+			state.appliedMoveCount++
+		}
+	}
+	for state.lastOriginal = l.log.last; state.lastOriginal.Term >= minRestoredTerm; {
+		state.lastOriginal.Index--
+		state.lastOriginal.Term, err = l.log.Term(state.lastOriginal.Index)
+		require.NoError(r.t, err)
 	}
 	if status := l.raft.BasicStatus(); status.RaftState == raft.StateLeader {
 		state.leaderTerm = status.GetTerm()
@@ -206,7 +241,7 @@ func (r *memberRunner) getTransition(state *memberState, received input) transit
 	for peer, queue := range r.queues {
 		for len(queue) > 0 {
 			sent := <-queue
-			result.sent = append(result.sent, delivery{uint8(peer), input{inputFrame, sent.kind, uint8(l.recovery.ownID - 1), string(sent.payload)}})
+			result.sent = append(result.sent, delivery{uint8(peer), input{inputFrame, sent.kind, r.index, string(sent.payload)}})
 		}
 	}
 	l.shared, result.next = nil, r.internState(l)
@@ -225,9 +260,12 @@ func (r *memberRunner) runEvent(l *loop, received input) (err error) {
 }
 
 func (r *memberRunner) handleInput(l *loop, received input) error {
-	peerID := uint64(received.peer + 1)
+	peerID := r.memberIDs[received.peer]
 	switch received.kind {
 	case inputFrame:
+		if remote := l.remotes[peerID]; remote.link == nil || remote.address != formatProcessAddress(received.peer) {
+			return handleUnlinkedFrame(l, frame{received.frameKind, []byte(received.payload)})
+		}
 		handle, err := decodeFrame(peerID, frame{received.frameKind, []byte(received.payload)})
 		require.NoError(r.t, err)
 		return handle(l)
@@ -245,7 +283,7 @@ func (r *memberRunner) handleInput(l *loop, received input) error {
 		cancel()
 		l.remotes[peerID].link = &link{incarnationID: l.remotes[peerID].link.incarnationID, ctx: closed}
 	case inputTick: // Raft's own tick would start elections at random times
-		return errors.Join(l.raft.Step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)}), sendQueries(l))
+		return errors.Join(l.raft.Step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)}), refreshAddresses(l), sendQueries(l))
 	case inputLeaderTimeout:
 		return l.raft.ForgetLeader()
 	case inputCampaign:
@@ -253,13 +291,25 @@ func (r *memberRunner) handleInput(l *loop, received input) error {
 	case inputTransfer:
 		l.raft.TransferLeader(l.recovery.ownID)
 	case inputWrite:
-		payload, err := codec.Marshal(command{ID: 1, Operations: new(Transaction).Put(received.payload, nil).operations})
+		return r.proposeOperations(l, new(Transaction).Put(received.payload, nil).operations...)
+	case inputMove:
+		key := []byte(prefixAddress + l.names.getName(peerID))
+		previous, err := getRecord[addressRecord](l.db, key)
 		require.NoError(r.t, err)
-		if err := l.proposeCommand(l.raft.BasicStatus().GetTerm(), payload); !errors.Is(err, ErrNotLeader) {
-			return err
-		}
+		value, err := codec.Marshal(addressRecord{formatProcessAddress(received.peer), l.raft.BasicStatus().GetTerm(), previous.CommandID + 1})
+		require.NoError(r.t, err)
+		return r.proposeOperations(l, operation{Kind: operationPut, Key: key, Value: value})
 	case inputResetSequences:
 		resetSequences(l)
+	}
+	return nil
+}
+
+func (r *memberRunner) proposeOperations(l *loop, operations ...operation) error {
+	payload, err := codec.Marshal(command{ID: 1, Operations: operations})
+	require.NoError(r.t, err)
+	if err := l.proposeCommand(l.raft.BasicStatus().GetTerm(), payload); !errors.Is(err, ErrNotLeader) {
+		return err
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"strings"
@@ -18,6 +19,8 @@ type actionCounts struct {
 	Restarts, Copies, Wipes, Writes, Elections int8
 	// Interruptions counts the actions with a pauseAtHop.
 	Interruptions int8
+	// Restores counts the starts on a backup. A search has either Moves or Restores.
+	Moves, Restores int8
 }
 
 // searchBounds selects all schedules of up to Depth actions, in which at most a minority of the disks is faulty at one time.
@@ -28,6 +31,10 @@ type searchBounds struct {
 	PausesPairs bool
 	// TrustsFaultyDisks allows what the documentation of TrustDisk forbids.
 	TrustsFaultyDisks bool
+	// MovedMember is 0 or 1. It moves to an additional process, which starts empty, and then back. No move stops a process.
+	MovedMember uint8
+	// IgnoresRecovery reports only violations of safety.
+	IgnoresRecovery bool
 }
 
 // clusterNode caches the results of actions, which are the same for any searchState.
@@ -66,10 +73,17 @@ type search struct {
 }
 
 // newSimulatedCluster returns a new cluster that member 0 leads.
-func newSimulatedCluster(t *testing.T, memberCount int) *simulatedCluster {
+func newSimulatedCluster(t *testing.T, bounds searchBounds) *simulatedCluster {
 	c := new(simulatedCluster)
-	for index := range memberCount {
-		c.runners, c.processes[index].disk = append(c.runners, newMemberRunner(t, index, memberCount)), emptyDisk
+	var memberIDs []uint64
+	for index := range bounds.Members {
+		memberIDs, c.processes[index].disk = append(memberIDs, uint64(index+1)), emptyDisk
+	}
+	if bounds.Moves > 0 {
+		memberIDs, c.moveTargets = append(memberIDs, memberIDs[bounds.MovedMember]), [2]uint8{bounds.MovedMember, uint8(bounds.Members)}
+	}
+	for index := range memberIDs {
+		c.runners = append(c.runners, newMemberRunner(t, uint8(index), memberIDs))
 	}
 	c.checkRecovery()
 	require.NoError(t, c.err)
@@ -81,14 +95,14 @@ func (b *searchBounds) listActions(c *clusterState, lastCopy action, member uint
 	p := &c.processes[member]
 	addAction := func(isPossible bool, kind actionKind, disk *diskImage, pauseHops ...uint8) {
 		for _, hop := range append(pauseHops, 0) {
-			if isPossible {
+			if isPossible && p.disk != nil {
 				actions = append(actions, action{kind, member, hop, disk})
 			}
 		}
 	}
-	mayFail := p.isFaulty || c.countProcesses(func(other *process) bool { return other.isFaulty }) < b.Members/2
+	mayFail := c.isReplaced(member) || c.countOtherFaults(member) < b.Members/2
 	isLeader, hasMajority := p.isActive() && p.state.leaderTerm > 0, c.countProcesses((*process).isActive) > b.Members/2
-	if !b.PausesPairs || member == 0 {
+	if !b.PausesPairs || int(member)%b.Members == 0 {
 		addAction(p.isActive(), actionPause, nil)
 		addAction(p.isPaused, actionResume, nil)
 	} else if member%2 == 1 {
@@ -103,6 +117,9 @@ func (b *searchBounds) listActions(c *clusterState, lastCopy action, member uint
 	addAction(mayFail, actionWipe, nil, 2)
 	addAction(isLeader, actionWrite, nil, 2)                                    // delays the acknowledgements
 	addAction(p.isActive() && !isLeader && hasMajority, actionElect, nil, 2, 4) // delays the pre-votes or the votes
+	mayMove := c.proposedMoveCount == c.committedMoveCount && c.countOtherFaults(c.getMoveTarget(c.committedMoveCount)) < b.Members/2
+	addAction(isLeader && mayMove && p.state.appliedMoveCount == c.committedMoveCount, actionMove, nil, 2)
+	addAction(lastCopy.disk != nil && !c.isRestored && (mayFail || c.areAllFaultsUndecided()), actionRestore, lastCopy.disk, 2)
 	return actions
 }
 
@@ -121,6 +138,10 @@ func (s *searchState) consumeAction(step action) bool {
 		s.lastCopy = action{}
 	case actionWipe:
 		left.Wipes--
+	case actionMove:
+		left.Moves--
+	case actionRestore:
+		left.Restores--
 	case actionWrite:
 		left.Writes--
 	case actionElect:
@@ -129,7 +150,7 @@ func (s *searchState) consumeAction(step action) bool {
 	if step.pauseAtHop > 0 {
 		left.Interruptions--
 	}
-	return min(left.Restarts, left.Copies, left.Wipes, left.Writes, left.Elections, left.Interruptions) >= 0
+	return min(left.Restarts, left.Copies, left.Wipes, left.Writes, left.Elections, left.Interruptions, left.Moves, left.Restores) >= 0
 }
 
 // getSuccessor applies step, and checks that a new state can recover.
@@ -143,7 +164,9 @@ func (s *search) getSuccessor(from *clusterNode, step action) (*clusterNode, err
 	reached := c.clusterState
 	if s.clusters[reached] == nil {
 		s.clusters[reached] = &clusterNode{reached, make(map[action]*clusterNode)}
-		c.checkRecovery()
+		if c.checkRecovery(); s.IgnoresRecovery && errors.Is(c.err, errNoRecovery) {
+			c.err = nil
+		}
 	}
 	from.successors[step] = s.clusters[reached]
 	return from.successors[step], c.err
@@ -156,7 +179,11 @@ func (s *search) expandNode(node *searchNode) (successors []*searchNode, err err
 	if s.PausesPairs {
 		memberCount += node.highestMember % 2
 	}
-	for member := range min(memberCount, uint8(s.Members)) {
+	for member := range uint8(len(s.simulated.runners)) {
+		highestMember := max(node.highestMember, member%uint8(s.Members)) // the additional process is like no other
+		if highestMember >= memberCount {
+			continue
+		}
 		for _, step := range s.listActions(&node.cluster.clusterState, node.lastCopy, member) {
 			next := node.searchState
 			if !next.consumeAction(step) {
@@ -166,7 +193,7 @@ func (s *search) expandNode(node *searchNode) (successors []*searchNode, err err
 				return nil, fmt.Errorf("after %q: %w", append(node.listSchedule(), step), err)
 			}
 			if !s.visited[next] {
-				s.visited[next], successors = true, append(successors, &searchNode{next, node, step, max(node.highestMember, member)})
+				s.visited[next], successors = true, append(successors, &searchNode{next, node, step, highestMember})
 			}
 		}
 	}
@@ -175,9 +202,9 @@ func (s *search) expandNode(node *searchNode) (successors []*searchNode, err err
 
 // findViolation searches breadth first, and returns the violation of a shortest schedule.
 func findViolation(t *testing.T, bounds searchBounds) error {
-	s := search{bounds, newSimulatedCluster(t, bounds.Members), make(map[clusterState]*clusterNode), make(map[searchState]bool)}
+	s := search{bounds, newSimulatedCluster(t, bounds), make(map[clusterState]*clusterNode), make(map[searchState]bool)}
 	initial := &clusterNode{s.simulated.clusterState, make(map[action]*clusterNode)}
-	frontier := []*searchNode{{searchState: searchState{cluster: initial, remaining: bounds.actionCounts}}}
+	frontier := []*searchNode{{searchState: searchState{cluster: initial, remaining: bounds.actionCounts}, highestMember: bounds.MovedMember}}
 	for depth := 1; depth <= bounds.Depth && len(frontier) > 0; depth++ {
 		var nextFrontier []*searchNode
 		for _, node := range frontier {
@@ -201,6 +228,11 @@ func TestExhaustiveSearch(t *testing.T) {
 		"3 members, delayed messages": {Members: 3, Depth: 8, actionCounts: actionCounts{Wipes: 1, Writes: 1, Elections: 1, Interruptions: 1}},
 		"5 members, wipe":             {Members: 5, Depth: 6, PausesPairs: true, actionCounts: actionCounts{Wipes: 1, Writes: 1, Elections: 1}},
 		"5 members, all faults":       {Members: 5, Depth: 3, actionCounts: actionCounts{Restarts: 1, Copies: 1, Wipes: 2, Writes: 1, Elections: 1}},
+		// The following searches fail in 6429855.
+		"3 members, move and wipe":                {Members: 3, Depth: 6, MovedMember: 1, actionCounts: actionCounts{Moves: 1, Wipes: 1, Writes: 1, Elections: 1}},
+		"3 members, the leader moves and returns": {Members: 3, Depth: 6, actionCounts: actionCounts{Moves: 2, Wipes: 1, Elections: 1}},
+		"3 members, restores":                     {Members: 3, Depth: 5, actionCounts: actionCounts{Copies: 1, Restores: 2, Writes: 1, Elections: 1}},
+		"5 members, restore":                      {Members: 5, Depth: 4, PausesPairs: true, actionCounts: actionCounts{Restarts: 1, Copies: 1, Restores: 1}},
 	}
 	if *customBounds != "" {
 		var bounds searchBounds
@@ -233,7 +265,8 @@ func TestKnownSchedulesLoseNothing(t *testing.T) {
 			"pause 1,pause 3,pause 4,resume 0,pause 2,wipe 0,resume 1,resume 3,resume 4,elect 3"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, bounds := newSimulatedCluster(t, test.memberCount), searchBounds{Members: test.memberCount}
+			bounds := searchBounds{Members: test.memberCount}
+			c := newSimulatedCluster(t, bounds)
 			var lastCopy action
 			for text := range strings.SplitSeq(test.schedule, ",") {
 				for _, step := range bounds.listActions(&c.clusterState, lastCopy, text[len(text)-1]-'0') {

@@ -162,7 +162,7 @@ func (i *incarnation) receiveFrames(ctx context.Context, source io.Reader, sende
 		}
 		err = i.postEvent(ctx, func(l *loop) error {
 			if !l.isCurrentSender(sender) {
-				return nil
+				return l.receiveUnlinkedFrame(received)
 			}
 			return handle(l)
 		})

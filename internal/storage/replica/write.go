@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -112,6 +113,9 @@ func (l *loop) applyEntry(batch *pebble.Batch, entry *raftpb.Entry) (uint64, err
 		if err := setRecord(batch, []byte(keyClusterID), decoded.ID); err != nil {
 			return 0, err
 		}
+	}
+	for _, change := range decoded.Operations {
+		l.isViewStale = l.isViewStale || bytes.HasPrefix(change.Key, []byte(prefixAddress))
 	}
 	return decoded.ID, decoded.applyTo(batch, &l.log.digest)
 }

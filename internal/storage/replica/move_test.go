@@ -1,0 +1,138 @@
+package replica_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/storage/replica"
+	"gossipmap/internal/storage/replica/replicatest"
+)
+
+// switchProcess makes next the process of previous's member, and waits until it has caught up.
+func switchProcess(t *testing.T, cluster *replicatest.Cluster, previous, next *replicatest.Member) {
+	t.Helper()
+	for err := replica.ErrNotLeader; err != nil; {
+		require.ErrorIs(t, err, replica.ErrNotLeader)
+		leader, _ := cluster.AwaitLeader()
+		err = leader.GetNode().SetMemberAddress(t.Context(), next.Config.Name, next.Config.Members[next.Config.Name])
+	}
+	cluster.Members[slices.Index(cluster.Members, previous)] = next
+	cluster.AwaitCaughtUp()
+}
+
+// moveMember replaces previous, which keeps running, by an empty member at address.
+func moveMember(t *testing.T, cluster *replicatest.Cluster, previous *replicatest.Member, address string) *replicatest.Member {
+	t.Helper()
+	cluster.AwaitCaughtUp()
+	next := previous.NewReplacement(address)
+	next.Start()
+	switchProcess(t, cluster, previous, next)
+	return next
+}
+
+func restartOnEmptyDisk(member *replicatest.Member) {
+	member.Stop()
+	member.Disk = vfs.NewCrashableMem()
+	member.Start()
+}
+
+func TestEmptyMemberDoesNotCountAReplacedProcess(t *testing.T) {
+	t.Parallel()
+	cluster := newCompactingCluster(t, 3).Start()
+	wiped, lagging, replaced := cluster.Members[0], cluster.Members[1], cluster.Members[2]
+	cluster.AwaitCaughtUp()
+	replaced.Stop() // it never hears of its replacement
+	replacement := moveMember(t, cluster, replaced, "second.invalid:1")
+	replaced.Start()
+	lagging.SetIsolated(true)
+	keys := writeKeys(t, cluster, "key", 5)
+
+	replacement.SetIsolated(true)
+	restartOnEmptyDisk(wiped)
+	lagging.SetIsolated(false)
+	replicatest.WaitUntil(t, "c0 has caught up, or waits for the replacement", func() bool {
+		status := wiped.GetNode().GetStatus()
+		return status.CaughtUp || status.Members[2].Address == "second.invalid:1" && slices.Equal(status.WaitingFor, []string{"c2"})
+	})
+	require.False(t, wiped.GetNode().GetStatus().CaughtUp, "only the replacement has the keys")
+	replacement.SetIsolated(false)
+	require.Empty(t, listLostKeys(t, cluster, keys))
+}
+
+func TestProcessThatRegainsItsNameAppliesTheRestartRule(t *testing.T) {
+	t.Parallel()
+	cluster := newCompactingCluster(t, 3).Start()
+	lagging, original := cluster.Members[1], cluster.Members[2]
+	replacement := moveMember(t, cluster, original, "second.invalid:1")
+	lagging.SetIsolated(true)
+	keys := writeKeys(t, cluster, "key", 5)
+
+	replicatest.WaitUntil(t, "c2 has moved back", func() bool {
+		for _, member := range []*replicatest.Member{cluster.Members[0], replacement} {
+			_ = member.GetNode().SetMemberAddress(t.Context(), "c2", "c2.invalid:1") // only the leader accepts it
+		}
+		return cluster.Members[0].GetNode().GetStatus().Members[2].Address == "c2.invalid:1"
+	})
+	replicatest.WaitUntil(t, "the original process waits for c1", func() bool {
+		return slices.Equal(original.GetNode().GetStatus().WaitingFor, []string{"c1"})
+	})
+	lagging.SetIsolated(false)
+	cluster.Members[2] = original
+	require.Empty(t, listLostKeys(t, cluster, keys))
+}
+
+func TestRepeatedMoveKeepsABareMajorityAvailable(t *testing.T) {
+	t.Parallel()
+	cluster := newCompactingCluster(t, 3).Start()
+	replacement := moveMember(t, cluster, cluster.Members[2], "second.invalid:1")
+	cluster.Members[1].Stop()
+	switchProcess(t, cluster, replacement, replacement)
+	switchProcess(t, cluster, cluster.Members[0], cluster.Members[0])
+	keys := writeKeys(t, cluster, "key", 1)
+	require.Empty(t, listLostKeys(t, cluster.Start(), keys))
+}
+
+func TestEmptyMemberFindsMembersThatHaveAllMoved(t *testing.T) {
+	t.Parallel()
+	cluster := newCompactingCluster(t, 3).Start()
+	for _, previous := range cluster.ListOthers(cluster.Members[0]) {
+		moveMember(t, cluster, previous, previous.Config.Name+"-second.invalid:1")
+		previous.Stop()
+	}
+	keys := writeKeys(t, cluster, "key", 5)
+	restartOnEmptyDisk(cluster.Members[0])
+	require.Empty(t, listLostKeys(t, cluster, keys))
+}
+
+func TestMemberThatMissedAMoveFindsTheMovedLeader(t *testing.T) {
+	t.Parallel()
+	cluster := newCompactingCluster(t, 5).Start()
+	cluster.AwaitCaughtUp()
+	cluster.Members[4].Stop()
+	cluster.Members[2].Stop()
+	moved := moveMember(t, cluster, cluster.Members[2], "second.invalid:1").GetNode()
+	replicatest.WaitUntil(t, "the moved member leads", func() bool {
+		return moved.RequestLeadership(t.Context()) == nil && replicatest.GetLeadership(moved) != nil
+	})
+	keys := writeKeys(t, cluster, "key", 5)
+	require.Empty(t, listLostKeys(t, cluster.Start(), keys))
+}
+
+func TestEmptyMemberKeepsAConfiguredAddressThatFollowedAMove(t *testing.T) {
+	t.Parallel()
+	cluster := newCompactingCluster(t, 3).Start()
+	moveMember(t, cluster, cluster.Members[2], "second.invalid:1")
+	for _, member := range cluster.Members {
+		member.Stop()
+		member.Config.Members["c2"] = "third.invalid:1"
+	}
+	cluster.Start().AwaitCaughtUp()
+	restartOnEmptyDisk(cluster.Members[0])
+	cluster.AwaitCaughtUp()
+	cluster.Members[0].Stop()
+	cluster.Start().AwaitCaughtUp()
+	require.Equal(t, "third.invalid:1", cluster.Members[0].GetNode().GetStatus().Members[2].Address)
+}

@@ -1,0 +1,40 @@
+package replica
+
+// moveState tracks the member that alternates between two processes.
+type moveState struct {
+	// moveTargets has the process of the member after an even and after an odd count of moves.
+	moveTargets                           [2]uint8
+	proposedMoveCount, committedMoveCount uint8
+}
+
+func (m *moveState) getMoveTarget(moveCount uint8) uint8 { return m.moveTargets[moveCount%2] }
+
+// isReplaced reports whether a committed move has replaced the process, and no later one may return to it.
+func (m *moveState) isReplaced(index uint8) bool {
+	return m.committedMoveCount > 0 && m.committedMoveCount == m.proposedMoveCount && index == m.getMoveTarget(m.committedMoveCount+1)
+}
+
+// hasCaughtUp is false for the target of a move until it has also applied that move.
+func (m *moveState) hasCaughtUp(index uint8, state *memberState) bool {
+	return state.loop.isCaughtUp && (index != m.getMoveTarget(m.proposedMoveCount) || state.appliedMoveCount >= m.proposedMoveCount)
+}
+
+func (c *clusterState) countOtherFaults(index uint8) int {
+	return c.countProcesses(func(other *process) bool { return other.isFaulty && other != &c.processes[index] })
+}
+
+// moveMember makes leader propose the next move, whose target is faulty until it has caught up.
+func (c *simulatedCluster) moveMember(leader uint8) {
+	c.proposedMoveCount++
+	target := c.getMoveTarget(c.proposedMoveCount)
+	if c.processes[target].disk == nil {
+		c.startMember(target, startOptions{disk: emptyDisk}, true)
+	}
+	c.processes[target].isFaulty = true
+	c.applyInput(leader, input{kind: inputMove, peer: target})
+}
+
+// isMember is false for a process that the committed moves give no name.
+func (c *clusterState) isMember(p *process) bool {
+	return c.proposedMoveCount == 0 || p != &c.processes[c.getMoveTarget(c.committedMoveCount+1)]
+}
