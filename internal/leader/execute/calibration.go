@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -49,7 +50,9 @@ func (h *calibrationHost) startCalibrator(config Config, now time.Time) error {
 	calibration := calibrate.Config{
 		Sweep: *h.sweep, MinBudget: budget.MinLimit, FirstChannel: firstChannel, Roster: &h.placement.Roster, Events: config.Calibrations,
 	}
-	err := state.DecodeValue(config.State, state.CalibrationKey, &calibration.State)
+	var saved counters
+	err := errors.Join(state.DecodeValue(config.State, state.CalibrationKey, &calibration.State), state.DecodeValue(config.State, state.CountersKey, &saved))
+	calibration.IsRestored, calibration.PredecessorStoppedAt = saved.RestoreCount != config.RestoreCount, h.anchor.Convert(config.PredecessorStoppedAt)
 	h.calibrator = calibrate.New(calibration, h, h.anchor.Convert(now))
 	return err
 }

@@ -20,9 +20,9 @@ func (e *Executor) GetRefusal() *measurement.RefusalError { return e.refusal }
 // GetWaitingPhase returns the measurement.Progress.Phase that keeps batches from running, or "".
 func (e *Executor) GetWaitingPhase(now time.Time) string {
 	switch {
-	case e.backoff.IsActive(now):
+	case e.backoff.IsActive(now), e.calibrator.IsNetworkOccupied():
 		return "back-off"
-	case !e.rules.isReady:
+	case !e.rules.isReady, e.calibrator.HasInheritedFrames():
 		return "calibrate"
 	}
 	return ""
@@ -41,10 +41,19 @@ func (e *Executor) handleAnomalies(now time.Time) {
 	}
 	e.fleet.Anomalies = nil
 	e.placement.SetSuspended(e.backoff.IsDisconnected(now), now)
-	if burstTime, isKnown := e.guard.GetBurstTime(); e.isBeaconDue && isKnown && now.After(burstTime) {
+	if burstTime, isKnown := e.guard.GetBurstTime(); e.isBeaconDue && e.calibrator.CanSendMessages() && isKnown && now.After(burstTime) {
 		e.sendBeacon(now)
 	}
 	e.refusal = cmp.Or(e.refusal, e.backoff.CheckTimeout(now), e.breaker.CheckPeers(int(e.rules.tested.Count()), e.countClosedPeers(now)))
+}
+
+// disconnectFailingPeers gives up the peers that accept connections and no marked message. As available
+// peers they would delay every batch, and stay members of the exclusive channels without being staged.
+func (e *Executor) disconnectFailingPeers(now time.Time) {
+	for _, peer := range e.issuer.TakeFailingPeers(e.placement) {
+		e.logger.Warn("the writes to a peer keep failing; disconnecting it", "sweep", e.sweep.ID, "peer", e.placement.Roster.Peers[peer].ID)
+		e.placement.DisconnectPeer(peer, now)
+	}
 }
 
 // countClosedPeers counts the tested peers that are listed and reject working probers.

@@ -56,7 +56,9 @@ func newScript(t *testing.T) *script {
 		RosterChanges: []measurement.RosterChange{{Joined: make([]gossip.DirectoryEntry, peerCount)}}, Calibrations: []*measurement.Calibration{calibration},
 	}
 	var err error
-	s.config.State[state.CalibrationKey], err = codec.Marshal(calibrate.State{Sweep: 1, Truncation: calibrate.TruncationState{Frames: [2]measurement.BatchID{1, 1}}})
+	s.config.State[state.CalibrationKey], err = codec.Marshal(calibrate.State{
+		Sweep: 1, PresencePeriod: math.MaxInt32, Truncation: calibrate.TruncationState{Frames: [2]measurement.BatchID{1, 1}},
+	})
 	require.NoError(t, err)
 	s.changeLeader()
 	s.advanceTime(2 * time.Second)

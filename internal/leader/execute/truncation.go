@@ -37,7 +37,7 @@ type frameSpread struct {
 // needsTruncationTest reports whether a frame of the test must be queued or released before the next batch is planned.
 func (e *Executor) needsTruncationTest() bool {
 	queued := slices.DeleteFunc(e.listUnreleased(), func(b *batch) bool { return !b.IsTruncationTest })
-	return e.calibrator.CountMissingFrames() > len(queued) || e.needsGapFrame()
+	return e.calibrator.CountMissingFrames() > len(queued) || e.calibrator.HasInheritedFrames() || e.needsGapFrame()
 }
 
 func (e *Executor) queueTruncationTest(now time.Time) {

@@ -90,6 +90,10 @@ type Issuer struct {
 	grants, unsent []*Grant
 	// stalledCredits holds the credits that stalled writes keep after their lease, by peer.
 	stalledCredits map[measurement.PeerIndex]int
+	// failures holds the writes that have failed since the last answered one of their kind. Those
+	// of persistentFailures have reached the limits, and TakeFailingPeers has not returned them.
+	failures           map[failureKey]failureSeries
+	persistentFailures []failureKey
 }
 
 // Restore adds the grant of an earlier leader.
@@ -218,6 +222,7 @@ func (i *Issuer) SendGrants() {
 	for _, g := range i.unsent {
 		if g.hasMessages() {
 			i.Changes[state.MakeKey(state.GrantPrefix, g.ID)] = &g.Record
+			i.trackFailures(g)
 		}
 		command := i.Fleet.FindProber(g.Prober, g.Incarnation).GetCommand()
 		command.Grants = append(command.Grants, g.buildCommand())

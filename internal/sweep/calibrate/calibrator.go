@@ -5,7 +5,8 @@
 //  1. passes every answer to HandleAnswer, and every echo of a common version to HandleEcho,
 //  2. calls Step periodically, and refuses the sweep if it returns a refusal,
 //  3. saves the State of that step before it sends the step's exchanges,
-//  4. and saves each returned event before a batch relies on it.
+//  4. saves each returned event before a batch relies on it,
+//  5. and sends its own marked messages only if CanSendMessages is true after ExpirePresence.
 package calibrate
 
 import (
@@ -13,6 +14,7 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/timing"
 )
 
 // The codes of this package's refusals.
@@ -42,6 +44,9 @@ type Config struct {
 	// State is the latest one saved, by this or an earlier sweep. Events are this sweep's.
 	State  State
 	Events []*measurement.Calibration
+	// IsRestored is true if State is from a backup. No earlier leader issued a grant after PredecessorStoppedAt.
+	IsRestored           bool
+	PredecessorStoppedAt time.Time
 }
 
 // stage names the next test of an entry.
@@ -61,6 +66,8 @@ type entry struct {
 	stage stage
 	// isJoiner is true if the directory listed the entry after this leader's first claim.
 	isJoiner bool
+	// reconnectDeadline ends the wait for an entry that has become unavailable.
+	reconnectDeadline time.Duration
 	// exchange is the unanswered one, and no other starts before nextExchangeAt.
 	exchange       *exchange
 	nextExchangeAt time.Duration
@@ -76,10 +83,13 @@ type entry struct {
 	expiry entryExpiry
 }
 
+// isAwaited reports whether e is untested, and has failed no test.
+func (e *entry) isAwaited() bool { return e.stage < stageTested && e.identity.failureCount == 0 }
+
 // census counts the available entries in one step.
 type census struct {
 	availableCount, identifiedCount, untestedCount, missingIdentityCount, sentinelCount, awaitedExpiryCount int
-	// hasStraggler is true if an untested entry is no joiner.
+	// hasStraggler is true if an untested entry, which may be reconnecting, is no joiner.
 	hasStraggler bool
 	// hasUnattributedCredits is true if a message can reach an entry whose peer is unknown.
 	hasUnattributedCredits bool
@@ -132,7 +142,12 @@ func New(config Config, host Host, now time.Time) *Calibrator {
 		c.restoreEvent(*event)
 	}
 	c.config.Events = nil
-	c.presence.hasPassed = c.state.Generation > 0 || c.events.latest.Ready
+	if c.state.IsRestored = c.state.IsRestored || config.IsRestored; c.state.IsRestored {
+		c.presence.occupiedUntil = config.PredecessorStoppedAt.Sub(config.Sweep.StartedAt) + grantCooldown
+		c.saveState()
+	}
+	c.presence.hasPassed = (c.state.Generation > 0 || c.events.latest.Ready) && !c.IsNetworkOccupied()
+	c.ExpirePresence(now)
 	return c
 }
 
@@ -152,7 +167,7 @@ func (c *Calibrator) Step(now time.Time) (*measurement.Calibration, *measurement
 	if c.events.latest.Ready && elapsed-c.now < exchangeSpacing && c.state == c.savedState { // a step takes time for every entry
 		return nil, c.refusal
 	}
-	c.events.waitTime += min(elapsed-c.now, time.Second) // a pause of the caller is no wait
+	c.addWaitTime(min(elapsed-c.now, time.Second)) // a pause of the caller is no wait
 	c.now = elapsed
 	var event *measurement.Calibration
 	if c.checkRelayLimit(); c.refusal == nil {
@@ -166,6 +181,7 @@ func (c *Calibrator) Step(now time.Time) (*measurement.Calibration, *measurement
 		c.state.FloodIntentAt, c.state.OpenFrames, c.state.FramesAbsentAt = c.previous.openFloodFrameAt, string(c.previous.openFrames), c.previous.framesAbsentAt
 		c.updateExpiry()
 		event = c.takeEvent()
+		c.reviewInheritedFrames()
 	}
 	c.saveState()
 	return event, c.refusal
@@ -186,9 +202,8 @@ func (c *Calibrator) stepEntry(e *entry) {
 		if c.current.availableCount++; e.stage != stageIdentity {
 			c.current.identifiedCount++
 		}
-		if e.stage < stageTested && e.identity.failureCount == 0 {
+		if e.reconnectDeadline = c.now + 2*timing.MaxRedialInterval; e.isAwaited() {
 			c.current.untestedCount++
-			c.current.hasStraggler = c.current.hasStraggler || !e.isJoiner
 		}
 		switch {
 		case e.stage < stageBump && !e.openFloodFrameAt.IsZero() && c.now >= e.nextRecoveryAt:
@@ -213,6 +228,9 @@ func (c *Calibrator) stepEntry(e *entry) {
 	} else if (e.stage == stageBump || e.stage == stageTested) && e.identity.stored != c.state.Generation {
 		isListed := c.config.Roster.Listed[e.Peer]
 		c.current.hasUnprotectedPeer, e.identity.mayBeAlias = c.current.hasUnprotectedPeer || isListed, e.identity.mayBeAlias || !isListed
+	}
+	if e.isAwaited() && !e.isJoiner && c.now < e.reconnectDeadline {
+		c.current.hasStraggler = true
 	}
 	if e.stage == stageIdentity {
 		c.countUnattributedCredits(e)

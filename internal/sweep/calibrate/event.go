@@ -9,9 +9,8 @@ import (
 const (
 	// eventInterval is the shortest time between two events that change no limit.
 	eventInterval = 500 * time.Millisecond
-	// Batches begin when all available peers are tested. They wait stragglerTimeout for the last
-	// 1 in stragglerInverse, unless those are joiners, and progressTimeout without a result for any number.
-	stragglerTimeout = 2 * time.Second
+	// Batches begin when all available peers are tested, except joiners up to 1 peer in
+	// stragglerInverse, or after progressTimeout without a result.
 	stragglerInverse = 200
 	// progressTimeout outlasts a flood cooldown, and the credits of a frame whose fate is unknown.
 	progressTimeout = floodCooldown + 15*time.Second
@@ -21,14 +20,26 @@ type eventBuffer struct {
 	// latest is the previous event, without its peers.
 	latest measurement.Calibration
 	peers  []measurement.PeerCalibration
-	// waitTime is the time since the latest result.
-	waitTime time.Duration
-	// incompleteAt is the latest time at which more than the stragglers were untested.
-	incompleteAt, readyAt time.Duration
+	// waitTime is the time since the latest result of an entry that is no joiner. It omits
+	// blockedTime, in which the claims of other entries kept the flood tests waiting.
+	waitTime, blockedTime time.Duration
+	readyAt               time.Duration
+}
+
+func (c *Calibrator) addWaitTime(duration time.Duration) {
+	switch {
+	case !c.CanSendMessages():
+	case c.hasUnattributedMessages() && c.events.blockedTime < progressTimeout:
+		c.events.blockedTime += duration
+	default:
+		c.events.waitTime += duration
+	}
 }
 
 func (c *Calibrator) reportEntry(e *entry) {
-	c.events.peers, c.events.waitTime = append(c.events.peers, e.PeerCalibration), 0
+	if c.events.peers = append(c.events.peers, e.PeerCalibration); !e.isJoiner {
+		c.events.waitTime = 0
+	}
 }
 
 func (c *Calibrator) takeEvent() *measurement.Calibration {
@@ -60,10 +71,7 @@ func (c *Calibrator) setLatestEvent(event measurement.Calibration) {
 
 func (c *Calibrator) checkReadiness() bool {
 	counts, waitTime := c.previous, c.events.waitTime
-	if counts.availableCount == 0 || counts.untestedCount > counts.availableCount/stragglerInverse {
-		c.events.incompleteAt = c.now
-	}
-	isComplete := !counts.hasStraggler && c.events.incompleteAt < c.now || c.now-c.events.incompleteAt > stragglerTimeout
+	isComplete := !counts.hasStraggler && counts.untestedCount <= counts.availableCount/stragglerInverse
 	hasJitter := c.jitter.hasEstimate() || len(c.bumpCounts) == 0 // a refusal needs none
 	switch {
 	case counts.availableCount == 0:
@@ -72,6 +80,9 @@ func (c *Calibrator) checkReadiness() bool {
 	case len(c.bumpCounts) > 0:
 		return true
 	case waitTime < exchangeTimeout: // the first peers to connect may be atypical
+	case c.flood.resultCount == 0 && c.countUnansweredEntries() > 0:
+		c.refuseSweep(measurement.RefusalEvidence, "no peer could be tested: %d peers closed the connection or did not answer after a marked message",
+			c.countUnansweredEntries())
 	case c.flood.resultCount == 0:
 		c.refuseSweep(RefusalStaging, "none of the %d connected peers stored a message behind a sequence gap", counts.availableCount)
 	default:
@@ -79,6 +90,16 @@ func (c *Calibrator) checkReadiness() bool {
 			counts.availableCount, maxBumpPercent)
 	}
 	return false
+}
+
+// countUnansweredEntries counts the entries whose latest claim or flood frame has no result.
+func (c *Calibrator) countUnansweredEntries() (count int) {
+	for _, e := range c.entries {
+		if e.identity.hasUnknownClaim || !e.openFloodFrameAt.IsZero() {
+			count++
+		}
+	}
+	return count
 }
 
 func (c *Calibrator) restoreEvent(event measurement.Calibration) {

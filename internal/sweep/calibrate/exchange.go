@@ -90,6 +90,9 @@ func (c *Calibrator) canSend(e *entry) bool {
 
 // sendExchange requires canSend. If it returns true, handleAnswer will be called exactly once.
 func (c *Calibrator) sendExchange(e *entry, messages, query []gossip.Message, handleAnswer func(Answer)) bool {
+	if len(messages) > 0 && !c.CanSendMessages() {
+		return false
+	}
 	c.lastToken++
 	e.nextExchangeAt = c.now + exchangeSpacing
 	if !c.host.SendExchange(e.Peer, messages, query, c.lastToken) {

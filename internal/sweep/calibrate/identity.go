@@ -82,8 +82,8 @@ func (c *Calibrator) countUnattributedCredits(e *entry) {
 	if count > 1 && c.state.Epoch > 1 { // an earlier leader's write has stalled, and another entry may claim its peer
 		c.identity.occupiedUntil = max(c.identity.occupiedUntil, c.now+2*exchangeSpacing)
 	}
-	// If no working prober reaches the entry again, its peer does not answer under another id either.
-	if count > 0 && (c.host.IsAvailable(e.Peer) || c.host.IsConnecting() || c.now < e.nextExchangeAt) {
+	// If the entry has left and no working prober reaches it, its peer does not answer under another id either.
+	if count > 0 && (c.config.Roster.Listed[e.Peer] || c.host.IsAvailable(e.Peer) || c.host.IsConnecting() || c.now < e.nextExchangeAt) {
 		c.current.hasUnattributedCredits = true
 	}
 }

@@ -2,14 +2,17 @@ package calibrate
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
 	"gossipmap/gossip"
+	"gossipmap/internal/timing"
 )
 
 // A running sweep stages a presence message, which all clusters know, at the peers with the lowest
 // ids. A new sweep queries for it, and so notices another cluster before it sends a marked message.
+// So does a sweep that has stored none for a whole period, because another cluster can have started.
 
 const (
 	presencePeerCount = 32
@@ -17,8 +20,12 @@ const (
 	presencePeriod = 5 * time.Second
 	// requiredVacancyCount consecutive answers without that message end the wait.
 	requiredVacancyCount = 2
-	// Within maxPresenceWait, a cluster that is probing causes echoes, and so a Backoff.
+	// maxPresenceWait ends the wait for those answers.
 	maxPresenceWait = 30 * time.Second
+	// A cluster sends marked messages for coveredPeriodCount periods from the start of its latest
+	// stored one. For occupiedPeriodCount periods, their drops count toward a ban.
+	coveredPeriodCount  = 2
+	occupiedPeriodCount = coveredPeriodCount + int64(floodCooldown/presencePeriod)
 )
 
 type presenceTest struct {
@@ -30,6 +37,12 @@ type presenceTest struct {
 	hasPassed bool
 	// firstQueryAt is 0 before the first query.
 	firstQueryAt time.Duration
+	// testedPeriod is the latest period in which the test ran.
+	testedPeriod int64
+	// reconnectDeadline ends the wait for entries if all have become unavailable. It is 0 until one is available.
+	reconnectDeadline time.Duration
+	// occupiedSince, unless 0, is when the test found another cluster's message. It cannot pass before occupiedUntil.
+	occupiedSince, occupiedUntil time.Duration
 }
 
 // newPresenceMessage returns a message that stays staged, on a channel of the unused cluster id 0.
@@ -48,13 +61,31 @@ func (c *Calibrator) RepeatPresenceTest() {
 	c.presence.hasPassed, c.presence.vacancyCount, c.presence.firstQueryAt = false, 0, 0
 }
 
+func getPresencePeriod(at time.Time) int64 { return at.UnixNano() / int64(presencePeriod) }
+
+// ExpirePresence repeats the presence test unless it, or a presence message of this cluster, is recent at now.
+func (c *Calibrator) ExpirePresence(now time.Time) {
+	if !c.config.Sweep.Settings.Receipts && getPresencePeriod(now) >= max(c.state.PresencePeriod, c.presence.testedPeriod)+coveredPeriodCount {
+		c.RepeatPresenceTest()
+	}
+}
+
+// CanSendMessages reports whether the presence test allows marked messages.
+func (c *Calibrator) CanSendMessages() bool { return c.presence.hasPassed }
+
+// IsNetworkOccupied reports whether the sweep waits for another cluster, which can be that of a restored backup.
+func (c *Calibrator) IsNetworkOccupied() bool { return c.now < c.presence.occupiedUntil }
+
 func (c *Calibrator) stepPresence() {
+	c.state.IsRestored = c.state.IsRestored && c.IsNetworkOccupied()
 	if c.config.Sweep.Settings.Receipts { // such a protocol has no channel that clusters share
-		c.presence.hasPassed = true
-	} else if len(c.presence.entries) == 0 {
+		c.presence.hasPassed = !c.IsNetworkOccupied()
+		return
+	}
+	if len(c.presence.entries) == 0 {
 		c.selectPresenceEntries()
 	}
-	test, period, availableCount := &c.presence, c.getTime().UnixNano()/int64(presencePeriod), 0
+	test, period, availableCount := &c.presence, getPresencePeriod(c.getTime()), 0
 	for index, e := range test.entries {
 		if !c.host.IsAvailable(e.Peer) {
 			continue
@@ -70,22 +101,43 @@ func (c *Calibrator) stepPresence() {
 			test.storedPeriods[index], c.state.PresencePeriod = period, period
 		}
 	}
-	test.hasPassed = test.hasPassed || test.vacancyCount >= requiredVacancyCount || test.firstQueryAt > 0 && c.now-test.firstQueryAt > maxPresenceWait ||
-		availableCount == 0 && !c.host.IsConnecting()
+	if availableCount > 0 || c.host.IsConnecting() && test.reconnectDeadline > 0 {
+		test.reconnectDeadline = c.now + timing.ReconnectTimeout
+	}
+	if c.IsNetworkOccupied() || availableCount == 0 && !test.hasPassed {
+		c.RepeatPresenceTest()
+	}
+	if !test.hasPassed {
+		test.testedPeriod = period
+	}
+	if !c.IsNetworkOccupied() && (test.vacancyCount >= requiredVacancyCount || c.now > test.reconnectDeadline && !c.host.IsConnecting() ||
+		test.firstQueryAt > 0 && c.now-test.firstQueryAt > maxPresenceWait) {
+		test.hasPassed, test.occupiedSince = true, 0
+	}
 }
 
-// queryPresence asks for the periods around the given one, except those that this cluster has stored.
+// queryPresence asks for a message that no cluster stores, and then for the periods from the next
+// one backward, except those that this cluster has stored.
 func (c *Calibrator) queryPresence(e *entry, period int64) {
-	var query []gossip.Message
-	for queried := max(period-1, c.state.PresencePeriod+1); queried <= period+1; queried++ {
+	query := []gossip.Message{{Sequence: firstSequence + 1, Rank: baseRank}}
+	for queried := period + 1; queried > max(period-occupiedPeriodCount, c.state.PresencePeriod); queried-- {
 		query = append(query, newPresenceMessage(queried))
 	}
 	c.presence.firstQueryAt = cmp.Or(c.presence.firstQueryAt, c.now)
 	c.sendExchange(e, nil, query, func(answer Answer) {
-		if answer.Held != 0 {
-			c.presence.vacancyCount = -presencePeerCount // the other cluster may not reach all of those peers
-		} else if answer.IsAnswered {
+		if answer.Held != 0 && !answer.isHeld(0) {
+			c.recordForeignPresence(period + 1 - int64(bits.TrailingZeros64(answer.Held>>1)))
+		} else if answer.IsAnswered && c.presence.firstQueryAt > 0 { // otherwise the test has started again
 			c.presence.vacancyCount++
 		}
 	})
+}
+
+func (c *Calibrator) recordForeignPresence(period int64) {
+	test, storedAt := &c.presence, time.Unix(0, period*int64(presencePeriod)).Sub(c.config.Sweep.StartedAt)
+	test.occupiedSince = cmp.Or(test.occupiedSince, c.now)
+	test.occupiedUntil = max(test.occupiedUntil, storedAt+time.Duration(occupiedPeriodCount)*presencePeriod)
+	if c.RepeatPresenceTest(); storedAt-test.occupiedSince > maxBackoffTime {
+		c.refuseSweep(RefusalForeignTraffic, "peers have held the presence messages of another cluster for %s", maxBackoffTime)
+	}
 }

@@ -31,7 +31,9 @@ type State struct {
 	DropAt      time.Time
 	// PresencePeriod is that of the latest presence message.
 	PresencePeriod int64
-	Truncation     TruncationState
+	// IsRestored is true from a restore until no frame that the backup lacks can count toward a ban.
+	IsRestored bool
+	Truncation TruncationState
 }
 
 // continueWith returns the state with which a new leader, or a new sweep, starts.
@@ -40,7 +42,7 @@ func (s State) continueWith(sweep measurement.SweepID, now time.Time) State {
 		s.Epoch++
 		return s
 	}
-	next := State{Sweep: sweep, Epoch: 1, PresencePeriod: s.PresencePeriod, Truncation: s.Truncation.startSweep(now)}
+	next := State{Sweep: sweep, Epoch: 1, PresencePeriod: s.PresencePeriod, IsRestored: s.IsRestored, Truncation: s.Truncation.startSweep(now)}
 	// The limit bounds the wait if the wall clocks have stepped back.
 	remaining := clock.GetLater(s.CooldownUntil, s.FloodIntentAt.Add(floodCooldown)).Sub(now)
 	if remaining > 0 {

@@ -17,6 +17,8 @@ const (
 	truncationFrameCount = 2
 	// relayLimitLifetime is how long later sweeps keep a limit, because a single test can miss a rare one.
 	relayLimitLifetime = 7 * 24 * time.Hour
+	// grantCooldown is how long after its grant a frame can count toward a ban.
+	grantCooldown = timing.GrantLifetime + floodCooldown
 )
 
 // TruncationState is the saved part of the truncation test.
@@ -27,6 +29,11 @@ type TruncationState struct {
 	IsObserved bool
 	// Until CooldownUntil the frames can count toward a ban, so they stand for those of a later sweep too.
 	CooldownUntil time.Time
+	// TestedBudget is the budget at the latest frame. PeerID names a tested peer, and so the network.
+	TestedBudget int
+	PeerID       string
+	// IsInherited is true while Frames are an earlier sweep's, and not known to cover this one.
+	IsInherited bool
 	// RelayLimit is the length of the shortest truncated echo, or 0. A sweep that starts after RelayLimitUntil discards it.
 	RelayLimit      int
 	RelayLimitUntil time.Time
@@ -39,14 +46,34 @@ func (s TruncationState) startSweep(now time.Time) TruncationState {
 	if now.After(s.CooldownUntil) {
 		s.Frames, s.IsObserved = [truncationFrameCount]measurement.BatchID{}, false
 	}
-	if now.After(s.RelayLimitUntil) && s.Frames[0] == 0 {
+	if s.IsInherited = s.Frames[0] != 0; now.After(s.RelayLimitUntil) && !s.IsInherited {
 		s.RelayLimit = 0
 	}
 	if s.QuietAt.Sub(now) > floodCooldown { // the wall clocks have stepped back
 		s.QuietAt = now.Add(floodCooldown)
 	}
+	if s.CooldownUntil.Sub(now) > grantCooldown {
+		s.CooldownUntil = now.Add(grantCooldown)
+	}
 	return s
 }
+
+// reviewInheritedFrames takes over the frames of an earlier sweep if they have tested this budget
+// on this network. Otherwise the test starts again once they no longer count toward a ban.
+func (c *Calibrator) reviewInheritedFrames() {
+	test := &c.state.Truncation
+	hasLostResults := !test.IsObserved && c.CountMissingFrames() == 0 && c.GetBudget() > c.config.MinBudget
+	switch {
+	case !test.IsInherited || !c.events.latest.Ready:
+	case c.getTime().After(test.CooldownUntil):
+		test.Frames, test.IsObserved, test.IsInherited = [truncationFrameCount]measurement.BatchID{}, false, false
+	case test.TestedBudget >= c.GetBudget() && !hasLostResults:
+		test.IsInherited = !slices.ContainsFunc(c.entries, func(e *entry) bool { return c.getID(e.Peer) == test.PeerID })
+	}
+}
+
+// HasInheritedFrames reports whether the frames of an earlier sweep keep this one from testing its budget.
+func (c *Calibrator) HasInheritedFrames() bool { return c.state.Truncation.IsInherited }
 
 // CountMissingFrames returns the number of truncation frames that must still precede the first batch.
 func (c *Calibrator) CountMissingFrames() int {
@@ -58,7 +85,7 @@ func (c *Calibrator) CountMissingFrames() int {
 
 // CanReleaseFrame reports whether the budget fits every tested peer, and no hit of an earlier sweep is expected.
 func (c *Calibrator) CanReleaseFrame() bool {
-	return c.events.latest.Ready && c.getTime().After(c.state.Truncation.QuietAt)
+	return c.events.latest.Ready && c.CanSendMessages() && !c.HasInheritedFrames() && c.getTime().After(c.state.Truncation.QuietAt)
 }
 
 // RecordLayers notes that a marker can be relayed at the given time.
@@ -73,7 +100,10 @@ func (c *Calibrator) RecordFrame(batch measurement.BatchID, now time.Time) {
 	if index := slices.Index(test.Frames[:], 0); index >= 0 && !slices.Contains(test.Frames[:], batch) {
 		test.Frames[index] = batch
 	}
-	test.CooldownUntil = now.Add(timing.GrantLifetime + floodCooldown)
+	if index := slices.IndexFunc(c.entries, func(e *entry) bool { return e.stage == stageTested }); index >= 0 {
+		test.PeerID = c.getID(c.entries[index].Peer)
+	}
+	test.CooldownUntil, test.TestedBudget = now.Add(grantCooldown), c.GetBudget()
 	c.saveState()
 }
 

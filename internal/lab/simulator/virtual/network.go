@@ -23,6 +23,10 @@ const heapSizePerPeer = 160 << 10
 
 // Network is a running network.
 type Network struct {
+	// CheckFrame, if set, gets each frame of marked messages that a prober sends to a peer. After
+	// an error, the peer discards the frame and closes the connection with that error.
+	CheckFrame func(peerID string, messages []gossip.Message) error
+
 	now, churnDrawnUntil time.Duration
 	config               scenario.Network
 	history              *network.Network

@@ -60,6 +60,12 @@ func (r *request) prefetch(n *Network, next *event) int {
 
 func (c *Connection) receiveMessages(messages []gossip.Message) {
 	n, limit := c.network, c.node.pool.GetRules().FloodLimit
+	if n.CheckFrame != nil {
+		if err := n.CheckFrame(n.history.Peers[c.node.index].ID, messages); err != nil {
+			c.closeFromPeer(err)
+			return
+		}
+	}
 	acceptedCount, mustClose := n.meter.AdmitProberMessages(&c.messageLimiter, &c.node.injections, limit, n.now, len(messages))
 	if n.receiveFrame(c.node, c.id, messages[:acceptedCount]); mustClose {
 		c.closeForFlooding()
