@@ -92,6 +92,7 @@ func New(config Config, runtime Runtime, now time.Time) *Leader {
 	}, func(now time.Time) {
 		l.restoreFleet(saved)
 		if l.isLoaded, l.schedule.isPaused = true, isPaused; latest.Outcome == measurement.OutcomeRunning {
+			latest.Settings.Budget = min(latest.Settings.Budget, config.Settings.Budget)
 			l.run = &sweepRun{Leader: l, record: latest, isResumed: true, state: sweepCreating}
 			if l.run.loadSweep(now); isPaused { // the cluster of the backup may still be running it
 				l.run.endSweep(measurement.OutcomeCancelled, &measurement.RefusalError{Reason: "the store was restored from a backup"}, nil, now)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/gossip"
@@ -29,6 +30,8 @@ type host struct {
 	config      calibrate.Config
 	calibrator  *calibrate.Calibrator
 	connections map[measurement.PeerIndex]*virtual.Connection
+	// offline holds the entries that are unavailable although they have a connection.
+	offline bitset.BitSet
 	// creditReturnTimes has one element for each message sent.
 	creditReturnTimes map[measurement.PeerIndex][]*time.Duration
 	// answerLossRate is the share of answers that are reported as unknown.
@@ -100,7 +103,7 @@ func (h *host) runFor(duration time.Duration) error {
 }
 
 func (h *host) IsAvailable(peer measurement.PeerIndex) bool {
-	return h.connections[peer] != nil && h.config.Roster.Listed[peer]
+	return h.connections[peer] != nil && h.config.Roster.Listed[peer] && !h.offline.Test(uint(peer))
 }
 
 func (h *host) IsConnecting() bool { return h.network.GetTime() < time.Second }

@@ -10,6 +10,7 @@
 package calibrate
 
 import (
+	"cmp"
 	"time"
 
 	"gossipmap/gossip"
@@ -66,8 +67,8 @@ type entry struct {
 	stage stage
 	// isJoiner is true if the directory listed the entry after this leader's first claim.
 	isJoiner bool
-	// reconnectDeadline ends the wait for an entry that has become unavailable.
-	reconnectDeadline time.Duration
+	// availableAt is the latest time at which the entry was available to this leader, or 0.
+	availableAt time.Duration
 	// exchange is the unanswered one, and no other starts before nextExchangeAt.
 	exchange       *exchange
 	nextExchangeAt time.Duration
@@ -93,7 +94,7 @@ type census struct {
 	hasStraggler bool
 	// hasUnattributedCredits is true if a message can reach an entry whose peer is unknown.
 	hasUnattributedCredits bool
-	// The fields below include unavailable entries. An unprotected peer is tested, and cannot get its claim.
+	// The fields below include unavailable entries. An unprotected peer is tested, and cannot get its claim until it has reconnected.
 	hasUnprotectedPeer bool
 	openFloodFrameAt   time.Time
 	// openFrames and framesAbsentAt are those of State.
@@ -130,6 +131,7 @@ func New(config Config, host Host, now time.Time) *Calibrator {
 	c := &Calibrator{config: config, host: host, savedState: config.State, bumpCounts: map[int]int{}}
 	c.now, c.state = now.Sub(config.Sweep.StartedAt), config.State.continueWith(config.Sweep.ID, now)
 	c.expiry = expiryTest{shortest: gossip.ChannelExpiry, surveyAge: gossip.ChannelExpiry}
+	c.state.MaxBudget = min(config.Sweep.Settings.Budget, cmp.Or(c.state.MaxBudget, maxBudget))
 	c.flood.frames = map[frameLayout][]gossip.Message{}
 	c.addEntries()
 	for _, e := range c.entries {
@@ -202,7 +204,7 @@ func (c *Calibrator) stepEntry(e *entry) {
 		if c.current.availableCount++; e.stage != stageIdentity {
 			c.current.identifiedCount++
 		}
-		if e.reconnectDeadline = c.now + 2*timing.MaxRedialInterval; e.isAwaited() {
+		if e.availableAt = c.now; e.isAwaited() {
 			c.current.untestedCount++
 		}
 		switch {
@@ -226,10 +228,9 @@ func (c *Calibrator) stepEntry(e *entry) {
 			c.stepExpiry(e)
 		}
 	} else if (e.stage == stageBump || e.stage == stageTested) && e.identity.stored != c.state.Generation {
-		isListed := c.config.Roster.Listed[e.Peer]
-		c.current.hasUnprotectedPeer, e.identity.mayBeAlias = c.current.hasUnprotectedPeer || isListed, e.identity.mayBeAlias || !isListed
+		c.stepUnprotectedEntry(e)
 	}
-	if e.isAwaited() && !e.isJoiner && c.now < e.reconnectDeadline {
+	if e.isAwaited() && !e.isJoiner && e.availableAt > 0 && c.now-e.availableAt < 2*timing.MaxRedialInterval {
 		c.current.hasStraggler = true
 	}
 	if e.stage == stageIdentity {

@@ -108,6 +108,9 @@ func (c *Calibrator) restoreEvent(event measurement.Calibration) {
 		if bump := saved.Rules.ReplaceBumpPercent; bump != 0 && e.stage != stageTested {
 			c.bumpCounts[bump]++
 		}
+		if e.IdleSince != 0 && saved.Rules.ChannelExpiry == 0 { // that test has ended without a result
+			c.discardExpiryTest(e)
+		}
 		e.PeerCalibration, e.stage, e.openFloodFrameAt, e.nextExchangeAt = saved, stageTested, time.Time{}, 0
 		switch {
 		case saved.AliasOf != nil:

@@ -51,7 +51,7 @@ func (c *Calibrator) getFloodFrame(e *entry, layout frameLayout) []gossip.Messag
 
 // GetBudget returns the number of messages that every tested or relaying peer accepts in one window.
 func (c *Calibrator) GetBudget() int {
-	return min(c.config.Sweep.Settings.Budget, cmp.Or(c.state.LowestLimit, maxBudget), cmp.Or(c.state.Truncation.RelayLimit, maxBudget))
+	return min(c.state.MaxBudget, cmp.Or(c.state.LowestLimit, maxBudget), cmp.Or(c.state.Truncation.RelayLimit, maxBudget))
 }
 
 func (c *Calibrator) stepFlood(e *entry) {

@@ -6,6 +6,7 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/timing"
 )
 
 // An entry claims its peer by storing its own version of the claim key. A peer holds one
@@ -32,8 +33,8 @@ const (
 )
 
 type identityTest struct {
-	// startedAt is the start of the current generation.
-	startedAt time.Duration
+	// startedAt is the start of the current generation, and claimedAt the time of this leader's latest claim.
+	startedAt, claimedAt time.Duration
 	// buckets holds all versions of the current generation's bucket key.
 	buckets        []gossip.Message
 	openClaimCount int
@@ -46,8 +47,10 @@ type entryIdentity struct {
 	claimed, rejected, stored int
 	failureCount              int
 	hasUnknownClaim           bool
-	// mayBeAlias is true if another entry can have claimed the peer while this one was unlisted.
+	// mayBeAlias is true if another entry can have claimed the peer while this one was unlisted or offline.
 	mayBeAlias bool
+	// missingClaim is the latest generation whose claim of this entry a query did not find.
+	missingClaim int
 	// candidates are the possible owners of the claim that have not been queried.
 	candidates []measurement.PeerIndex
 	// unclaimedIn is the state in which a lookup found no bucket key.
@@ -142,6 +145,7 @@ func (c *Calibrator) sendClaim(e *entry) {
 		}
 	}) {
 		c.identity.openClaimCount++
+		c.identity.claimedAt = c.now
 	}
 }
 
@@ -215,6 +219,16 @@ func (c *Calibrator) rewriteIdentity(e *entry) {
 	})
 }
 
+// stepUnprotectedEntry takes an unavailable entry whose peer lacks the current keys. Claims wait for it only while it may reconnect.
+func (c *Calibrator) stepUnprotectedEntry(e *entry) {
+	isListed := c.config.Roster.Listed[e.Peer]
+	if isListed && (c.now-e.availableAt < timing.ReconnectTimeout || c.host.IsConnecting()) {
+		c.current.hasUnprotectedPeer = true
+	} else if !isListed || c.identity.claimedAt >= e.availableAt {
+		e.identity.mayBeAlias, e.identity.missingClaim = true, 0
+	}
+}
+
 // MayBeAlias reports whether peer must get no message, because another entry may be using its budget.
 func (c *Calibrator) MayBeAlias(peer measurement.PeerIndex) bool {
 	return int(peer) < len(c.entries) && c.entries[peer].identity.mayBeAlias
@@ -225,8 +239,18 @@ func (c *Calibrator) checkReturnedEntry(e *entry) {
 	if !c.isGenerationValid() {
 		c.startGeneration()
 	}
-	if c.previous.missingIdentityCount == 0 && c.canSend(e) {
+	switch generation := c.state.Generation; {
+	case c.previous.missingIdentityCount > 0 || !c.canSend(e):
+	case e.identity.missingClaim == generation:
 		c.checkForeignClaim(e, func() { e.identity.mayBeAlias = false })
+	default: // the peer can hold the keys of a write whose answer was lost
+		c.sendExchange(e, nil, []gossip.Message{c.newIdentityMessage(claimKey, int(e.Peer))}, func(answer Answer) {
+			if answer.isHeld(0) {
+				e.identity.mayBeAlias = false
+			} else if answer.IsAnswered {
+				e.identity.missingClaim = generation
+			}
+		})
 	}
 }
 

@@ -26,6 +26,8 @@ type State struct {
 	SurvivedAge time.Duration
 	// CooldownUntil delays flood frames, because those of an earlier sweep have unknown results.
 	CooldownUntil time.Time
+	// MaxBudget is the lowest budget in the settings of a leader of Sweep. Its tests cover no higher one.
+	MaxBudget int
 	// LowestLimit is the lowest flood limit that a drop has shown, or 0. DropAt is the latest drop.
 	LowestLimit int
 	DropAt      time.Time
