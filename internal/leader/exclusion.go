@@ -53,6 +53,12 @@ func (r *sweepRun) superviseCanaries(supervisor *sweep.Supervisor, test *channel
 		r.saveAlarm(&measurement.Alarm{At: r.readClusterTime(now), Reason: reason}, now)
 		return true
 	}
+	if r.executor.GetWaitingPhase(now) == "" {
+		if refusal := test.CheckTimeout(r.view.progress, now); refusal != nil {
+			r.refuseSweep(refusal, now)
+			return true
+		}
+	}
 	instant := supervisor.GetSecondProofStart()
 	if r.view.step == sweep.StepCommitInstant { // a batch can be released while it is saved
 		instant = r.readClusterTime(now)

@@ -56,6 +56,7 @@ type CanaryTest struct {
 
 	record  canaryRecord
 	instant time.Time
+	wait    canaryWait
 	// roles is nil until the first renewal.
 	roles *measurement.CanaryRoles
 	// renewal is nil unless one is running.

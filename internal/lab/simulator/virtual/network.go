@@ -150,6 +150,12 @@ func (n *Network) addNode(joined network.Peer) {
 	}
 }
 
+// RejectProbers makes a peer close its prober connections, and refuse new ones under id. It stays listed.
+func (n *Network) RejectProbers(id string) {
+	n.disconnectProbers(n.endpoints[id].node)
+	delete(n.endpoints, id)
+}
+
 // disconnectProbers handles a peer that has left or is delisted.
 func (n *Network) disconnectProbers(unreachable *node) {
 	unreachable.receiver.IsHidden = true
