@@ -91,26 +91,28 @@ type (
 
 // The values of the enumerations above.
 const (
-	OutcomeRunning     = measurement.OutcomeRunning
-	OutcomePublished   = measurement.OutcomePublished
-	OutcomeRefused     = measurement.OutcomeRefused
-	OutcomeCancelled   = measurement.OutcomeCancelled
-	ProberHealthy      = status.ProberHealthy
-	ProberOverloaded   = status.ProberOverloaded
-	ProberUnresponsive = status.ProberUnresponsive
-	ProberDrained      = status.ProberDrained
-	StateLinked        = query.StateLinked
-	StateAbsent        = query.StateAbsent
-	StateUndecided     = query.StateUndecided
-	BoundAtMost        = finding.BoundAtMost
-	BoundAtLeast       = finding.BoundAtLeast
-	BoundMapOnly       = finding.BoundMapOnly
-	FormatJSON         = export.FormatJSON
-	FormatCSV          = export.FormatCSV
-	FormatGraphML      = export.FormatGraphML
-	FormatParquet      = export.FormatParquet
-	TableLinks         = export.TableLinks
-	TablePeers         = export.TablePeers
-	TableEvidence      = export.TableEvidence
-	TableUndecided     = export.TableUndecided
+	OutcomeRunning      = measurement.OutcomeRunning
+	OutcomePublished    = measurement.OutcomePublished
+	OutcomeRefused      = measurement.OutcomeRefused
+	OutcomeCancelled    = measurement.OutcomeCancelled
+	ProberHealthy       = status.ProberHealthy
+	ProberOverloaded    = status.ProberOverloaded
+	ProberUnresponsive  = status.ProberUnresponsive
+	ProberDrained       = status.ProberDrained
+	ProberNoConnections = status.ProberNoConnections
+	ProberHighLatency   = status.ProberHighLatency
+	StateLinked         = query.StateLinked
+	StateAbsent         = query.StateAbsent
+	StateUndecided      = query.StateUndecided
+	BoundAtMost         = finding.BoundAtMost
+	BoundAtLeast        = finding.BoundAtLeast
+	BoundMapOnly        = finding.BoundMapOnly
+	FormatJSON          = export.FormatJSON
+	FormatCSV           = export.FormatCSV
+	FormatGraphML       = export.FormatGraphML
+	FormatParquet       = export.FormatParquet
+	TableLinks          = export.TableLinks
+	TablePeers          = export.TablePeers
+	TableEvidence       = export.TableEvidence
+	TableUndecided      = export.TableUndecided
 )

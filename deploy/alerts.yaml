@@ -56,10 +56,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A coordinator is unreachable. See gossipmap member list."}
       - alert: GossipmapProberUnresponsive
-        expr: max(gossipmap_probers{state="unresponsive"}) > 0
+        expr: max(gossipmap_probers{state=~"unresponsive|no_connections|high_latency"}) > 0
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "A prober is unresponsive. Restart or drain it."}
+        annotations: {summary: "A prober is unresponsive, reaches no peer or has a slow path to the leader. Repair or drain it."}
       - alert: GossipmapCertificateExpiring
         expr: gossipmap_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

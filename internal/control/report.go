@@ -77,7 +77,8 @@ type Heartbeat struct {
 	MaxLeg time.Duration
 	// IsDialing is true while an entry that is not deferred awaits its first dial.
 	IsDialing bool `cbor:",omitempty"`
-	// FailedDials names the entries whose dials have failed at every address since the previous heartbeat.
+	// FailedDials names the entries whose dials have failed at every address, or whose connection
+	// has failed, since the previous heartbeat.
 	FailedDials []measurement.PeerIndex `cbor:",omitempty"`
 	// DialErrors, if it changed, counts the unconnected peers by their last error.
 	DialErrors *map[string]int `cbor:",omitempty"`

@@ -61,7 +61,10 @@ func (w gaugeWriter) addCluster(cluster status.Cluster, isLeader bool) {
 	for _, count := range cluster.DialErrors {
 		dialErrorCount += float64(count)
 	}
-	proberCounts := map[status.ProberState]float64{status.ProberHealthy: 0, status.ProberOverloaded: 0, status.ProberUnresponsive: 0, status.ProberDrained: 0}
+	proberCounts := map[status.ProberState]float64{
+		status.ProberHealthy: 0, status.ProberOverloaded: 0, status.ProberUnresponsive: 0, status.ProberDrained: 0,
+		status.ProberNoConnections: 0, status.ProberHighLatency: 0,
+	}
 	for _, prober := range cluster.Probers {
 		proberCounts[prober.State]++
 	}

@@ -24,10 +24,10 @@ func (l *Leader) countRequiredProbers(peerCount int) int {
 	return max(l.config.MinProbers, (2*peerCount-1)/l.config.MaxProberConnections+1)
 }
 
-// FindShortage returns 0 if enough probers are working. Otherwise it returns the number
+// FindShortage returns 0 if enough probers are responsive. Otherwise it returns the number
 // that a sweep needs, and the names of the probers that do not count.
 func (l *Leader) FindShortage(now time.Time) (requiredCount int, drained map[string]bool) {
-	if requiredCount = l.countRequiredProbers(l.peerCount); l.fleet.CountWorking(now) >= requiredCount {
+	if requiredCount = l.countRequiredProbers(l.peerCount); l.fleet.CountResponsive(now) >= requiredCount {
 		return 0, nil
 	}
 	return requiredCount, maps.Clone(l.fleet.Drained)
@@ -35,14 +35,18 @@ func (l *Leader) FindShortage(now time.Time) (requiredCount int, drained map[str
 
 // checkProberCount returns nil if the working probers suffice for peerCount peers.
 func (l *Leader) checkProberCount(peerCount int, now time.Time) *measurement.RefusalError {
-	switch workingCount := l.fleet.CountWorking(now); {
+	workingCount, detail := l.fleet.CountWorking(now), ""
+	if count := l.fleet.CountResponsive(now) - workingCount; count > 0 {
+		detail = fmt.Sprintf("; %d more send heartbeats, but reach no peer or get commands too late", count)
+	}
+	switch {
 	case workingCount < l.config.MinProbers:
 		return measurement.NewRefusal(measurement.RefusalTooFewProbers,
-			"too few probers: %d are working, and min-probers is %d", workingCount, l.config.MinProbers)
+			"too few probers: %d are working, and min-probers is %d%s", workingCount, l.config.MinProbers, detail)
 	case workingCount < l.countRequiredProbers(peerCount):
 		return measurement.NewRefusal(measurement.RefusalTooFewProbers,
-			"too few probers: %d are working, %d peers need %d connections, and max-prober-connections is %d",
-			workingCount, peerCount, 2*peerCount, l.config.MaxProberConnections)
+			"too few probers: %d are working, %d peers need %d connections, and max-prober-connections is %d%s",
+			workingCount, peerCount, 2*peerCount, l.config.MaxProberConnections, detail)
 	}
 	return nil
 }
@@ -52,6 +56,7 @@ func (r *sweepRun) checkLimits(now time.Time) *measurement.RefusalError {
 	if refusal := r.executor.GetRefusal(); refusal != nil {
 		return refusal
 	}
+	r.fleet.RequiredCount = r.countRequiredProbers(r.peerCount)
 	refusal := r.checkProberCount(r.peerCount, now)
 	if refusal == nil && r.executor.GetPlacement().Available.None() {
 		refusal = measurement.NewRefusal(measurement.RefusalUnreachable,

@@ -115,7 +115,7 @@ func (r *sweepRun) saveRosterChange(change measurement.RosterChange, now time.Ti
 	if summary.BaselinePeerCount = r.directory.history.GetBaseline(&r.record); r.roster.Summary == nil || *r.roster.Summary != summary {
 		change.Summary = &summary
 	}
-	if change.Descriptions = r.findAnsweringDescriptions(); change.IsEmpty() {
+	if change.Descriptions = r.findAnsweringDescriptions(change.Readdressed, now); change.IsEmpty() {
 		return
 	}
 	change.At, r.directory.isBusy = r.readClusterTime(now), true
@@ -128,11 +128,14 @@ func (r *sweepRun) saveRosterChange(change measurement.RosterChange, now time.Ti
 
 // findAnsweringDescriptions returns measurement.RosterChange.Descriptions. Probers try addresses
 // in order, so the last one in use follows those that have failed.
-func (r *sweepRun) findAnsweringDescriptions() map[measurement.PeerIndex]gossip.PeerDescription {
+func (r *sweepRun) findAnsweringDescriptions(
+	readdressed map[measurement.PeerIndex]gossip.DirectoryEntry, now time.Time,
+) map[measurement.PeerIndex]gossip.PeerDescription {
 	addressIndexes := map[measurement.PeerIndex]uint8{}
 	for _, prober := range r.fleet.Probers {
+		isCurrent := prober.Heartbeat.Sweep == r.record.ID && prober.IsHeardWithin(timing.TakeoverTimeout, now)
 		for peer, index := range prober.AddressIndexes {
-			if prober.Heartbeat.Sweep == r.record.ID && peer >= 0 && int(peer) < len(r.roster.Peers) {
+			if isCurrent && peer >= 0 && int(peer) < len(r.roster.Peers) {
 				addressIndexes[peer] = max(addressIndexes[peer], index)
 			}
 		}
@@ -141,6 +144,11 @@ func (r *sweepRun) findAnsweringDescriptions() map[measurement.PeerIndex]gossip.
 	for peer, index := range addressIndexes {
 		if entry := r.roster.Peers[peer]; !entry.GetDescription(int(index)).Equal(entry.GetDescription(0)) {
 			descriptions[peer] = entry.GetDescription(int(index))
+		}
+	}
+	for peer, entry := range readdressed { // an available peer keeps the description of its connected address
+		if description := entry.GetDescription(0); !r.executor.GetPlacement().IsAvailable(peer) && !description.Equal(r.roster.Peers[peer].GetDescription(0)) {
+			descriptions[peer] = description
 		}
 	}
 	return descriptions

@@ -3,6 +3,7 @@ package measurement
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"gossipmap/gossip"
@@ -21,6 +22,9 @@ type RosterChange struct {
 	Left []PeerIndex
 	// Returned peers are listed again after they left.
 	Returned []PeerIndex
+	// Readdressed holds the entries of the peers whose addresses have changed. Only their addresses
+	// and AlternateDescriptions apply.
+	Readdressed map[PeerIndex]gossip.DirectoryEntry `cbor:",omitempty" json:",omitempty"`
 	// Descriptions replaces the region and attributes of peers that answered at another address.
 	Descriptions map[PeerIndex]gossip.PeerDescription `cbor:",omitempty" json:",omitempty"`
 	// KnownPeers maps the ids in Joined that have had an alias to their peers in earlier maps.
@@ -39,7 +43,7 @@ type DirectorySummary struct {
 
 // IsEmpty reports whether c changes nothing.
 func (c RosterChange) IsEmpty() bool {
-	return len(c.Joined)+len(c.Left)+len(c.Returned)+len(c.Descriptions) == 0 && c.Summary == nil
+	return len(c.Joined)+len(c.Left)+len(c.Returned)+len(c.Readdressed)+len(c.Descriptions) == 0 && c.Summary == nil
 }
 
 // Roster holds every peer that the directory has listed during a sweep. The
@@ -65,6 +69,12 @@ func (r *Roster) Apply(change RosterChange) {
 	for _, index := range change.Returned {
 		r.Listed[index] = true
 	}
+	for index, entry := range change.Readdressed {
+		if index >= 0 && int(index) < len(r.Peers) {
+			peer := &r.Peers[index]
+			peer.Address, peer.AlternateAddresses, peer.AlternateDescriptions = entry.Address, entry.AlternateAddresses, entry.AlternateDescriptions
+		}
+	}
 	for index, description := range change.Descriptions {
 		if index >= 0 && int(index) < len(r.Peers) {
 			r.Peers[index].Region, r.Peers[index].Attributes = description.Region, description.Attributes
@@ -80,12 +90,19 @@ func (r *Roster) Apply(change RosterChange) {
 // Compare returns the change that makes the roster match directory.
 func (r *Roster) Compare(directory gossip.Directory, at time.Time) RosterChange {
 	change := RosterChange{At: at}
-	unmatched := make(map[string]bool, len(directory.Peers))
-	for _, peer := range directory.Peers {
-		unmatched[peer.ID] = true
+	unmatched := make(map[string]*gossip.DirectoryEntry, len(directory.Peers))
+	for index, peer := range slices.Backward(directory.Peers) { // the first entry of an id applies
+		unmatched[peer.ID] = &directory.Peers[index]
 	}
 	for index, peer := range r.Peers {
-		switch listed := unmatched[peer.ID]; {
+		entry, listed := unmatched[peer.ID]
+		if listed && !peer.HasSameAddresses(*entry) {
+			if change.Readdressed == nil {
+				change.Readdressed = map[PeerIndex]gossip.DirectoryEntry{}
+			}
+			change.Readdressed[PeerIndex(index)] = *entry
+		}
+		switch {
 		case listed && !r.Listed[index]:
 			change.Returned = append(change.Returned, PeerIndex(index))
 		case !listed && r.Listed[index]:
@@ -94,7 +111,7 @@ func (r *Roster) Compare(directory gossip.Directory, at time.Time) RosterChange 
 		delete(unmatched, peer.ID)
 	}
 	for _, peer := range directory.Peers {
-		if unmatched[peer.ID] {
+		if unmatched[peer.ID] != nil {
 			change.Joined = append(change.Joined, peer)
 			delete(unmatched, peer.ID)
 		}

@@ -84,7 +84,7 @@ func (p *Prober) applyAssignment(assignment control.Assignment) {
 	} else if peer.dialClass != dialDeferred {
 		class = peer.dialClass
 	}
-	if peer.isAssigned = true; class == dialRetry { // an earlier session has had the report
+	if peer.isAssigned = true; class == dialRetry || class == dialLive && !peer.isUsable() { // a new leader has not seen the failure
 		p.dials.reportFailure(peer)
 	}
 	p.dials.scheduleDial(peer, class)

@@ -101,9 +101,7 @@ func (c *peerConnection) disconnect() {
 	c.closeStream()
 	class, limit := c.dialClass, timing.MaxRedialInterval
 	if c.dialError == "" || c.getAddressIndex() == 0 { // otherwise an address is untried
-		if c.dialError != "" {
-			c.prober.dials.reportFailure(c)
-		}
+		c.prober.dials.reportFailure(c)
 		if class != dialLive {
 			if class = dialRetry; c.prober.Statistics.ConnectionCount > 0 { // otherwise the prober's own network may be down
 				limit = timing.DeadRedialInterval

@@ -113,7 +113,7 @@ func (c checker) closeBatches(now time.Time) {
 
 func (c checker) expectsObservation(b *batch, now time.Time) bool {
 	for name, check := range b.Checks {
-		if prober := c.fleet.FindProber(name, check.Incarnation); prober != nil && prober.IsHeardWithin(timing.ReassignTimeout, now) && !b.hasObservation(name) {
+		if prober := c.fleet.FindProber(name, check.Incarnation); prober != nil && prober.IsObserving(now) && !b.hasObservation(name) {
 			return true
 		}
 	}

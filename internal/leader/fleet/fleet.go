@@ -36,6 +36,8 @@ type Fleet struct {
 	byName        map[string]*Prober
 	// Drained holds the names of the probers that get no peers.
 	Drained map[string]bool
+	// RequiredCount is the number of probers that the sweep needs.
+	RequiredCount int
 	// PathEpoch changes when a clock estimate does, and when a prober without peers gets some.
 	PathEpoch int
 	// MaxRoundTrip is the longest one to a responsive prober, and MaxLeg the highest control.Heartbeat.MaxLeg of those.
@@ -92,6 +94,7 @@ func (f *Fleet) OpenSession(hello control.Hello, now time.Time) error {
 		return fmt.Errorf("another prober is running with the name %q", hello.Name)
 	}
 	*p = Prober{Hello: hello, state: sessionNew, speed: 1, usable: noPeers, appliedUsable: p.appliedUsable, shard: noPeers}
+	p.failedDials = map[measurement.PeerIndex]bool{}
 	return nil
 }
 
@@ -123,6 +126,7 @@ func (f *Fleet) SetSweepStart(startedAt time.Time) {
 func (f *Fleet) discardStaleReports(p *Prober) {
 	if h := &p.Heartbeat; !f.sweepStartedAt.IsZero() && !h.SweepStartedAt.Equal(f.sweepStartedAt) {
 		h.Sweep, h.SweepJoinedAt, h.Anomalies, p.Updates = 0, h.Time, nil, nil
+		clear(p.failedDials)
 	}
 }
 
@@ -139,7 +143,7 @@ func (f *Fleet) StepIdle() {
 		if p.state == sessionNew || p.state == sessionActive {
 			p.GetCommand().Scope, p.state = &control.Scope{}, sessionIdle
 		}
-		p.Updates, p.shard, p.ownedCount = nil, noPeers, 0
+		p.Updates, p.shard, p.ownedCount, p.isOffloaded, p.disconnectedSince = nil, noPeers, 0, false, time.Time{}
 	}
 }
 
@@ -167,11 +171,24 @@ func (f *Fleet) SetSendTime(command *control.Command, now time.Time) {
 	command.SentAt = now.Sub(f.startedAt)
 }
 
-// CountWorking returns the number of probers that can take peers.
+// CountWorking returns the number of probers that can serve peers.
 func (f *Fleet) CountWorking(now time.Time) int {
+	return f.countProbers(func(p *Prober) bool { return f.isResponsive(p, now) && !p.hasHighLatency() && !p.hasNoConnections(now) })
+}
+
+// CountResponsive returns the number of probers that send heartbeats and are not drained.
+func (f *Fleet) CountResponsive(now time.Time) int {
+	return f.countProbers(func(p *Prober) bool { return f.isResponsive(p, now) })
+}
+
+func (f *Fleet) isResponsive(p *Prober, now time.Time) bool {
+	return !f.Drained[p.Name] && p.IsHeardWithin(timing.ReassignTimeout, now)
+}
+
+func (f *Fleet) countProbers(predicate func(*Prober) bool) int {
 	count := 0
 	for _, p := range f.Probers {
-		if f.getCapacity(p, now) > 0 {
+		if predicate(p) {
 			count++
 		}
 	}
@@ -206,7 +223,11 @@ func (f *Fleet) ListProbers(now time.Time) []status.Prober {
 			state = status.ProberDrained
 		case !p.IsHeardWithin(timing.ReassignTimeout, now):
 			state = status.ProberUnresponsive
-		case p.speed < 1:
+		case p.hasHighLatency():
+			state = status.ProberHighLatency
+		case p.hasNoConnections(now):
+			state = status.ProberNoConnections
+		case p.speed < 1 || p.controlLatency > 0:
 			state = status.ProberOverloaded
 		}
 		probers = append(probers, status.Prober{
@@ -218,7 +239,7 @@ func (f *Fleet) ListProbers(now time.Time) []status.Prober {
 }
 
 func (f *Fleet) getCapacity(p *Prober, now time.Time) float64 {
-	if f.Drained[p.Name] || !p.IsHeardWithin(timing.ReassignTimeout, now) {
+	if !f.isResponsive(p, now) || p.isOffloaded {
 		return 0
 	}
 	return p.speed
@@ -240,15 +261,16 @@ func (f *Fleet) updateHealth(now time.Time) {
 	slices.Sort(lags)
 	slices.Sort(silences)
 	f.MaxRoundTrip, f.MaxLeg = 0, 0
+	f.offloadDelayedProbers(now)
 	medianLag, medianSilence := lags[(len(lags)-1)/2], silences[(len(silences)-1)/2]
 	for _, p := range f.Probers {
 		p.timeoutExtension = min(timing.MaxTimeoutExtension, overloadFactor*(2*medianLag+max(0, medianSilence-timing.SuspectTimeout)))
-		if p.updateSpeed(medianLag, now); p.speed == 1 && p.IsHeardWithin(timing.TakeoverTimeout, now) {
-			f.MaxRoundTrip, f.MaxLeg = max(f.MaxRoundTrip, p.roundTrip), max(f.MaxLeg, p.Heartbeat.MaxLeg)
+		if p.updateSpeed(medianLag, now); p.speed == 1 && !p.isOffloaded && p.IsHeardWithin(timing.TakeoverTimeout, now) {
+			f.MaxRoundTrip, f.MaxLeg = max(f.MaxRoundTrip, p.roundTrip, p.controlLatency), max(f.MaxLeg, p.Heartbeat.MaxLeg)
 		}
 		switch {
 		case p.ownedCount == 0:
-		case p.speed < 1 || !p.IsHeardWithin(timing.TakeoverTimeout, now):
+		case p.speed < 1 || p.isOffloaded || p.hasNoConnections(now) || !p.IsHeardWithin(timing.TakeoverTimeout, now):
 			f.unsteadyUntil = now.Add(steadyTime)
 		case !p.IsHeardWithin(timing.SuspectTimeout, now):
 			f.unsteadyUntil = clock.GetLater(f.unsteadyUntil, now.Add(timing.SuspectTimeout))

@@ -45,6 +45,11 @@ type Placement struct {
 	senders [][]*Prober
 	// lostAt holds the peers that became unavailable within timing.ReconnectTimeout.
 	lostAt map[measurement.PeerIndex]time.Time
+	// readdressed holds the peers whose probers lack their new addresses.
+	readdressed   bitset.BitSet
+	substitutions map[measurement.PeerIndex]*substitution
+	// nextSearchAt is when updateSubstitutes runs next. substituteDeadline extends connectDeadline for the substitutes' dials.
+	nextSearchAt, substituteDeadline time.Time
 	// connectDeadline ends the wait for the first connections. It is zero afterwards.
 	connectDeadline time.Time
 	// unstableSince is when too many peers became unavailable, or zero.
@@ -58,7 +63,7 @@ type Placement struct {
 // NewPlacement starts from the connections that an earlier leader of sweep has left.
 func (f *Fleet) NewPlacement(sweep measurement.SweepID, changes []measurement.RosterChange, now time.Time) *Placement {
 	p := &Placement{
-		fleet: f, sweep: sweep, lostAt: map[measurement.PeerIndex]time.Time{},
+		fleet: f, sweep: sweep, lostAt: map[measurement.PeerIndex]time.Time{}, substitutions: map[measurement.PeerIndex]*substitution{},
 		connectDeadline: now.Add(timing.ReconnectTimeout), proberFailureAt: now,
 	}
 	for _, change := range changes {
@@ -85,6 +90,9 @@ func (p *Placement) ApplyRosterChange(change measurement.RosterChange) {
 	p.Roster.Apply(measurement.RosterChange{Left: p.excluded})
 	p.senders = append(p.senders, make([][]*Prober, len(change.Joined))...)
 	p.placements = append(p.placements, slices.Repeat([]shard.Placement{{shard.None, shard.None}}, len(change.Joined))...)
+	for peer := range change.Readdressed {
+		p.readdressed.Set(uint(peer))
+	}
 	p.hasRosterChanged = true
 }
 
@@ -157,12 +165,14 @@ func (p *Placement) CountWitnessCredits(peer measurement.PeerIndex) int {
 func (p *Placement) Update(now time.Time) {
 	p.fleet.updateHealth(now)
 	p.assignShards(now)
+	p.sendNewAddresses()
 	for _, prober := range p.fleet.Probers {
 		p.applyConnections(prober, now)
 		if prober.Heartbeat.IsDialing && prober.preference > 0 && !p.connectDeadline.IsZero() {
 			p.connectDeadline = clock.GetLater(p.connectDeadline, now.Add(timing.ConnectTimeout))
 		}
 	}
+	p.updateSubstitutes(now)
 	lostCount := 0
 	for peer, lostAt := range p.lostAt {
 		if now.Sub(lostAt) > timing.ReconnectTimeout {
@@ -179,7 +189,8 @@ func (p *Placement) Update(now time.Time) {
 	if !p.unstableSince.IsZero() || p.Available.None() {
 		p.proberFailureAt = now
 	}
-	if !p.connectDeadline.IsZero() && p.Available.Any() && (now.After(p.connectDeadline) || int(p.Available.Count()) >= p.Roster.CountListed()) {
+	hasWaited := now.After(p.connectDeadline) && now.After(p.substituteDeadline)
+	if !p.connectDeadline.IsZero() && p.Available.Any() && (hasWaited || int(p.Available.Count()) >= p.Roster.CountListed()) {
 		p.connectDeadline = time.Time{}
 	}
 	if p.connectDeadline.IsZero() {
@@ -216,6 +227,7 @@ func (p *Placement) assignShards(now time.Time) {
 		}
 		p.sortSenders(measurement.PeerIndex(peer))
 	}
+	p.addSubstitutes(shards)
 	for index, prober := range p.fleet.Probers {
 		if prober.ownedCount = ownedCounts[index]; prober.NeedsState() || prober.IsActive() && !shards[index].Equal(prober.shard) {
 			p.sendShard(prober, &shards[index])
@@ -226,14 +238,37 @@ func (p *Placement) assignShards(now time.Time) {
 func (p *Placement) sendShard(prober *Prober, peers *bitset.BitSet) {
 	command := prober.GetCommand()
 	for peer := range peers.Difference(prober.shard).EachSet() {
-		added := control.Assignment{Peer: measurement.PeerIndex(peer), Entry: p.Roster.Peers[peer]}
-		added.Entry.Attributes, added.Entry.AlternateDescriptions = nil, nil
-		added.IsDeferred = int(peer) < p.dialedCount || p.fleet.Probers[p.placements[peer][0]] != prober
+		added := p.buildAssignment(prober, measurement.PeerIndex(peer))
+		added.IsDeferred = (added.IsDeferred || int(peer) < p.dialedCount) && !p.needsFirstDial(added.Peer)
 		if command.Assignments = append(command.Assignments, added); p.live.Test(peer) {
 			prober.addLivePeer(added.Peer)
 		}
 	}
 	command.Shard, prober.shard = peers, peers
+}
+
+// buildAssignment defers the dial unless prober is the owner of peer.
+func (p *Placement) buildAssignment(prober *Prober, peer measurement.PeerIndex) control.Assignment {
+	assignment := control.Assignment{Peer: peer, Entry: p.Roster.Peers[peer], IsDeferred: p.fleet.Probers[p.placements[peer][0]] != prober}
+	assignment.Entry.Attributes, assignment.Entry.AlternateDescriptions = nil, nil
+	return assignment
+}
+
+// sendNewAddresses repeats the assignments of the readdressed peers, and forgets their failed dials.
+func (p *Placement) sendNewAddresses() {
+	for index := range p.readdressed.EachSet() {
+		peer := measurement.PeerIndex(index)
+		for _, prober := range p.fleet.Probers {
+			if delete(prober.failedDials, peer); prober.IsActive() && prober.shard.Test(index) {
+				prober.GetCommand().Assignments = append(prober.GetCommand().Assignments, p.buildAssignment(prober, peer))
+			}
+		}
+		if entry := p.substitutions[peer]; entry != nil {
+			entry.startRound()
+			entry.nextSearchAt = time.Time{}
+		}
+	}
+	p.readdressed = bitset.BitSet{}
 }
 
 // ListPeers returns the live peers of the shard of prober, and those to which it is still connected.
@@ -258,7 +293,7 @@ func (p *Placement) markLive(peer measurement.PeerIndex) {
 func (p *Placement) applyConnections(prober *Prober, now time.Time) {
 	usable, preference := prober.usable, prober.speed
 	switch {
-	case prober.Heartbeat.Sweep != p.sweep || !prober.IsHeardWithin(timing.TakeoverTimeout, now):
+	case prober.Heartbeat.Sweep != p.sweep || prober.isOffloaded || !prober.IsHeardWithin(timing.TakeoverTimeout, now):
 		usable, preference = noPeers, 0
 	case prober.IsHeardWithin(timing.SuspectTimeout, now):
 		preference++

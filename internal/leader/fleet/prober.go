@@ -54,6 +54,16 @@ type Prober struct {
 	// speed is 1, or less while the prober is overloaded.
 	speed        float64
 	overloadedAt time.Time
+	// controlLatency is 0 unless the control path is persistently slow. highLatencySince is the
+	// start of the current series of slow heartbeats, or zero. highLatencyAt is when controlLatency was last set.
+	controlLatency                  time.Duration
+	highLatencySince, highLatencyAt time.Time
+	// isOffloaded is true while the prober gets no peers because of controlLatency.
+	isOffloaded bool
+	// disconnectedSince is zero unless the prober reaches none of its peers, although others do.
+	disconnectedSince time.Time
+	// hadConnections is true if usable was not empty at the last search for substitutes.
+	hadConnections bool
 
 	// appliedUsable and preference are what the placement has last seen of the prober.
 	usable, appliedUsable *bitset.BitSet
@@ -62,6 +72,8 @@ type Prober struct {
 	shard                 *bitset.BitSet
 	ownedCount            int
 	dialErrors            map[string]int
+	// failedDials accumulates control.Heartbeat.FailedDials.
+	failedDials map[measurement.PeerIndex]bool
 
 	command       *control.Command
 	commandSentAt time.Time
@@ -78,6 +90,10 @@ func (p *Prober) handleHeartbeat(heartbeat *control.Heartbeat, commandSentAt, re
 	roundTrip := receivedAt.Sub(commandSentAt) - (heartbeat.Time - heartbeat.CommandReceivedAt)
 	if p.sampledAt.IsZero() || roundTrip <= p.roundTrip+receivedAt.Sub(p.sampledAt)/timing.MaxClockDriftInverse {
 		p.clockOrigin, p.sampledAt, p.roundTrip = receivedAt.Add(-roundTrip/2-heartbeat.Time), receivedAt, roundTrip
+	}
+	p.recordControlLatency(max(roundTrip, p.commandSentAt.Sub(commandSentAt)-timing.CommandInterval), receivedAt) // the latter grows while no command arrives
+	for _, peer := range heartbeat.FailedDials {
+		p.failedDials[peer] = true
 	}
 	if heartbeat.Usable != nil {
 		p.usable, p.SlowPeers, p.AddressIndexes = heartbeat.Usable, heartbeat.SlowPeers, heartbeat.AddressIndexes
@@ -103,7 +119,9 @@ func (p *Prober) IsHeardWithin(timeout time.Duration, now time.Time) bool {
 }
 
 // GetLease returns the duration of the prober's next lease.
-func (p *Prober) GetLease() time.Duration { return timing.Lease + p.timeoutExtension }
+func (p *Prober) GetLease() time.Duration {
+	return timing.Lease + min(timing.MaxTimeoutExtension, p.timeoutExtension+p.controlLatency)
+}
 
 // EstimateTime converts a reading of the prober's clock to local time. Its error is at
 // most half of the round trip, and constant within a Fleet.PathEpoch.

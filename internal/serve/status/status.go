@@ -95,6 +95,10 @@ const (
 	ProberOverloaded   ProberState = "overloaded"
 	ProberUnresponsive ProberState = "unresponsive"
 	ProberDrained      ProberState = "drained"
+	// ProberNoConnections reaches none of its peers, although other probers do.
+	ProberNoConnections ProberState = "no_connections"
+	// ProberHighLatency gets the leader's commands too late to use them.
+	ProberHighLatency ProberState = "high_latency"
 )
 
 // Prober is the load of one prober.

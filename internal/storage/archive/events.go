@@ -57,7 +57,7 @@ func (w *Writer) AppendEvent(ctx context.Context, id measurement.SweepID, event 
 }
 
 func removeAddresses(change measurement.RosterChange) *measurement.RosterChange {
-	change.Joined = slices.Clone(change.Joined)
+	change.Joined, change.Readdressed = slices.Clone(change.Joined), nil
 	for index, entry := range change.Joined {
 		change.Joined[index] = gossip.DirectoryEntry{ID: entry.ID, Region: entry.Region, Attributes: entry.Attributes}
 	}

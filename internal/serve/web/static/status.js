@@ -17,7 +17,7 @@ function listProblems({ node, cluster, sweeps }) {
     disconnectedCount > 0 && `${formatCount(disconnectedCount, "coordinator")} disconnected`,
     node.body?.disk_full && "disk full",
     usableCount < min_prober_count && `${usableCount} of ${min_prober_count} required probers`,
-    ...["unresponsive", "overloaded"].map((state) => countProbers(state) > 0 && `${formatCount(countProbers(state), "prober")} ${state}`),
+    ...["unresponsive", "no_connections", "high_latency", "overloaded"].map((state) => countProbers(state) > 0 && `${formatCount(countProbers(state), "prober")} ${state}`),
     lastSweep?.outcome === "refused" && `sweep ${lastSweep.id} refused`,
     schedule_paused && "schedule paused",
     sweeps.error && "list of sweeps unavailable",

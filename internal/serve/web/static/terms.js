@@ -38,6 +38,8 @@ const terms = new Map([
   ["healthy", "good", "The prober responds and keeps up with its peers."],
   ["overloaded", "warning", "The prober lags behind its work."],
   ["unresponsive", "error", "The prober does not respond to the leader."],
+  ["no_connections", "error", "The prober reaches none of its peers, so other probers serve them."],
+  ["high_latency", "error", "The prober gets the leader's commands too late to use them."],
   ["drained", "", "An operator has moved all peers away from the prober."],
   ["connected", "good", "The reporting coordinator reaches this one."],
   ["disconnected", "error", "The reporting coordinator does not reach this one."],
