@@ -6,9 +6,25 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/internal/control"
 	"gossipmap/internal/leader/fleet"
+	"gossipmap/internal/leader/grant"
 	"gossipmap/internal/measurement"
 )
+
+func TestNewLeaderReusesNoIDOfAnUnsavedGrant(t *testing.T) {
+	s := newScript(t)
+	grantQuery := func() control.GrantID {
+		group := s.issuer.NewGroup(0, func(grant.Result) {}, s.now)
+		return group.AddExchange(s.fleet.Probers[0], control.Write{}, &control.Payload{}).ID
+	}
+	for range 2 {
+		unsavedID := grantQuery()
+		s.changeLeader()
+		require.Greater(t, grantQuery(), unsavedID)
+		s.advanceTime(time.Millisecond)
+	}
+}
 
 func TestObservationOfALostSweepWithTheSameIDsIsNoEvidence(t *testing.T) {
 	s := newScript(t)

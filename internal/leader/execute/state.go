@@ -159,6 +159,7 @@ func (e *Executor) restoreRecords(config Config, now time.Time) error {
 		e.counters.LastGrant, e.counters.ClusterID = max(e.counters.LastGrant, control.GrantID(restoredID)), 0
 	}
 	e.counters.ClusterID = cmp.Or(e.counters.ClusterID, max(1, config.Random.Uint32()))
+	e.counters.LastGrant += 1 << 32 // skips the IDs of earlier grants without messages, which are not saved
 	e.changes[state.SweepKey] = &e.record
 	return e.restoreChannels(config, areChannelsUsable)
 }
