@@ -95,7 +95,9 @@ func (s *server) serveWithAttributes(w http.ResponseWriter, r *http.Request, man
 		if err != nil {
 			return nil, err
 		}
-		w.Header().Set(unlistedCountHeader, strconv.Itoa(len(unlistedIDs)))
+		if len(unlistedIDs) > 0 {
+			w.Header().Set(unlistedCountHeader, strconv.Itoa(len(unlistedIDs)))
+		}
 		err = computations.run(r.Context(), func() (err error) {
 			value, err = evaluate(index)
 			return err
