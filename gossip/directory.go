@@ -65,8 +65,10 @@ func (e DirectoryEntry) SelectAddress(failureCount int) DirectoryEntry {
 type Directory struct {
 	Peers     []DirectoryEntry   `json:"peers"`
 	Omissions DirectoryOmissions `json:"-"`
-	// IsOptedOut, unless nil, reports whether the opt-out list names id or has removed it.
+	// IsOptedOut, unless nil, reports whether the opt-out list names id or has removed it. It also takes an address.
 	IsOptedOut func(id string) bool `json:"-"`
+	// OptedOut holds the entries that the opt-out list has removed.
+	OptedOut []DirectoryEntry `json:"-"`
 }
 
 // DirectoryOmissions counts what the reader of a directory has left out.

@@ -3,6 +3,7 @@ package directory
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"gossipmap/gossip"
@@ -14,7 +15,8 @@ const (
 	// baselineLifetime is the time after which a network that has really shrunk gets good maps again.
 	baselineLifetime = 7 * 24 * time.Hour
 	// maxHistorySize keeps the text of a History within one transaction of the store.
-	maxHistorySize = 8 << 20
+	maxHistorySize   = 8 << 20
+	maxAddressesSize = 4 << 20
 )
 
 // History is what earlier maps have shown about the directory. It is stored as CBOR, keyed by field name.
@@ -27,6 +29,8 @@ type History struct {
 	BaselineNetwork string
 	// Peers holds those that have had several ids, the most recently mapped first.
 	Peers []AliasedPeer
+	// Addresses holds the addresses that the directory last listed for each id of Peers.
+	Addresses map[string][]string
 }
 
 // AliasedPeer is a peer with all ids under which it has answered or was published.
@@ -61,6 +65,38 @@ func (h *History) AddMap(manifest snapshot.Manifest, peers []snapshot.Peer) {
 		h.addPeer(peer.KnownPeer, appendUnassigned(nil, peer.IDs, isAssigned))
 	}
 	h.limitSize()
+	peersByID := h.indexPeers()
+	maps.DeleteFunc(h.Addresses, func(id string, _ []string) bool { return peersByID[id].IDs == nil })
+}
+
+// AddAddresses records the addresses of the entries that have aliases in h or in mapped, the
+// peers of a map that AddMap will add. It reports whether h has changed.
+func (h *History) AddAddresses(entries []gossip.DirectoryEntry, mapped []snapshot.Peer) (hasChanged bool) {
+	peersByID, size := h.indexPeers(), 0
+	for _, peer := range mapped {
+		for _, alias := range peer.Aliases {
+			peersByID[peer.ID], peersByID[alias] = AliasedPeer{}, AliasedPeer{}
+		}
+	}
+	getSize := func(id string, addresses []string) int {
+		return len(id)*min(1, len(addresses)) + len(strings.Join(addresses, ""))
+	}
+	if h.Addresses == nil {
+		h.Addresses = map[string][]string{}
+	}
+	for id, addresses := range h.Addresses {
+		size += getSize(id, addresses)
+	}
+	for _, entry := range entries {
+		if _, hasAliases := peersByID[entry.ID]; !hasAliases {
+			continue
+		}
+		previous, addresses := h.Addresses[entry.ID], append([]string{entry.Address}, entry.AlternateAddresses...)
+		if newSize := size - getSize(entry.ID, previous) + getSize(entry.ID, addresses); newSize <= maxAddressesSize && !slices.Equal(previous, addresses) {
+			h.Addresses[entry.ID], size, hasChanged = addresses, newSize, true
+		}
+	}
+	return hasChanged
 }
 
 func listIDs(peer snapshot.Peer) []string { return append([]string{peer.ID}, peer.Aliases...) }
@@ -108,7 +144,10 @@ func (h *History) RemoveOptedOut(listing gossip.Directory) gossip.Directory {
 	if listing.IsOptedOut == nil {
 		return listing
 	}
-	optedOut := History{Peers: slices.DeleteFunc(slices.Clone(h.Peers), func(peer AliasedPeer) bool { return !slices.ContainsFunc(peer.IDs, listing.IsOptedOut) })}
+	isOptedOut := func(id string) bool {
+		return listing.IsOptedOut(id) || slices.ContainsFunc(h.Addresses[id], listing.IsOptedOut)
+	}
+	optedOut := History{Peers: slices.DeleteFunc(slices.Clone(h.Peers), func(peer AliasedPeer) bool { return !slices.ContainsFunc(peer.IDs, isOptedOut) })}
 	peersByID := optedOut.indexPeers()
 	kept := slices.DeleteFunc(slices.Clone(listing.Peers), func(entry gossip.DirectoryEntry) bool { return peersByID[entry.ID].IDs != nil })
 	listing.Peers, listing.Omissions.OptOutCount = kept, listing.Omissions.OptOutCount+len(listing.Peers)-len(kept)

@@ -154,7 +154,9 @@ func (b *listingBuilder) buildListing() (*gossip.Directory, error) {
 		listing.Omissions.OptOutCount, listing.IsOptedOut = len(optedOut), func(id string) bool { return optedOut[id] || optOut.contains(id) }
 	}
 	for _, peer := range b.peers {
-		if !b.optedOut[peer.id] {
+		if b.optedOut[peer.id] {
+			listing.OptedOut = append(listing.OptedOut, peer.buildEntry(chosen))
+		} else {
 			listing.Peers = append(listing.Peers, peer.buildEntry(chosen))
 		}
 	}

@@ -3,6 +3,7 @@ package leader
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"gossipmap/gossip"
@@ -23,6 +24,8 @@ type directoryPoller struct {
 	unapplied *gossip.Directory
 	omissions gossip.DirectoryOmissions
 	history   directory.History
+	// historyMutex guards history.Addresses.
+	historyMutex sync.Mutex
 }
 
 // historyKey is the key of directory.History in the leader's state.
@@ -38,11 +41,7 @@ func (d *directoryPoller) loadHistory(ctx context.Context, store Store, saved ma
 		return err
 	}
 	d.history.AddMap(manifest, latest.Peers)
-	changes, err := state.Changes{historyKey: d.history}.TakeEncoded()
-	if err != nil {
-		return err
-	}
-	return store.SaveState(ctx, changes)
+	return saveHistory(ctx, store, d.history)
 }
 
 func (r *sweepRun) pollDirectory(now time.Time) {
@@ -56,7 +55,10 @@ func (r *sweepRun) pollDirectory(now time.Time) {
 	var listing *gossip.Directory
 	r.startJob(nil, JobNetwork, func(ctx context.Context) error { // isBusy keeps the roster and unapplied from changing
 		if listing, readError = d.read(ctx); listing != nil {
-			listing = new(d.history.RemoveOptedOut(*listing))
+			if err := d.saveAddresses(ctx, r.runtime.Store, slices.Concat(listing.Peers, listing.OptedOut), nil); err != nil {
+				return err
+			}
+			listing = d.removeOptedOut(*listing)
 			d.unapplied = listing
 		}
 		if d.unapplied != nil {

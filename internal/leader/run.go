@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"gossipmap/internal/leader/execute"
@@ -122,13 +123,16 @@ func (r *sweepRun) endSweep(outcome measurement.Outcome, cause *measurement.Refu
 	if r.preparer != nil {
 		r.preparer.cancel()
 	}
-	record := r.record
+	record, entries := r.record, slices.Clone(r.roster.Peers)
 	if record.Outcome, record.EndedAt = outcome, r.readClusterTime(now); cause != nil {
 		record.ReasonCode, record.Reason = cause.Code, cause.Reason
 	}
 	r.startJob(&r.recordJobs, JobStore, func(ctx context.Context) error {
 		if content == nil {
 			return r.runtime.Store.UpdateSweep(ctx, record)
+		}
+		if err := r.directory.saveAddresses(ctx, r.runtime.Store, entries, content.Peers); err != nil {
+			return err
 		}
 		manifest, err := r.runtime.Store.Publish(ctx, record, content)
 		record.Snapshot = manifest.Number
