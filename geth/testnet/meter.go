@@ -92,13 +92,18 @@ func isMarked(transaction *types.Transaction) bool {
 	return transaction.Value().Sign() == 0 && transaction.GasTipCapIntCmp(settlementTip) < 0
 }
 
-// GetPeakMarkedCount returns the most marked transactions that any node has received in one sliding
+// GetPeakMarkedCount returns the most marked transactions that the node has received in one sliding
 // second, on one link or from all probers together.
+func (n *Node) GetPeakMarkedCount() int {
+	n.meter.mutex.Lock()
+	defer n.meter.mutex.Unlock()
+	return n.meter.peakCount
+}
+
+// GetPeakMarkedCount returns the highest count of any node.
 func (n *Network) GetPeakMarkedCount() (peakCount int) {
 	for _, node := range n.nodes {
-		node.meter.mutex.Lock()
-		peakCount = max(peakCount, node.meter.peakCount)
-		node.meter.mutex.Unlock()
+		peakCount = max(peakCount, node.GetPeakMarkedCount())
 	}
 	return peakCount
 }

@@ -28,7 +28,7 @@ const (
 	testSecret = "secret of the test accounts"
 	userSecret = "secret of the other users"
 	userCount  = 100
-	// defaultBudget is asserted on every connection of every deployment.
+	// defaultBudget is the default of --budget.
 	defaultBudget = 10
 	// mainVariable makes the test binary run as gossipmap-geth.
 	mainVariable = "RUN_GOSSIPMAP_GETH"
@@ -67,12 +67,12 @@ func writeGenesis(t *testing.T, secret string, accountCount int) string {
 }
 
 // writeProgram returns a script that runs gossipmap-geth with the prober's two additional settings.
-func writeProgram(t *testing.T, genesisPath string) string {
+func writeProgram(t *testing.T, genesisPath, secret string) string {
 	t.Helper()
 	executable, err := os.Executable()
 	require.NoError(t, err)
 	return writeTemporaryFile(t, fmt.Sprintf("#!/bin/sh\nexport %s=1 GOSSIPMAP_GENESIS=%q GOSSIPMAP_ACCOUNT_SECRET_FILE=%q\nexec %q \"$@\"\n",
-		mainVariable, genesisPath, writeTemporaryFile(t, testSecret), executable))
+		mainVariable, genesisPath, writeTemporaryFile(t, secret), executable))
 }
 
 func loadTinyScenario(t *testing.T) *scenario.Scenario {
@@ -95,7 +95,17 @@ type deployment struct {
 	ctx context.Context
 }
 
+// newDeployment asserts the budget on every connection at the end of the test.
 func newDeployment(t *testing.T, config *scenario.Scenario, genesisPath string, relayGroups [][]testnet.Relay, options ...testnet.Option) *deployment {
+	t.Helper()
+	d := newUnmeteredDeployment(t, config, genesisPath, relayGroups, options...)
+	t.Cleanup(func() {
+		require.LessOrEqual(t, d.network.GetPeakMarkedCount(), defaultBudget, "marked transactions in one second on one connection")
+	})
+	return d
+}
+
+func newUnmeteredDeployment(t *testing.T, config *scenario.Scenario, genesisPath string, relayGroups [][]testnet.Relay, options ...testnet.Option) *deployment {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("starts a cluster of processes")
@@ -106,9 +116,6 @@ func newDeployment(t *testing.T, config *scenario.Scenario, genesisPath string, 
 	network, err := testnet.Start(config, privateChain.Genesis, relayGroups, options...)
 	require.NoError(t, err)
 	t.Cleanup(network.Close)
-	t.Cleanup(func() {
-		require.LessOrEqual(t, network.GetPeakMarkedCount(), defaultBudget, "marked transactions in one second on one connection")
-	})
 	return &deployment{config: config, genesisPath: genesisPath, network: network}
 }
 
@@ -157,12 +164,17 @@ func (d *deployment) startTraffic(t *testing.T) {
 func (d *deployment) startMapper(t *testing.T, coordinatorFlags ...string) {
 	t.Helper()
 	require.NoError(t, d.network.OpenLinks(t.Context()))
+	d.startCluster(t, testSecret, coordinatorFlags...)
+}
+
+func (d *deployment) startCluster(t *testing.T, secret string, coordinatorFlags ...string) {
+	t.Helper()
 	directory := httptest.NewServer(d.network)
 	t.Cleanup(directory.Close)
 	processes, ctx, err := cluster.New(t.Context(), cluster.Config{
 		Scenario: d.config, LogDirectory: t.ArtifactDir(), StateDirectory: t.TempDir(),
 		Launch: cluster.Launch{
-			Programs:         cluster.Programs{Mapper: writeProgram(t, d.genesisPath)},
+			Programs:         cluster.Programs{Mapper: writeProgram(t, d.genesisPath, secret)},
 			CoordinatorFlags: append(coordinatorFlags, "--directory-url", directory.URL),
 		},
 	})
