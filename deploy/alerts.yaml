@@ -12,7 +12,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The leader core fails repeatedly. Its log and /readyz state the cause."}
       - alert: GossipmapCircuitBreakerTripped
-        expr: sum(increase(gossipmap_circuit_breaker_trips_total[6h])) > 0
+        expr: time() - max(gossipmap_last_circuit_breaker_trip_timestamp_seconds > 0) < 6 * 3600
         labels: {severity: critical}
         annotations: {summary: "A sweep was stopped on signs of harm to the network. See gossipmap sweep list."}
       - alert: GossipmapMapStale
@@ -30,19 +30,19 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "A coordinator's data differs from that of the others. See gossipmap member list."}
       - alert: GossipmapSweepRefused
-        expr: sum(increase(gossipmap_sweeps_total{outcome="refused"}[1h])) > 0
+        expr: time() - max(gossipmap_last_refusal_timestamp_seconds > 0) < 3600
         labels: {severity: warning}
         annotations: {summary: "A sweep was refused. See gossipmap sweep list."}
       - alert: GossipmapMapDegraded
-        expr: max(gossipmap_map_grade{grade="degraded"}) == 1
+        expr: max(gossipmap_map_grade{grade="degraded"} unless on (instance) gossipmap_ready == 0) == 1
         labels: {severity: warning}
         annotations: {summary: "The latest map is degraded. See gossipmap snapshot show."}
       - alert: GossipmapMapWithdrawn
-        expr: max(gossipmap_map_withdrawn) == 1
+        expr: max(gossipmap_map_withdrawn unless on (instance) gossipmap_ready == 0) == 1
         labels: {severity: warning}
         annotations: {summary: "The latest map is withdrawn. Start a sweep to replace it."}
       - alert: GossipmapLinkCountDropped
-        expr: max(gossipmap_map_links) < 0.8 * max(max_over_time(gossipmap_map_links[1d]))
+        expr: max(gossipmap_map_links unless on (instance) gossipmap_ready == 0) < 0.8 * max(max_over_time(gossipmap_map_links[1d]))
         labels: {severity: warning}
         annotations: {summary: "The latest map has over 20% fewer links than one of the last day."}
       - alert: GossipmapSchedulePaused
@@ -55,6 +55,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "A coordinator is unreachable. See gossipmap member list."}
+      - alert: GossipmapCoordinatorNotReady
+        expr: gossipmap_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A coordinator has no quorum, is catching up or has a hung disk. Its /readyz states the cause."}
       - alert: GossipmapProberUnresponsive
         expr: max(gossipmap_probers{state=~"unresponsive|no_connections|high_latency"}) > 0
         for: 5m
@@ -64,3 +69,7 @@ groups:
         expr: gossipmap_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations: {summary: "A certificate expires within 30 days."}
+      - alert: GossipmapProberCertificateExpiring
+        expr: min(gossipmap_earliest_prober_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "A prober's certificate expires within 30 days."}

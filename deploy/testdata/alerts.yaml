@@ -6,11 +6,12 @@ tests:
       - {series: 'gossipmap_leader{instance="follower"}', values: 0+0x100}
       - {series: 'gossipmap_leader', values: 1+0x60 0+0x40}
       - {series: 'gossipmap_leader_failures_total', values: 0+0x60 1+1x40}
-      - {series: 'gossipmap_circuit_breaker_trips_total', values: 0+0x60 1+0x40}
+      - {series: 'gossipmap_last_circuit_breaker_trip_timestamp_seconds', values: 0+0x60 3650+0x40}
+      - {series: 'gossipmap_ready{instance="follower"}', values: 1+0x60 0+0x40}
       - {series: 'gossipmap_map_age_seconds', values: 22000+0x60 24000+0x40}
       - {series: 'gossipmap_disk_full', values: 0+0x60 1+0x40}
       - {series: 'gossipmap_store_diverged', values: 0+0x60 1+0x40}
-      - {series: 'gossipmap_sweeps_total{outcome="refused"}', values: 0+0x60 1+0x40}
+      - {series: 'gossipmap_last_refusal_timestamp_seconds', values: 0+0x60 3650+0x40}
       - {series: 'gossipmap_map_grade{grade="degraded"}', values: 0+0x60 1+0x40}
       - {series: 'gossipmap_map_withdrawn', values: 0+0x60 1+0x40}
       - {series: 'gossipmap_map_links', values: 130000+0x60 100000+0x40}
@@ -35,8 +36,26 @@ tests:
           - {labels: '{alertname="GossipmapLinkCountDropped"}', value: 1}
           - {labels: '{alertname="GossipmapSchedulePaused"}', value: 1}
           - {labels: '{alertname="GossipmapCoordinatorDisconnected"}', value: 1}
+          - {labels: '{alertname="GossipmapCoordinatorNotReady"}', value: 1}
           - {labels: '{alertname="GossipmapProberUnresponsive"}', value: 1}
           - {labels: '{alertname="GossipmapCertificateExpiring"}', value: 1}
+  - name: a coordinator without a quorum has an earlier map, and a prober's certificate expires
+    interval: 1m
+    input_series:
+      - {series: 'gossipmap_leader{instance="c0"}', values: 1+0x4}
+      - {series: 'gossipmap_ready{instance="c0"}', values: 1+0x4}
+      - {series: 'gossipmap_map_links{instance="c0"}', values: 120 58+0x3}
+      - {series: 'gossipmap_earliest_prober_certificate_expiry_timestamp_seconds{instance="c0"}', values: 864000+0x4}
+      - {series: 'gossipmap_ready{instance="c2"}', values: 1 0+0x3}
+      - {series: 'gossipmap_map_links{instance="c2"}', values: 120+0x4}
+      - {series: 'gossipmap_map_withdrawn{instance="c2"}', values: 1+0x4}
+      - {series: 'gossipmap_map_grade{instance="c2",grade="degraded"}', values: 1+0x4}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="GossipmapLinkCountDropped"}', value: 1}
+          - {labels: '{alertname="GossipmapProberCertificateExpiring"}', value: 1}
   - name: no coordinator answers
     interval: 1m
     promql_expr_test:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"gossipmap/internal/measurement"
 	"gossipmap/internal/serve/status"
 	"gossipmap/internal/storage/membership"
 	"gossipmap/snapshot"
@@ -30,8 +31,17 @@ func (*gaugeCollector) Describe(chan<- *prometheus.Desc) {}
 func (g *gaugeCollector) Collect(output chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), gaugeTimeout)
 	defer cancel()
+	hasQuorum := g.coordinator.node.AwaitReadIndex(ctx) == nil
 	cluster, err := g.coordinator.GetCluster(ctx)
-	gaugeWriter(output).addCluster(cluster, err == nil)
+	if !hasQuorum { // The core of a leader with a hung disk still runs.
+		cluster = status.Cluster{}
+	}
+	gaugeWriter(output).addCluster(cluster, hasQuorum && err == nil)
+	gaugeWriter(output).addGauge("gossipmap_ready", "1 if this coordinator has caught up and reaches a quorum.", nil, convertBool(hasQuorum))
+	gaugeWriter(output).addGauge("gossipmap_earliest_prober_certificate_expiry_timestamp_seconds",
+		"Earliest expiry of a connected prober's certificate, or +Inf.", nil, g.coordinator.getEarliestProberExpiry())
+	sweeps, _ := g.coordinator.archive.ListSweeps(ctx) // Without a quorum, both gauges are 0.
+	gaugeWriter(output).addRefusals(sweeps)
 	gaugeWriter(output).addMembership(g.coordinator.node.GetStatus())
 	if manifest, err := g.coordinator.archive.GetLatestManifest(ctx); err == nil {
 		g.latest.Store(&manifest)
@@ -76,6 +86,20 @@ func (w gaugeWriter) addCluster(cluster status.Cluster, isLeader bool) {
 	for state, count := range proberCounts {
 		w.addGauge("gossipmap_probers", "Probers by state.", prometheus.Labels{"state": string(state)}, count)
 	}
+}
+
+func (w gaugeWriter) addRefusals(sweeps []measurement.Sweep) {
+	var refusedAt, trippedAt float64
+	for _, record := range sweeps {
+		if record.Outcome == measurement.OutcomeRefused {
+			refusedAt = float64(record.EndedAt.Unix())
+		}
+		if isBreakerTrip(record) {
+			trippedAt = refusedAt
+		}
+	}
+	w.addGauge("gossipmap_last_refusal_timestamp_seconds", "End of the latest refused sweep, or 0.", nil, refusedAt)
+	w.addGauge("gossipmap_last_circuit_breaker_trip_timestamp_seconds", "End of the latest sweep that was stopped on signs of harm, or 0.", nil, trippedAt)
 }
 
 func (w gaugeWriter) addMembership(node membership.Status) {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/measurement"
@@ -23,14 +22,7 @@ func TestGaugesDescribeMapOfEarlierProcess(t *testing.T) {
 	_, err = writer.Publish(t.Context(), record, content)
 	require.NoError(t, err)
 
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(&gaugeCollector{coordinator: startCoordinator(t, newConfig(t), member).Coordinator})
-	families, err := registry.Gather()
-	require.NoError(t, err)
-	values := map[string]float64{}
-	for _, family := range families {
-		values[family.GetName()] = family.GetMetric()[0].GetGauge().GetValue()
-	}
+	values := gatherGauges(t, startCoordinator(t, newConfig(t), member).Coordinator)
 	require.Subset(t, values, map[string]float64{
 		"gossipmap_map_links": 7, "gossipmap_map_grade": 1, // "degraded" is the first label value
 		"gossipmap_last_success_timestamp_seconds": float64(content.Window.End.Time().Unix()),

@@ -42,7 +42,11 @@ func (m *metrics) countEvent(event measurement.Event) {
 
 func (m *metrics) countOutcome(record measurement.Sweep) {
 	m.sweeps.WithLabelValues(string(record.Outcome)).Inc()
-	if record.ReasonCode == calibrate.RefusalCircuitBreaker || record.ReasonCode == sweep.RefusalExclusion {
+	if isBreakerTrip(record) {
 		m.breakerTrips.Inc()
 	}
+}
+
+func isBreakerTrip(record measurement.Sweep) bool {
+	return record.ReasonCode == calibrate.RefusalCircuitBreaker || record.ReasonCode == sweep.RefusalExclusion
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"sync"
 	"time"
@@ -24,6 +25,21 @@ var errNotLeading = errors.New("the coordinator is not the leader")
 type proberConnection struct {
 	*control.Connection
 	hello control.Hello
+	// certificateExpiry is zero without TLS.
+	certificateExpiry time.Time
+}
+
+// getEarliestProberExpiry returns a Unix time, or +Inf if no connected prober has a certificate.
+func (c *Coordinator) getEarliestProberExpiry() float64 {
+	earliest := math.Inf(1)
+	c.runInLoop(func(time.Time) {
+		for connection := range c.connections {
+			if !connection.certificateExpiry.IsZero() {
+				earliest = min(earliest, float64(connection.certificateExpiry.Unix()))
+			}
+		}
+	})
+	return earliest
 }
 
 func (p *proberConnection) reject(err error) {
@@ -66,6 +82,7 @@ func (c *Coordinator) serveProber(connection *proberConnection, socket net.Conn)
 		if name := security.GetPeerName(secured.ConnectionState()); name != connection.hello.Name {
 			return fmt.Errorf("prober name is %q, but its certificate is for %q", connection.hello.Name, name)
 		}
+		connection.certificateExpiry = secured.ConnectionState().PeerCertificates[0].NotAfter
 	}
 	c.runInLoop(func(now time.Time) {
 		c.connections[connection] = true
