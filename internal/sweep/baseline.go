@@ -1,6 +1,8 @@
 package sweep
 
 import (
+	"time"
+
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/pairs"
 	"gossipmap/internal/sweep/plan"
@@ -12,11 +14,14 @@ import (
 
 const (
 	// A baseline is complete with one undecided or unconfirmed pair for every baselineLinkCount candidates,
-	// or once baselineStallCount batches have not lowered their number by a hundredth.
+	// or once baselineStallCount batches have not lowered their number by a hundredth of it or of the candidates.
+	// The first batches on a dense network decide hardly more pairs than they find candidates.
 	baselineLinkCount  = 16
 	baselineStallCount = 40
 	// A sweep measures once more if joined keepers would take over maxJoinerRiskShare of max_false_links.
 	maxJoinerRiskShare = 0.1
+	// It must have successorTimeFactor times as long left as it has taken since its baseline.
+	successorTimeFactor = 1.25
 	// A map is degraded if the baseline allows less than minAllowedShare of its links.
 	minAllowedShare = 0.95
 )
@@ -26,12 +31,18 @@ type baselineProgress struct {
 	// pairCount is the result of countOpenPairs after batchCount batches, when it last fell.
 	pairCount  int64
 	batchCount int
+	// peerCount is the highest number of mapped peers so far.
+	peerCount  int
 	isComplete bool
 }
 
 func (t *baselineProgress) recordResult(e *Engine) {
-	count := e.countOpenPairs()
-	if t.batchCount == 0 || count < t.pairCount-t.pairCount/100 {
+	count, minGain := e.countOpenPairs(), min(t.pairCount, int64(e.state.GetTable().GetCandidateCount()))/100
+	peerCount := e.selectMappedPeers().Count()
+	if peerCount > t.peerCount { // their pairs would hide the progress
+		t.pairCount, t.peerCount = t.pairCount+countPairs(peerCount)-countPairs(t.peerCount), peerCount
+	}
+	if t.batchCount == 0 || count < t.pairCount-minGain {
 		t.pairCount, t.batchCount = count, e.state.GetBatchCount()
 	}
 	t.isComplete = t.isComplete || e.isBaselineComplete(count) || e.state.GetBatchCount() > t.batchCount+baselineStallCount
@@ -50,6 +61,7 @@ func (e *Engine) isBaselineComplete(openPairCount int64) bool {
 type baseline struct {
 	// previous is nil for the first baseline of a sweep.
 	previous *baseline
+	endedAt  time.Time
 	table    *pairs.Table
 	timing   plan.Timing
 	// delays holds the estimates of the links with two proofs, which are more precise than timing.
@@ -64,7 +76,7 @@ type baseline struct {
 // newBaseline takes over the table of e. A pair that has failed once is absent in it.
 func newBaseline(e *Engine, previous *baseline) *baseline {
 	b := &baseline{
-		previous: previous, table: new(*e.state.GetTable()), timing: e.timing, peers: e.selectDecidedPeers(e.selectMappedPeers()),
+		previous: previous, endedAt: e.state.GetTime(), table: new(*e.state.GetTable()), timing: e.timing, peers: e.selectDecidedPeers(e.selectMappedPeers()),
 	}
 	if b.delays = map[measurement.Probe]float64{}; e.state.HasInstant() {
 		if proved, err := e.collectProvedMap(); err == nil { // otherwise timing serves
@@ -104,7 +116,8 @@ func (b *baseline) allowsPair(first, second measurement.PeerIndex) bool {
 // needsSuccessor reports whether the finished measurement of e should become a further baseline. A false
 // link then needs another keeper that joins between the same peers.
 func (b *baseline) needsSuccessor(e *Engine) bool {
-	settings := &e.record.Settings
-	return b.previous == nil && e.checkAssumptions() == nil && e.state.GetTime().Sub(e.record.StartedAt) < settings.MaxWindow/3 &&
+	settings, now := &e.record.Settings, e.state.GetTime()
+	hasTime := successorTimeFactor*now.Sub(b.endedAt).Seconds() < (settings.MaxWindow - now.Sub(e.record.StartedAt)).Seconds()
+	return b.previous == nil && e.checkAssumptions() == nil && hasTime &&
 		b.estimateFalseLinks(e) > maxJoinerRiskShare*settings.MaxFalseLinks
 }

@@ -89,7 +89,7 @@ func (e *Engine) collectProvedLinks() ([]provedLink, int) {
 		}
 	}
 	var candidateCount atomic.Int64
-	peers, listed := e.state.SelectPeers(e.state.IsPeer), e.state.SelectPeers(e.isListedPeer)
+	peers, listed := e.state.SelectPeers(e.state.IsDistinctPeer), e.state.SelectPeers(e.isListedPeer)
 	parallel.ProcessRanges(len(links), linksPerTask, func(start, end int) {
 		var proofs []infer.Proof
 		var count int64

@@ -38,11 +38,29 @@ func (v *Verifier) findMembers(record *measurement.Batch, responses []response) 
 	}
 	members := v.channels.deriveMembers(record, v.getExpiry(record), len(v.peers))
 	for peer := range peerIndex(len(v.peers)) {
-		if state := &v.peers[peer]; responses[peer].hasRelayed && state.calibration != nil && !state.isAlias() && !members.Contains(peer) {
+		if state := &v.peers[peer]; responses[peer].hasRelayed && state.calibration != nil && !state.isAlias() && !members.Contains(peer) &&
+			!v.isRelayExplained(peer, record, members) {
 			return nil // the channel has outlasted the measured expiry
 		}
 	}
 	return members
+}
+
+// isRelayExplained reports whether peer, which is no member, can relay record although the channel has expired
+// as measured: it has joined since the fill, or it is the new id of a member that has not responded since.
+func (v *Verifier) isRelayExplained(peer peerIndex, record *measurement.Batch, members pairs.Set) bool {
+	if v.version < fillRulesVersion || members == nil {
+		return false
+	}
+	if fill := record.Channel.Fill; fill != nil && v.peers[peer].joinedAt.After(fill.ReleasedAt) {
+		return true
+	}
+	for member := range members.All() {
+		if state := &v.peers[member]; state.isPeer() && !state.missingSince.IsZero() && state.lastAnswerAt.Before(v.peers[peer].firstAnswerAt) {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *channelTable) deriveMembers(record *measurement.Batch, expiry time.Duration, peerCount int) (members pairs.Set) {

@@ -28,7 +28,9 @@ type peerState struct {
 	missingSince time.Time
 	// hasAnswered is true once a calibration has named the peer, or it has responded to a batch.
 	hasAnswered bool
-	calibration *measurement.PeerCalibration
+	// lastAnswerAt is the release of the latest batch in which the peer showed anything, or firstAnswerAt.
+	firstAnswerAt, lastAnswerAt time.Time
+	calibration                 *measurement.PeerCalibration
 	// passes holds the probes in which the peer or its partner was the only holder of the other's marker.
 	passes []pass
 }
@@ -97,7 +99,9 @@ func (v *Verifier) recordAnswer(peer peerIndex, at time.Time) {
 	if !state.hasAnswered && !state.isAlias() && at.Sub(state.joinedAt) <= firstAnswerTimeout {
 		v.addUnseenPeer(peer, state.joinedAt.Add(-joinLag))
 	}
-	state.hasAnswered = true
+	if !state.hasAnswered {
+		state.hasAnswered, state.firstAnswerAt, state.lastAnswerAt = true, at, at
+	}
 }
 
 // addUnseenPeer makes the open batches that ended after since account for a peer that
@@ -117,6 +121,7 @@ func (v *Verifier) recordResponses(record *measurement.Batch, responses []respon
 		if state := &v.peers[peer]; responses[peer].hasRelayed || responses[peer].held != 0 {
 			state.missingSince = time.Time{}
 			v.recordAnswer(peer, record.ReleasedAt)
+			state.lastAnswerAt = record.ReleasedAt
 		} else if state.missingSince.IsZero() && state.hasAnswered {
 			state.missingSince = record.ReleasedAt
 		}

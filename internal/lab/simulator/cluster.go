@@ -36,6 +36,7 @@ type Cluster struct {
 	probers []*proberProcess
 	// peerRequests passes the requests of all probers to their peers.
 	peerRequests gate
+	blockedIDs   []string
 }
 
 type leaderProcess struct {
@@ -63,6 +64,15 @@ func (c *Cluster) StallPeerRequests(duration time.Duration) {
 	c.network.ScheduleAfter(duration, c.peerRequests.close())
 }
 
+// ScheduleAfter calls action after delay of virtual time.
+func (c *Cluster) ScheduleAfter(delay time.Duration, action func()) {
+	c.network.ScheduleAfter(delay, action)
+}
+
+// BlockPeerID makes id refuse probers and reset their connections at the next request. The
+// directory then counts as changed.
+func (c *Cluster) BlockPeerID(id string) { c.blockedIDs = append(c.blockedIDs, id) }
+
 func (c *Cluster) startLeader() {
 	c.term++
 	l := &leaderProcess{process: process{network: c.network}}
@@ -82,8 +92,12 @@ func (c *Cluster) startLeader() {
 
 func (c *Cluster) openDirectory() leader.DirectoryReader {
 	var previous []gossip.DirectoryEntry
+	var blockedCount int
 	return func(context.Context) (*gossip.Directory, error) {
 		current := c.network.GetDirectory()
+		if blockedCount != len(c.blockedIDs) {
+			previous, blockedCount = nil, len(c.blockedIDs)
+		}
 		if len(previous) > 0 && len(previous) == len(current.Peers) && &previous[0] == &current.Peers[0] { // every change replaces the slice
 			return nil, nil
 		}

@@ -74,7 +74,10 @@ func (p *proberProcess) QueryReceipts(_ protocol.Connection, _ gossip.Message, _
 }
 
 func (p *proberProcess) DialPeer(entry gossip.DirectoryEntry, stream *prober.Stream) {
-	c := &peerConnection{proberProcess: p, stream: stream, isDialing: true}
+	c := &peerConnection{proberProcess: p, stream: stream, peerID: entry.ID, isDialing: true}
+	if slices.Contains(p.cluster.blockedIDs, entry.ID) {
+		entry.Address = ""
+	}
 	p.scheduleEvent(timing.DialTimeout, func() { c.finishDial(context.DeadlineExceeded) })
 	p.traffic.passEvent(func() {
 		c.connection = p.network.DialEntry(entry, virtual.Client{
@@ -91,6 +94,7 @@ type peerConnection struct {
 	*proberProcess
 	stream     *prober.Stream
 	connection *virtual.Connection
+	peerID     string
 	isDialing  bool
 }
 
@@ -113,6 +117,10 @@ func (c *peerConnection) handleClose(err error) {
 }
 
 func (c *peerConnection) Send(request protocol.Request) error {
+	if slices.Contains(c.cluster.blockedIDs, c.peerID) {
+		c.scheduleEvent(0, func() { c.handleClose(virtual.ErrConnectionReset) })
+		return c.Close()
+	}
 	for _, g := range [...]*gate{&c.traffic, &c.cluster.peerRequests} {
 		if g.closeCount > 0 {
 			delayed := protocol.Request{ID: request.ID, Messages: slices.Clone(request.Messages), Query: slices.Clone(request.Query)}

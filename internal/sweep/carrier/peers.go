@@ -42,6 +42,8 @@ type peerState struct {
 	joinedAt, leftAt time.Time
 	calibration      *measurement.PeerCalibration
 	hasAnswered      bool
+	// lastAnswerAt is the release of the latest batch in which the peer showed anything, or firstAnswerAt.
+	firstAnswerAt, lastAnswerAt time.Time
 	// missedCount is the number of consecutive batches without an answer, of which
 	// the first was released at missingSince.
 	missedCount  int
@@ -53,7 +55,8 @@ type peerState struct {
 	hasEchoed     bool
 	// wasExempt is true if some batch did not require the peer to be accounted for
 	// although it was listed.
-	wasExempt bool
+	wasExempt     bool
+	mayBeFormerID bool
 }
 
 // Peers holds the state of each roster entry.
@@ -111,9 +114,14 @@ func (p *Peers) IsMeasurable(peer measurement.PeerIndex) bool {
 	return condition == Responsive || condition == Missing
 }
 
-// HasEchoed reports whether peer, which is no alias, has ever been seen to relay.
+// HasEchoed reports whether peer, which is no alias and no former id, has ever been seen to relay.
 func (p *Peers) HasEchoed(peer measurement.PeerIndex) bool {
-	return p.peers[peer].hasEchoed && p.IsPeer(peer)
+	return p.peers[peer].hasEchoed && p.IsDistinctPeer(peer)
+}
+
+// IsDistinctPeer is IsPeer, but false for an entry whose peer may have continued under a later one.
+func (p *Peers) IsDistinctPeer(peer measurement.PeerIndex) bool {
+	return p.IsPeer(peer) && !p.peers[peer].mayBeFormerID
 }
 
 // IsEchoOverdue reports whether peer answered in its latest batch and did not echo.

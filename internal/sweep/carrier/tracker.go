@@ -85,22 +85,50 @@ func (t *Tracker) ApplyResponses(record *measurement.Batch, responses []Response
 	for peer := range measurement.PeerIndex(record.PeerCount) {
 		if responses[peer].HasEchoed || responses[peer].Held != 0 {
 			t.recordAnswer(peer, record.ReleasedAt)
+			t.peers[peer].lastAnswerAt = record.ReleasedAt
 		}
 		if t.IsPeer(peer) {
 			t.peers[peer].addResponse(record, &responses[peer], t.roster.Listed[peer])
 		}
 	}
+	for peer := range measurement.PeerIndex(record.PeerCount) {
+		if t.isUnexpectedRelay(peer, record, responses) {
+			for _, member := range t.listFormerIDs(peer, record) {
+				t.peers[member].mayBeFormerID = true
+			}
+		}
+	}
 }
 
 // FindRelayingNonMember returns a peer that relayed record although its channel should have
-// expired there. It skips an entry without a calibration, which can be an alias of a member.
+// expired there. It skips one that can be the new id of a member, for which the proofs account.
 func (t *Tracker) FindRelayingNonMember(record *measurement.Batch, responses []Response) (measurement.PeerIndex, bool) {
 	for peer := range measurement.PeerIndex(record.PeerCount) {
-		if responses[peer].HasEchoed && t.peers[peer].calibration != nil && t.IsPeer(peer) && !record.Members.Contains(peer) {
+		if t.isUnexpectedRelay(peer, record, responses) && len(t.listFormerIDs(peer, record)) == 0 {
 			return peer, true
 		}
 	}
 	return 0, false
+}
+
+// isUnexpectedRelay is false for an entry without a calibration, which can be an alias of a member,
+// and for a peer that has joined since the fill, because the baseline allows for such keepers.
+func (t *Tracker) isUnexpectedRelay(peer measurement.PeerIndex, record *measurement.Batch, responses []Response) bool {
+	if !responses[peer].HasEchoed || t.peers[peer].calibration == nil || !t.IsPeer(peer) || record.Members.Contains(peer) {
+		return false
+	}
+	return record.Channel == nil || record.Channel.Fill == nil || !t.peers[peer].joinedAt.After(record.Channel.Fill.ReleasedAt)
+}
+
+// listFormerIDs returns the members of record that have shown nothing in it, nor since the first answer of peer.
+func (t *Tracker) listFormerIDs(peer measurement.PeerIndex, record *measurement.Batch) (members []measurement.PeerIndex) {
+	for member := range measurement.PeerIndex(record.PeerCount) {
+		lastAnswerAt := t.peers[member].lastAnswerAt
+		if t.IsPeer(member) && lastAnswerAt.Before(record.ReleasedAt) && lastAnswerAt.Before(t.peers[peer].firstAnswerAt) && record.Members.Contains(member) {
+			members = append(members, member)
+		}
+	}
+	return members
 }
 
 // recordAnswer makes proofs account for an entry from its first answer, and for a joiner
@@ -110,7 +138,9 @@ func (t *Tracker) recordAnswer(peer measurement.PeerIndex, at time.Time) {
 	if !state.hasAnswered && !state.isAlias() && at.Sub(state.joinedAt) <= firstAnswerTimeout {
 		t.unseen = append(t.unseen, UnseenPeer{peer, state.joinedAt.Add(-JoinLag)})
 	}
-	state.hasAnswered = true
+	if !state.hasAnswered {
+		state.hasAnswered, state.firstAnswerAt, state.lastAnswerAt = true, at, at
+	}
 }
 
 func (p *peerState) addResponse(record *measurement.Batch, response *Response, isListed bool) {
