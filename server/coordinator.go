@@ -105,7 +105,7 @@ func (o *coordinatorOptions) resolveConfig() (err error) {
 		return err
 	}
 	o.config.Config = *o.leaderConfig
-	o.config.Provenance.SoftwareVersion = cli.GetVersion()
+	o.config.Provenance.SoftwareVersion, o.config.DirectoryLocation = cli.GetVersion(), o.directory.Location
 	o.config.OpenDirectory = func() leader.DirectoryReader { return new(o.directory).ReadListing }
 	if o.newPreparer != nil {
 		o.config.Preparer, err = o.newPreparer()

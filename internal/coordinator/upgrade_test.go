@@ -33,17 +33,15 @@ type release struct {
 	spooledBatch measurement.BatchID
 	// spoolCount is the number of probers, from p0 on, that have a spool file.
 	spoolCount int
-	// isResumable is false if this release refuses to continue sweep 2.
-	isResumable bool
 }
 
 // releaseDirectory is that of the first release.
 const releaseDirectory = "testdata/17c6da7"
 
 var releases = []release{
-	{releaseDirectory, map[measurement.SweepID]int{1: 13, 2: 2}, 13, 4, false},
-	{"testdata/f3e1da1", map[measurement.SweepID]int{1: 31, 2: 3}, 32, 4, false},
-	{"testdata/2190ad8", map[measurement.SweepID]int{1: 57, 2: 7}, 50, 3, true}, // snapshot 1 is withdrawn
+	{releaseDirectory, map[measurement.SweepID]int{1: 13, 2: 2}, 13, 4},
+	{"testdata/f3e1da1", map[measurement.SweepID]int{1: 31, 2: 3}, 32, 4},
+	{"testdata/2190ad8", map[measurement.SweepID]int{1: 57, 2: 7}, 50, 3}, // snapshot 1 is withdrawn
 }
 
 func (r release) readFile(t *testing.T, name string) []byte {
@@ -202,9 +200,6 @@ func (r release) requireStoreOpens(t *testing.T, install func(dataDirectory stri
 		cluster, err := c.GetCluster(t.Context())
 		sweep, sweepErr := store.GetSweep(t.Context(), 2)
 		isHandled := sweep.Outcome == measurement.OutcomeRefused && strings.Contains(sweep.Reason, "earlier release")
-		if r.isResumable {
-			isHandled = strings.Contains(sweep.Reason, "restored from a backup") || cluster.Sweep != nil && cluster.Sweep.ID == 2 && cluster.Sweep.Progress != nil
-		}
 		isDrained := func(p status.Prober) bool { return p.Name == "p3" && p.State == status.ProberDrained }
 		return err == nil && sweepErr == nil && isHandled && slices.ContainsFunc(cluster.Probers, isDrained)
 	})

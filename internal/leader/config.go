@@ -20,6 +20,8 @@ type Config struct {
 	Settings     measurement.Settings
 	Capabilities protocol.Capabilities
 	Provenance   measurement.Provenance
+	// DirectoryLocation is the URL or path that Runtime.OpenDirectory reads.
+	DirectoryLocation string
 	// Preparer may be nil. Only jobs use it.
 	Preparer protocol.Preparer
 	// SweepInterval is the period of scheduled sweeps. Zero disables them.

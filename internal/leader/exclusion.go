@@ -120,6 +120,9 @@ func inheritAlarm(ctx context.Context, store Store, record *measurement.Sweep) e
 	if hasRecentAlarm(&latest, &record.Settings, record.StartedAt) {
 		record.AlarmAt, record.Settings.ReusedChannels = latest.AlarmAt, record.Settings.ExclusiveChannels
 	}
+	if record.AlarmAt.After(record.StartedAt) { // the wall clocks were ahead, and each batch before the alarm would be void
+		record.AlarmAt = record.StartedAt
+	}
 	return err
 }
 

@@ -29,8 +29,8 @@ func (r *sweepRun) loadSweep(now time.Time) {
 	r.enterState(sweepLoading, now)
 	r.preparer = newSweepPreparer(r.config.Preparer, r.runtime.Logger)
 	r.fleet.SetSweepStart(r.record.StartedAt)
-	if r.record.Settings.AbsenceHorizon == 0 { // its batches have other ranks
-		r.refuseSweep(measurement.NewRefusal(measurement.RefusalSettings, "an earlier release started the sweep"), now)
+	if refusal := r.checkResumption(); refusal != nil {
+		r.refuseSweep(refusal, now)
 		return
 	}
 	saved, seed := savedSweep{config: execute.Config{Sweep: r.record, RestoreCount: r.runtime.RestoreCount}}, r.runtime.Random.Uint64()

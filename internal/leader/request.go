@@ -12,6 +12,7 @@ import (
 	"gossipmap/internal/serve/status"
 	"gossipmap/internal/settings"
 	"gossipmap/internal/timing"
+	"gossipmap/internal/verify"
 )
 
 // sweepRequest is a sweep without a saved record.
@@ -69,6 +70,7 @@ func (l *Leader) rejectRequest(request sweepRequest) {
 func (l *Leader) createSweep(request sweepRequest, refusal *measurement.RefusalError, now time.Time) {
 	record := request.record
 	record.StartedAt, record.Outcome, record.Provenance = l.readClusterTime(now), measurement.OutcomeRunning, l.config.Provenance
+	record.ProofRulesVersion, record.DirectoryChecksum = verify.RulesVersion, l.config.getDirectoryChecksum()
 	if refusal != nil {
 		record.EndedAt, record.Outcome, record.ReasonCode, record.Reason = record.StartedAt, measurement.OutcomeRefused, refusal.Code, refusal.Reason
 	}

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -75,7 +76,7 @@ func (r *sweepRun) pollDirectory(now time.Time) {
 			d.omissions = listing.Omissions
 			r.runtime.Logger.Warn("parts of the directory are left out", "omissions", d.omissions)
 		}
-		if refusal := r.checkRosterChange(change, readError, now); refusal != nil {
+		if refusal := cmp.Or(r.checkSameNetwork(listing, len(change.Joined)), r.checkRosterChange(change, readError, now)); refusal != nil {
 			r.refuseSweep(refusal, now)
 		} else {
 			r.saveRosterChange(change, now)

@@ -87,6 +87,10 @@ type Sweep struct {
 	AlarmAt time.Time `json:"alarm_at,omitzero"`
 	// Provenance is zero in sweeps of earlier releases.
 	Provenance Provenance `json:"provenance,omitzero"`
+	// ProofRulesVersion and DirectoryChecksum are those of the leader that started the sweep. They are stored
+	// and not served, and are 0 in sweeps of earlier releases.
+	ProofRulesVersion int    `cbor:"proof_rules_version,omitempty" json:"-"`
+	DirectoryChecksum uint32 `cbor:"directory_checksum,omitempty" json:"-"`
 	// Cost is what the sweep's messages can cost on the network, in CostUnit.
 	Cost     uint64 `json:"cost,omitempty"`
 	CostUnit string `json:"cost_unit,omitempty"`

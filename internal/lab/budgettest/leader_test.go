@@ -23,6 +23,7 @@ import (
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/storage/memory"
 	"gossipmap/internal/timing"
+	"gossipmap/internal/verify"
 	"gossipmap/protocol"
 	"gossipmap/snapshot"
 )
@@ -118,7 +119,9 @@ func (l *testLeader) changeLeader() {
 // startSweep starts the next sweep immediately, as if the leader had failed before the
 // releases of a cancelled one had settled.
 func (l *testLeader) startSweep() {
-	_, err := l.runtime.Store.CreateSweep(l.ctx, measurement.Sweep{Settings: l.config.Settings, StartedAt: time.Now(), Outcome: measurement.OutcomeRunning})
+	_, err := l.runtime.Store.CreateSweep(l.ctx, measurement.Sweep{
+		Settings: l.config.Settings, StartedAt: time.Now(), Outcome: measurement.OutcomeRunning, ProofRulesVersion: verify.RulesVersion,
+	})
 	require.NoError(l.t, err)
 	l.changeLeader()
 }

@@ -1,0 +1,49 @@
+package leader
+
+import (
+	"hash/crc32"
+
+	"gossipmap/gossip"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/verify"
+)
+
+// minNetworkSize is the least number of entries that a reading of another network has.
+const minNetworkSize = 2
+
+// getDirectoryChecksum is too short to reveal a credential in DirectoryLocation.
+func (c *Config) getDirectoryChecksum() uint32 {
+	return crc32.ChecksumIEEE([]byte(c.DirectoryLocation))
+}
+
+// checkResumption returns a refusal unless the sweep has the safeguards of this release, and is one of the configured network.
+func (r *sweepRun) checkResumption() *measurement.RefusalError {
+	switch started, configured := r.record.Provenance, r.config.Provenance; {
+	case r.record.ProofRulesVersion < verify.RulesVersion:
+		return measurement.NewRefusal(measurement.RefusalSettings, "an earlier release started the sweep")
+	case r.record.ProofRulesVersion > verify.RulesVersion:
+		return measurement.NewRefusal(measurement.RefusalSettings, "a later release started the sweep")
+	case started.Network != configured.Network:
+		return measurement.NewRefusal(measurement.RefusalSettings, "the sweep started with network-name %q, but the leader has %q", started.Network, configured.Network)
+	case started.Simulated != configured.Simulated:
+		return measurement.NewRefusal(measurement.RefusalSettings, "the sweep started with simulated-network=%t, but the leader has %t", started.Simulated, configured.Simulated)
+	case r.record.Settings.Receipts != r.config.Settings.Receipts:
+		return measurement.NewRefusal(measurement.RefusalSettings, "the sweep started with another peer protocol than the leader has")
+	}
+	return nil
+}
+
+// checkSameNetwork returns a refusal if listing, of which joinedCount entries are not in the roster, is that of another
+// network. A mirror of the directory shares most entries. At the same location, only a complete replacement counts,
+// because churn during an outage can replace most.
+func (r *sweepRun) checkSameNetwork(listing *gossip.Directory, joinedCount int) *measurement.RefusalError {
+	if listing == nil || len(r.roster.Peers) == 0 || joinedCount < minNetworkSize {
+		return nil
+	}
+	commonCount, hasMoved := len(listing.Peers)-joinedCount, r.record.DirectoryChecksum != r.config.getDirectoryChecksum()
+	if commonCount > 0 && (!hasMoved || 2*commonCount >= min(len(listing.Peers), r.roster.CountListed())) {
+		return nil
+	}
+	return measurement.NewRefusal(measurement.RefusalDirectory,
+		"the directory no longer lists the network of the sweep: %d of its %d entries are new, and the sweep had %d", joinedCount, len(listing.Peers), r.roster.CountListed())
+}
