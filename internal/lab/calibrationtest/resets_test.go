@@ -13,27 +13,27 @@ import (
 	"gossipmap/internal/serve/status"
 )
 
-// closeConnections makes the peer close each connection that carries a marked message, with reason.
-func (b *testbed) closeConnections(closingID string, reason error) {
+// rejectFrames makes the peer discard each frame of marked messages from a prober, with reason.
+func (b *testbed) rejectFrames(rejectingID string, reason error) {
 	b.CheckFrame = func(peerID string, _ []gossip.Message) error {
-		if peerID == closingID {
+		if peerID == rejectingID {
 			return reason
 		}
 		return nil
 	}
 }
 
-func TestPeerThatClosesOnMarkedMessagesCostsOnlyItsOwnLinks(t *testing.T) {
-	for _, reason := range []error{virtual.ErrConnectionReset, virtual.ErrPeerUnreachable} {
+func TestPeerThatRejectsMarkedMessagesCostsOnlyItsOwnLinks(t *testing.T) {
+	for reason, expiry := range map[error]string{virtual.ErrConnectionReset: "20s", virtual.ErrPeerUnreachable: "20s", virtual.ErrFrameIgnored: "60s"} {
 		for _, batchCount := range []int{0, 1, 10} {
 			t.Run(fmt.Sprint(reason, "/", batchCount), func(t *testing.T) {
 				t.Parallel()
-				cluster := newTestbed(t, fmt.Sprint("seed=", *firstSeed), "network.channel_expiry=20s").startCluster("--max-link-delay=1s")
-				closingID := cluster.GetDirectory().Peers[batchCount].ID
+				cluster := newTestbed(t, fmt.Sprint("seed=", *firstSeed), "network.channel_expiry="+expiry).startCluster("--max-link-delay=1s")
+				rejectingID := cluster.GetDirectory().Peers[batchCount].ID
 				cluster.startSweep(status.SweepRequest{})
 				cluster.awaitBatches(batchCount)
-				cluster.closeConnections(closingID, reason)
-				otherLinks := slices.DeleteFunc(cluster.BuildTruth().Links, func(link truth.Link) bool { return link.A == closingID || link.B == closingID })
+				cluster.rejectFrames(rejectingID, reason)
+				otherLinks := slices.DeleteFunc(cluster.BuildTruth().Links, func(link truth.Link) bool { return link.A == rejectingID || link.B == rejectingID })
 				require.GreaterOrEqual(t, len(cluster.awaitSnapshot().Links), len(otherLinks))
 				requireNoHarm(t, cluster.GetCounters())
 			})

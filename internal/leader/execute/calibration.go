@@ -36,6 +36,8 @@ type calibrationHost struct {
 	needsSeed  func() bool
 	// events have not been saved.
 	events []*measurement.Calibration
+	// reviewedBatch is the latest whose unstaged peers got the storage test.
+	reviewedBatch measurement.BatchID
 
 	// The fields below belong to the current step.
 	now           time.Time
@@ -64,11 +66,27 @@ func (h *calibrationHost) stepCalibrator(now time.Time) *measurement.RefusalErro
 	h.hasSentBeacon = !h.needsSeed() && !slices.ContainsFunc(h.batches, func(b *batch) bool {
 		return b.isSeed() && (b.state <= batchStaging || b.release != nil && now.Sub(b.release.StartAt) < beaconTime)
 	})
+	h.startStorageTests()
 	event, refusal := h.calibrator.Step(h.anchor.Convert(now))
 	if event != nil {
 		h.events, h.rules.budget = append(h.events, event), event.Budget
 	}
 	return refusal
+}
+
+// startStorageTests tests the peers that have processed the versions of the latest released batch, and lack them.
+// One that stores nothing would stay a member of the exclusive channels without being staged.
+func (h *calibrationHost) startStorageTests() {
+	b := h.findLatestReleased()
+	if b == nil || b.isSeed() || b.Batch.ID == h.reviewedBatch || !h.sweep.Settings.ExclusiveChannels {
+		return
+	}
+	h.reviewedBatch = b.Batch.ID
+	for _, peer := range b.Unstaged {
+		if b.peers[peer].delivered == b.getAllLayers() {
+			h.calibrator.StartStorageTest(peer)
+		}
+	}
 }
 
 func (h *calibrationHost) buildAnswer(result grant.Result, token calibrate.Token, grantedAt time.Time) calibrate.Answer {

@@ -50,8 +50,8 @@ func (e *Executor) handleAnomalies(now time.Time) {
 // disconnectFailingPeers gives up the peers that accept connections and no marked message. As available
 // peers they would delay every batch, and stay members of the exclusive channels without being staged.
 func (e *Executor) disconnectFailingPeers(now time.Time) {
-	for _, peer := range e.issuer.TakeFailingPeers(e.placement) {
-		e.logger.Warn("the writes to a peer keep failing; disconnecting it", "sweep", e.sweep.ID, "peer", e.placement.Roster.Peers[peer].ID)
+	for _, peer := range append(e.issuer.TakeFailingPeers(e.placement), e.calibrator.TakeNonStoringPeers()...) {
+		e.logger.Warn("a peer accepts no marked message; disconnecting it", "sweep", e.sweep.ID, "peer", e.placement.Roster.Peers[peer].ID)
 		e.placement.DisconnectPeer(peer, now)
 	}
 }

@@ -80,8 +80,9 @@ type entry struct {
 	// frameAbsentAt is when the frame had certainly not arrived. The next query for it is due at nextRecoveryAt.
 	frameAbsentAt, nextRecoveryAt time.Duration
 
-	bump   bumpSearch
-	expiry entryExpiry
+	bump    bumpSearch
+	expiry  entryExpiry
+	storage entryStorage
 }
 
 // isAwaited reports whether e is untested, and has failed no test.
@@ -124,6 +125,8 @@ type Calibrator struct {
 	jitter     jitterTest
 	expiry     expiryTest
 	events     eventBuffer
+	// nonStoringPeers is for TakeNonStoringPeers.
+	nonStoringPeers []measurement.PeerIndex
 }
 
 // New returns a Calibrator that continues from the saved state and events in config.
@@ -226,6 +229,7 @@ func (c *Calibrator) stepEntry(e *entry) {
 		default:
 			c.rewriteIdentity(e)
 			c.stepExpiry(e)
+			c.stepStorage(e)
 		}
 	} else if (e.stage == stageBump || e.stage == stageTested) && e.identity.stored != c.state.Generation {
 		c.stepUnprotectedEntry(e)

@@ -24,7 +24,7 @@ const heapSizePerPeer = 160 << 10
 // Network is a running network.
 type Network struct {
 	// CheckFrame, if set, gets each frame of marked messages that a prober sends to a peer. After
-	// an error, the peer discards the frame and closes the connection with that error.
+	// an error, the peer discards the frame and, unless it is ErrFrameIgnored, closes the connection with it.
 	CheckFrame func(peerID string, messages []gossip.Message) error
 
 	now, churnDrawnUntil time.Duration

@@ -1,8 +1,13 @@
 package virtual
 
 import (
+	"errors"
+
 	"gossipmap/gossip"
 )
+
+// ErrFrameIgnored is the error of Network.CheckFrame that leaves the connection open.
+var ErrFrameIgnored = errors.New("the peer ignores the frame")
 
 // request is a frame of a prober, and then the answer to it. The network reuses it afterwards.
 type request struct {
@@ -62,7 +67,9 @@ func (c *Connection) receiveMessages(messages []gossip.Message) {
 	n, limit := c.network, c.node.pool.GetRules().FloodLimit
 	if n.CheckFrame != nil {
 		if err := n.CheckFrame(n.history.Peers[c.node.index].ID, messages); err != nil {
-			c.closeFromPeer(err)
+			if !errors.Is(err, ErrFrameIgnored) {
+				c.closeFromPeer(err)
+			}
 			return
 		}
 	}
