@@ -107,6 +107,7 @@ func (r *sweepRun) checkRosterChange(change measurement.RosterChange, readError 
 }
 
 func (r *sweepRun) saveRosterChange(change measurement.RosterChange, now time.Time) {
+	r.executor.SetUnlistedPeers(change.Left)
 	// A peer that is still connected still relays, also on exclusive channels, so it keeps its roles.
 	unlistedCount := len(change.Left)
 	change.Left = slices.DeleteFunc(change.Left, func(peer measurement.PeerIndex) bool { return !r.executor.GetPlacement().IsLost(peer, now) })

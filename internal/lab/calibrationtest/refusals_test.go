@@ -1,13 +1,16 @@
 package calibrationtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/serve/status"
+	"gossipmap/internal/sweep/calibrate"
 )
 
 func TestSweepWhoseCanariesNeverPassIsRefusedWithThatReason(t *testing.T) {
@@ -19,4 +22,28 @@ func TestSweepWhoseCanariesNeverPassIsRefusedWithThatReason(t *testing.T) {
 	require.Equal(t, measurement.RefusalEvidence, record.ReasonCode, record.Reason)
 	require.Contains(t, record.Reason, "the canary test has not passed")
 	require.Less(t, record.EndedAt.Sub(record.StartedAt), 10*time.Minute)
+}
+
+func TestOnlyListedPeersTripTheCircuitBreaker(t *testing.T) {
+	const offlineCount = 33
+	for _, isListed := range []bool{true, false} {
+		t.Run(fmt.Sprint(isListed), func(t *testing.T) {
+			t.Parallel()
+			cluster := newTestbed(t).startCluster()
+			cluster.startSweep(status.SweepRequest{})
+			cluster.AdvanceTime(45 * time.Second)
+			for _, entry := range cluster.GetDirectory().Peers[:offlineCount] {
+				cluster.RejectProbers(entry.ID)
+			}
+			if isListed {
+				require.Equal(t, calibrate.RefusalCircuitBreaker, cluster.awaitOutcome().ReasonCode)
+				return
+			}
+			cluster.EditDirectory = func(directory gossip.Directory) gossip.Directory {
+				directory.Peers = directory.Peers[offlineCount:]
+				return directory
+			}
+			require.NotEmpty(t, cluster.awaitSnapshot().Links)
+		})
+	}
 }

@@ -56,12 +56,20 @@ func (e *Executor) disconnectFailingPeers(now time.Time) {
 	}
 }
 
+// SetUnlistedPeers takes the peers that the latest reading of the directory lacks, and that the roster still lists.
+func (e *Executor) SetUnlistedPeers(peers []measurement.PeerIndex) {
+	e.unlisted.ClearAll()
+	for _, peer := range peers {
+		e.unlisted.Set(uint(peer))
+	}
+}
+
 // countClosedPeers counts the tested peers that are listed and reject working probers.
 func (e *Executor) countClosedPeers(now time.Time) (count int) {
 	if e.placement.MayHaveOccupiedSlots(now) {
 		return 0
 	}
-	for peer := range e.rules.tested.Difference(&e.placement.Available).EachSet() {
+	for peer := range e.rules.tested.Difference(&e.placement.Available).Difference(&e.unlisted).EachSet() {
 		if e.placement.Roster.Listed[peer] && e.placement.IsLost(measurement.PeerIndex(peer), now) {
 			count++
 		}
