@@ -120,10 +120,10 @@ func (l *Leader) SetProberDrained(name string, isDrained bool, now time.Time, re
 	changes := map[string][]byte{state.DrainedPrefix + name: nil}
 	if isDrained {
 		changes[state.DrainedPrefix+name], changes[state.ProberPrefix+name] = []byte{1}, nil
-		delete(l.savedProbers, name)
 	}
 	l.saveState(changes, func(time.Time) {
 		l.fleet.Drained[name] = isDrained
+		delete(l.savedProbers, name)
 		reply(nil)
 	})
 }
