@@ -31,6 +31,8 @@ process. In 6429855 (`testdata/search-release.sh`) it loses a committed entry in
 
 **Rerun.** `replaced_member_loses_writes.py`, also with `--no-pause`, and `replaced_member_loses_snapshot.py` pass. A cluster of real
 processes that was moved under 6429855, upgraded one member at a time and then restored published the same 90 links as before.
+Five clusters of three or five real coordinators also went through 210 random moves, moves back, wipes and restores of one member, with
+outdated `--members`, paused members and surviving old processes. All recovered after each step, and kept all 273 acknowledged sweep records.
 
 **Cost.** Each move costs every member an fsync and a round trip without Raft messages. A running process that gets another address waits
 for reports as after a restart. Frames and the store gain optional fields and keys, and no version rises. A member of an earlier release
