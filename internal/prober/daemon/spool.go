@@ -1,7 +1,10 @@
 package daemon
 
 import (
+	"errors"
 	"fmt"
+	"hash/crc32"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -15,8 +18,19 @@ import (
 	"gossipmap/internal/platform/codec"
 )
 
-// spoolSuffix ends the name of a spooled observation and versions its format.
-const spoolSuffix = ".v1.cbor"
+// spoolSuffix ends the name of a spooled observation and versions its format. A file with
+// legacySpoolSuffix holds only the observation, without a checksum.
+const (
+	spoolSuffix       = ".v2.cbor"
+	legacySpoolSuffix = ".v1.cbor"
+)
+
+// spoolFile holds an encoded observation and its CRC-32.
+type spoolFile struct {
+	_        struct{} `cbor:",toarray"`
+	Content  []byte
+	Checksum uint32
+}
 
 // spool keeps unacknowledged observations on disk. A disk error
 // is only logged: an observation counts as saved once the leader acknowledges
@@ -49,21 +63,35 @@ func openSpool(directory, proberName string, logger *slog.Logger) (*spool, []*me
 	}
 	var observations []*measurement.Observation
 	for _, entry := range entries {
-		if !strings.HasSuffix(entry.Name(), spoolSuffix) {
+		if !strings.HasSuffix(entry.Name(), spoolSuffix) && !strings.HasSuffix(entry.Name(), legacySpoolSuffix) {
 			continue
 		}
 		var observation measurement.Observation
-		data, err := os.ReadFile(filepath.Join(directory, entry.Name()))
-		if err == nil {
-			err = codec.Unmarshal(data, &observation)
-		}
-		if err != nil {
+		if err := readObservation(filepath.Join(directory, entry.Name()), &observation); err != nil {
 			logger.Warn("spooled observation is unreadable", "file", entry.Name(), "error", err)
 		} else if observation.Prober == proberName {
 			observations = append(observations, &observation)
 		}
 	}
 	return &spool{directory: directory, logger: logger}, observations, nil
+}
+
+func readObservation(path string, target *measurement.Observation) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if strings.HasSuffix(path, legacySpoolSuffix) {
+		return codec.Unmarshal(data, target)
+	}
+	var file spoolFile
+	if err := codec.Unmarshal(data, &file); err != nil {
+		return err
+	}
+	if checksum := crc32.ChecksumIEEE(file.Content); checksum != file.Checksum {
+		return fmt.Errorf("the content has checksum %08x, expected %08x", checksum, file.Checksum)
+	}
+	return codec.Unmarshal(file.Content, target)
 }
 
 // queueChange adds a spoolChange without blocking. A removal cancels a write that has not started,
@@ -98,6 +126,9 @@ func (s *spool) applyChanges() {
 func (s *spool) writeFile(observation *measurement.Observation) {
 	data, err := codec.Marshal(observation)
 	if err == nil {
+		data, err = codec.Marshal(spoolFile{Content: data, Checksum: crc32.ChecksumIEEE(data)})
+	}
+	if err == nil {
 		err = renameio.WriteFile(s.getPath(observation.ID()), data, 0o600, renameio.WithTempDir(s.directory))
 	}
 	if err != nil {
@@ -106,7 +137,11 @@ func (s *spool) writeFile(observation *measurement.Observation) {
 }
 
 func (s *spool) removeFile(id measurement.ObservationID) {
-	if err := os.Remove(s.getPath(id)); err != nil {
+	err := os.Remove(s.getPath(id))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = os.Remove(filepath.Join(s.directory, string(id)+legacySpoolSuffix))
+	}
+	if err != nil {
 		s.logger.Warn("spooled observation was not removed", "observation_id", id, "error", err)
 	}
 }

@@ -55,3 +55,25 @@ func TestStalledSpoolDelaysNoObservation(t *testing.T) {
 		require.Equal(t, observations[2:], spooled)
 	})
 }
+
+func TestSpoolFileWithAFlippedBitIsNotLoaded(t *testing.T) {
+	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
+	observation := &measurement.Observation{Prober: "p0", Batch: 1, Hits: []measurement.Hit{{Peer: 1, Source: 2}}}
+	s := &spool{directory: directory, logger: logger}
+	s.writeFile(observation)
+	path := s.getPath(observation.ID())
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	loadSpool := func() []*measurement.Observation {
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+		_, loaded, err := openSpool(directory, "p0", logger)
+		require.NoError(t, err)
+		return loaded
+	}
+	require.Equal(t, []*measurement.Observation{observation}, loadSpool())
+	for bitIndex := range 8 * len(data) {
+		data[bitIndex/8] ^= 1 << (bitIndex % 8)
+		require.Empty(t, loadSpool(), "bit %d", bitIndex)
+		data[bitIndex/8] ^= 1 << (bitIndex % 8)
+	}
+}
