@@ -32,16 +32,16 @@ func (r *sweepRun) saveCalibrations() {
 // describeProgress adds to the engine's progress what only the executor knows.
 func (r *sweepRun) describeProgress(now time.Time) *measurement.Progress {
 	progress := *r.view.progress
-	progress.Directory = &measurement.DirectoryStatus{DirectoryOmissions: r.directory.omissions, DialErrors: r.listDialErrors()}
+	progress.Directory = &measurement.DirectoryStatus{DirectoryOmissions: r.directory.omissions, DialErrors: r.listDialErrors(now)}
 	r.describePreparation(&progress, now)
 	progress.Phase = cmp.Or(r.executor.GetWaitingPhase(now), progress.Phase)
 	return &progress
 }
 
 // listDialErrors returns the commonest causes first.
-func (l *Leader) listDialErrors() []measurement.DialError {
+func (l *Leader) listDialErrors(now time.Time) []measurement.DialError {
 	var causes []measurement.DialError
-	for cause, count := range l.fleet.CountDialErrors() {
+	for cause, count := range l.fleet.CountDialErrors(now) {
 		causes = append(causes, measurement.DialError{Cause: cause, ConnectionCount: count})
 	}
 	slices.SortFunc(causes, func(a, b measurement.DialError) int {

@@ -60,7 +60,7 @@ func (r *sweepRun) checkLimits(now time.Time) *measurement.RefusalError {
 	refusal := r.checkProberCount(r.peerCount, now)
 	if refusal == nil && r.executor.GetPlacement().Available.None() {
 		refusal = measurement.NewRefusal(measurement.RefusalUnreachable,
-			"no prober has reached any of the %d listed peers for %s; dial errors: %v", r.peerCount, timing.CapacityTimeout, r.listDialErrors())
+			"no prober has reached any of the %d listed peers for %s; dial errors: %v", r.peerCount, timing.CapacityTimeout, r.listDialErrors(now))
 	}
 	// After a pause of the leader, no prober counts as working until its next heartbeat.
 	r.shortageTime, r.checkedAt = r.shortageTime+min(now.Sub(r.checkedAt), timing.Lease), now

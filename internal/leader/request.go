@@ -131,7 +131,7 @@ func (l *Leader) SetProberDrained(name string, isDrained bool, now time.Time, re
 // GetCluster returns the leader's view of the mapper, without its own name.
 func (l *Leader) GetCluster(now time.Time) status.Cluster {
 	cluster := status.Cluster{Term: l.runtime.Term, Probers: l.fleet.ListProbers(now), Budget: status.Budget{Limit: l.config.Settings.Budget}}
-	cluster.DialErrors, cluster.SchedulePaused = l.fleet.CountDialErrors(), l.schedule.isPaused
+	cluster.DialErrors, cluster.SchedulePaused = l.fleet.CountDialErrors(now), l.schedule.isPaused
 	cluster.MinProberCount = l.config.MinProbers
 	for index, p := range cluster.Probers {
 		if p.State == status.ProberUnresponsive { // its last report is out of date

@@ -71,10 +71,13 @@ func (f *Fleet) FindProber(name string, incarnation uint64) *Prober {
 	return nil
 }
 
-// CountDialErrors returns the number of missing peer connections for each error.
-func (f *Fleet) CountDialErrors() map[string]int {
+// CountDialErrors returns the number of the responsive probers' missing peer connections for each error.
+func (f *Fleet) CountDialErrors(now time.Time) map[string]int {
 	counts := map[string]int{}
 	for _, p := range f.Probers {
+		if !p.IsHeardWithin(timing.ReassignTimeout, now) {
+			continue
+		}
 		for cause, count := range p.dialErrors {
 			counts[cause] += count
 		}

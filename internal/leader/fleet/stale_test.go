@@ -33,3 +33,13 @@ func TestReportsAboutAnotherSweepWithTheSameIDAreIgnored(t *testing.T) {
 	s.fleet.SetSweepStart(time.Unix(6, 0))
 	require.Empty(t, s.fleet.Probers[0].Updates, "an update that preceded SetSweepStart is still queued")
 }
+
+func TestDialErrorsOfAnUnresponsiveProberAreNotCounted(t *testing.T) {
+	s := newPlacementScript(t)
+	dialErrors := map[string]int{"connection refused": 3}
+	s.sendHeartbeats(control.Heartbeat{DialErrors: &dialErrors}, timing.HeartbeatInterval)
+	require.Equal(t, dialErrors, s.fleet.CountDialErrors(s.now))
+	require.Empty(t, s.fleet.CountDialErrors(s.now.Add(timing.ReassignTimeout)))
+	s.fleet.CloseSession("p0")
+	require.Empty(t, s.fleet.CountDialErrors(s.now))
+}
