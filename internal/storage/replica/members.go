@@ -40,19 +40,41 @@ func (n *Node) SetMemberAddress(ctx context.Context, name, address string) error
 		return err
 	}
 	for {
-		term := n.GetStatus().Term
+		status := n.GetStatus()
+		if err := checkQuorumAfterMove(status, name, address); err != nil {
+			return err
+		}
 		var transaction *Transaction
 		err := n.useIncarnation(func(current *incarnation) (err error) {
-			transaction, err = current.newMoveTransaction(name, address, term)
+			transaction, err = current.newMoveTransaction(name, address, status.Term)
 			return err
 		})
 		if err == nil {
-			err = n.Write(ctx, term, transaction)
+			err = n.Write(ctx, status.Term, transaction)
 		}
 		if !errors.Is(err, ErrConflict) {
 			return err
 		}
 	}
+}
+
+// checkQuorumAfterMove fails if status is a leader's, and the members other than name that work with it
+// are neither a majority nor all. They could then neither admit the new process nor correct the move.
+func checkQuorumAfterMove(status Status, name, address string) error {
+	var missing []string
+	for _, member := range status.Members {
+		if member.Name == name && member.Address == address {
+			return nil
+		}
+		if member.Name != name && (!member.Connected || member.DataDiffers) {
+			missing = append(missing, member.Name)
+		}
+	}
+	if count := len(status.Members); status.Leader != status.Name || len(missing) == 0 || count-1-len(missing) > count/2 {
+		return nil
+	}
+	return fmt.Errorf("%w: moving %q would end the quorum while members %q are disconnected or have different data: start or replace those first",
+		ErrInvalidMember, name, missing)
 }
 
 // newMoveTransaction returns a transaction that fails with ErrConflict if another

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -11,14 +12,20 @@ import (
 	"gossipmap/internal/storage/replica/replicatest"
 )
 
+// setMemberAddress repeats the call through changes of leader.
+func setMemberAddress(t *testing.T, cluster *replicatest.Cluster, name, address string) error {
+	for {
+		leader, _ := cluster.AwaitLeader()
+		if err := leader.GetNode().SetMemberAddress(t.Context(), name, address); !errors.Is(err, replica.ErrNotLeader) {
+			return err
+		}
+	}
+}
+
 // switchProcess makes next the process of previous's member, and waits until it has caught up.
 func switchProcess(t *testing.T, cluster *replicatest.Cluster, previous, next *replicatest.Member) {
 	t.Helper()
-	for err := replica.ErrNotLeader; err != nil; {
-		require.ErrorIs(t, err, replica.ErrNotLeader)
-		leader, _ := cluster.AwaitLeader()
-		err = leader.GetNode().SetMemberAddress(t.Context(), next.Config.Name, next.Config.Members[next.Config.Name])
-	}
+	require.NoError(t, setMemberAddress(t, cluster, next.Config.Name, next.Config.Members[next.Config.Name]))
 	cluster.Members[slices.Index(cluster.Members, previous)] = next
 	cluster.AwaitCaughtUp()
 }
@@ -67,15 +74,14 @@ func TestProcessThatRegainsItsNameAppliesTheRestartRule(t *testing.T) {
 	cluster := newCompactingCluster(t, 3).Start()
 	lagging, original := cluster.Members[1], cluster.Members[2]
 	replacement := moveMember(t, cluster, original, "second.invalid:1")
-	lagging.SetIsolated(true)
 	keys := writeKeys(t, cluster, "key", 5)
 
-	replicatest.WaitUntil(t, "c2 has moved back", func() bool {
-		for _, member := range []*replicatest.Member{cluster.Members[0], replacement} {
-			_ = member.GetNode().SetMemberAddress(t.Context(), "c2", "c2.invalid:1") // only the leader accepts it
-		}
-		return cluster.Members[0].GetNode().GetStatus().Members[2].Address == "c2.invalid:1"
-	})
+	original.SetIsolated(true)
+	require.NoError(t, setMemberAddress(t, cluster, "c2", "c2.invalid:1"))
+	replacement.Stop()
+	cluster.AwaitCaughtUp()
+	lagging.SetIsolated(true)
+	original.SetIsolated(false)
 	replicatest.WaitUntil(t, "the original process waits for c1", func() bool {
 		return slices.Equal(original.GetNode().GetStatus().WaitingFor, []string{"c1"})
 	})
@@ -135,4 +141,34 @@ func TestEmptyMemberKeepsAConfiguredAddressThatFollowedAMove(t *testing.T) {
 	cluster.Members[0].Stop()
 	cluster.Start().AwaitCaughtUp()
 	require.Equal(t, "third.invalid:1", cluster.Members[0].GetNode().GetStatus().Members[2].Address)
+}
+
+func TestMoveThatWouldEndTheQuorumIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := replicatest.NewCluster(t, 3).Start()
+	cluster.AwaitCaughtUp()
+	cluster.Members[2].Stop()
+	for _, running := range cluster.Members[:2] {
+		replicatest.WaitUntil(t, "c2 is disconnected", func() bool { return !running.GetNode().GetStatus().Members[2].Connected })
+	}
+	for _, name := range []string{"c0", "c1"} {
+		require.ErrorContains(t, setMemberAddress(t, cluster, name, "second.invalid:1"), `would end the quorum while members ["c2"]`)
+	}
+	moveMember(t, cluster, cluster.Members[2], "second.invalid:1")
+	require.Empty(t, listLostKeys(t, cluster, writeKeys(t, cluster, "key", 1)))
+}
+
+func TestWrongMoveIsUndoneWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	cluster := replicatest.NewCluster(t, 2).Start()
+	keys := writeKeys(t, cluster, "key", 1)
+	moved := awaitFollower(cluster)
+	other, name := cluster.ListOthers(moved)[0], moved.Config.Name
+	require.NoError(t, setMemberAddress(t, cluster, name, "wrong.invalid:1"))
+	for _, address := range []string{"wrong.invalid:1", moved.Config.Members[name]} {
+		other.Stop()
+		other.Config.Members[name] = address
+		other.Start()
+	}
+	require.Empty(t, listLostKeys(t, cluster, keys))
 }
