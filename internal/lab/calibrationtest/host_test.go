@@ -31,7 +31,8 @@ type host struct {
 	calibrator  *calibrate.Calibrator
 	connections map[measurement.PeerIndex]*virtual.Connection
 	// offline holds the entries that are unavailable although they have a connection.
-	offline bitset.BitSet
+	offline         bitset.BitSet
+	hasFailedProber bool
 	// creditReturnTimes has one element for each message sent.
 	creditReturnTimes map[measurement.PeerIndex][]*time.Duration
 	// answerLossRate is the share of answers that are reported as unknown.
@@ -107,6 +108,8 @@ func (h *host) IsAvailable(peer measurement.PeerIndex) bool {
 }
 
 func (h *host) IsConnecting() bool { return h.network.GetTime() < time.Second }
+
+func (h *host) MayHaveOccupiedSlots() bool { return h.hasFailedProber }
 
 func (*host) HasSentBeacon() bool { return true }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
 )
 
@@ -31,6 +32,18 @@ func TestListedPeerThatIsOfflineDoesNotBlockTheTestsOfLaterPeers(t *testing.T) {
 	h.offline.ClearAll()
 	require.NoError(t, h.runFor(2*time.Second))
 	require.False(t, h.calibrator.MayBeAlias(offlinePeer))
+}
+
+func TestClaimsWaitUntilTheConnectionsOfFailedProbersHaveClosed(t *testing.T) {
+	t.Parallel()
+	h := newHostWithLatePeer(t)
+	h.config.Roster.Apply(measurement.RosterChange{Returned: []measurement.PeerIndex{latePeer}})
+	h.offline.Set(uint(offlinePeer))
+	h.hasFailedProber = true
+	require.NoError(t, h.runFor(gossip.IdleTimeout))
+	require.Empty(t, h.creditReturnTimes[latePeer])
+	require.NoError(t, h.runFor(15*time.Second))
+	h.requireTrueRules(t)
 }
 
 func TestPeerThatReturnsWithItsOwnUnconfirmedKeysIsNoAlias(t *testing.T) {

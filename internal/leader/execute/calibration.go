@@ -105,6 +105,8 @@ func (h *calibrationHost) IsAvailable(peer measurement.PeerIndex) bool {
 
 func (h *calibrationHost) IsConnecting() bool { return !h.placement.IsStable(h.now) }
 
+func (h *calibrationHost) MayHaveOccupiedSlots() bool { return h.placement.MayHaveOccupiedSlots(h.now) }
+
 func (h *calibrationHost) HasSentBeacon() bool { return h.hasSentBeacon }
 
 func (h *calibrationHost) CountUsedCredits(peer measurement.PeerIndex) int {

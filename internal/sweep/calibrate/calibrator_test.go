@@ -22,6 +22,7 @@ type mockPeer struct {
 
 func (*mockPeer) IsAvailable(measurement.PeerIndex) bool     { return true }
 func (*mockPeer) IsConnecting() bool                         { return false }
+func (*mockPeer) MayHaveOccupiedSlots() bool                 { return false }
 func (*mockPeer) HasSentBeacon() bool                        { return true }
 func (*mockPeer) CountUsedCredits(measurement.PeerIndex) int { return 0 }
 func (*mockPeer) SaveState(State)                            {}

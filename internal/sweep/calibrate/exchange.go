@@ -36,6 +36,8 @@ type Host interface {
 	IsAvailable(peer measurement.PeerIndex) bool
 	// IsConnecting reports whether many peers are expected to become available soon.
 	IsConnecting() bool
+	// MayHaveOccupiedSlots reports whether the connections of failed probers can keep others from a peer.
+	MayHaveOccupiedSlots() bool
 	// HasSentBeacon reports whether other clusters have had the chance to notice this sweep.
 	HasSentBeacon() bool
 	// CountUsedCredits returns the number of messages to peer that can share a flood window with a new one.

@@ -221,8 +221,11 @@ func (c *Calibrator) rewriteIdentity(e *entry) {
 
 // stepUnprotectedEntry takes an unavailable entry whose peer lacks the current keys. Claims wait for it only while it may reconnect.
 func (c *Calibrator) stepUnprotectedEntry(e *entry) {
-	isListed := c.config.Roster.Listed[e.Peer]
-	if isListed && (c.now-e.availableAt < timing.ReconnectTimeout || c.host.IsConnecting()) {
+	isListed, timeout := c.config.Roster.Listed[e.Peer], timing.ReconnectTimeout
+	if c.host.MayHaveOccupiedSlots() { // an alias can hold the peer's other connections
+		timeout += gossip.IdleTimeout
+	}
+	if isListed && (c.now-e.availableAt < timeout || c.host.IsConnecting()) {
 		c.current.hasUnprotectedPeer = true
 	} else if !isListed || c.identity.claimedAt >= e.availableAt {
 		e.identity.mayBeAlias, e.identity.missingClaim = true, 0
