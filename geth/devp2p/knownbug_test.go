@@ -3,6 +3,7 @@ package devp2p
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/eth/ethconfig"
@@ -75,4 +76,31 @@ func TestKnownBugRestoredClusterRepeatsAccounts(t *testing.T) {
 	require.Equal(t, []bool{true, true}, stageFirstBatch(1))
 	held := stageFirstBatch(2)
 	knownbug.RequireSymptom(t, "geth-9", !slices.Contains(held, true), "the node shows the first batch of the second cluster as %v", held)
+}
+
+func TestKnownBugReorganizationRelaysSettledBatches(t *testing.T) {
+	const budget, batchCount, layerCount = 10, 4, 7
+	node, neighbor, rival := startNode(t), startNode(t), startNode(t)
+	prober := connectClient(t, node, newDialer(t, "a"))
+	for number := range uint32(batchCount) {
+		for layer := range layerCount {
+			prober.sendRequest(t, []gossip.Message{measurement.Slot{Channel: uint64(1 + number)}.NewRankedVersion(layer, 0, measurement.BlockerRank)})
+		}
+		require.NoError(t, node.Transfer(prober.dialer.chain.Keyring.GetKey(1+number), common.Address{}, 1))
+	}
+	for range 30 { // the base fee falls below the price of the versions
+		require.NoError(t, node.ProduceBlock(t.Context(), neighbor))
+	}
+	route, err := neighbor.ConnectTo(t.Context(), node, time.Millisecond)
+	require.NoError(t, err)
+	defer route.Close()
+	pendingCount, _ := node.Pool.Stats()
+	require.Zero(t, pendingCount)
+
+	require.NoError(t, rival.ProduceBlock(t.Context(), node))
+	for deadline := time.Now().Add(30 * time.Second); neighbor.GetPeakMarkedCount() <= budget && time.Now().Before(deadline); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	peakCount := neighbor.GetPeakMarkedCount()
+	knownbug.RequireSymptom(t, "geth-11", peakCount > budget, "the link has carried %d marked transactions in one second", peakCount)
 }

@@ -24,6 +24,8 @@ const (
 	pollInterval           = 2 * time.Second
 	// defaultMiningTimeout is 10 blocks of 12 s.
 	defaultMiningTimeout = 2 * time.Minute
+	// defaultSettlementWait covers a large sweep whose batches the node has lost, at one in each release interval.
+	defaultSettlementWait = 30 * time.Minute
 )
 
 // settlement is one call of Wallet.runSettlement.

@@ -131,3 +131,22 @@ func TestReserveCoversDelayableReleaseThatIsMinedEarly(t *testing.T) {
 	f.produceBlocks(t, 30)
 	require.Equal(t, keyCount*preparation.KeyCost+preparation.DelayableReleaseReserve, f.node.SumGas(f.wallet.addresses))
 }
+
+func TestBatchThatNodeHasLostIsSettled(t *testing.T) {
+	f := newFixture(t, 1)
+	f.wallet.releaseInterval = time.Second
+	f.fundAccount(t, 1, params.Ether/20)
+	require.NoError(t, f.wallet.RecordUsage(f.prepareSweep(t), map[uint64]int{1: keyCount}))
+	require.NoError(t, f.finishSweep(t))
+	require.EqualValues(t, keyCount, f.node.Pool.Nonce(f.wallet.addresses[0]))
+}
+
+func TestSettlementWithHighTipFitsDocumentedBalance(t *testing.T) {
+	const tip = 25 * params.GWei
+	f := newFixture(t, 1)
+	f.wallet.config.SettlementTip, f.wallet.miningTimeout = tip, 30*time.Second
+	f.fundAccount(t, 1, params.Ether/20)
+	f.addMessages(t, f.prepareSweep(t), 1, 0, 1<<19)
+	require.NoError(t, f.finishSweep(t))
+	require.Equal(t, keyCount*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
+}

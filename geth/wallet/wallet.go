@@ -73,7 +73,7 @@ func New(config Config, secret []byte) (*Wallet, error) {
 	}
 	w := &Wallet{
 		config: config, keyring: keyring, addresses: addresses, settlementSlot: semaphore.NewWeighted(1), spreadTime: maxSpreadTime,
-		miningTimeout: defaultMiningTimeout, callTimeout: defaultCallTimeout, releaseInterval: defaultReleaseInterval, settlementWait: defaultMiningTimeout,
+		miningTimeout: defaultMiningTimeout, callTimeout: defaultCallTimeout, releaseInterval: defaultReleaseInterval, settlementWait: defaultSettlementWait,
 	}
 	w.usedNonces.Store(&usedNonces{})
 	return w, nil
