@@ -110,6 +110,7 @@ func (e *Engine) Apply(event measurement.Event) {
 		e.planner.budget = cmp.Or(event.Calibration.Budget, e.planner.budget)
 	case event.Instant != nil:
 		e.markBatchesBeforeInstant()
+		e.receipts.SetInstant(*event.Instant)
 		e.remeasurement = repetition{}
 	case event.Result != nil:
 		e.inFlight = slices.DeleteFunc(e.inFlight, func(planned plannedBatch) bool { return planned.id <= event.Result.Batch.ID })

@@ -26,7 +26,7 @@ type discoveryPhase struct{}
 // absences can as well be shown after the instant.
 func (*discoveryPhase) chooseNext(s *sequencer) phase {
 	if s.stall.isStalled() {
-		return instantPhase{}
+		return choosePhaseAfterFirstProofs(s)
 	}
 	missingCount := s.pace.estimateMissedLinks(s.work, s.stall.isSlow()) + float64(s.work.unfinishedCount-s.work.expectedCount) - s.work.falseCandidateCount
 	// A joiner voids recent open proofs, for good if it cannot be mapped.
@@ -102,7 +102,7 @@ func (p *refreshPhase) chooseNext(s *sequencer) phase {
 	case s.channelWait > 2*passTime: // the channel expiry is longer than estimated
 		return &waitPhase{}
 	case s.channelWait <= instantLeadTime && (!s.forecast.isRiskHigh(s) || p.hasRiskSettled(s) || s.pace.probingTime-p.startedAt > passTime):
-		return instantPhase{}
+		return choosePhaseAfterFirstProofs(s)
 	default:
 		return nil
 	}

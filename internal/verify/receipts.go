@@ -1,8 +1,10 @@
 package verify
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"gossipmap/internal/measurement"
 )
@@ -11,6 +13,9 @@ import (
 // missing receipt. Each end must have led minLeadCount of them by measurement.MinReceiptLead. Under
 // firstRulesVersion it must have been the pair's only origin in one.
 const minReceiptCount, minLeadCount = 10, 2
+
+// twoSidedReceiptsVersion is the first version of the rules that needs leads on each side of the instant.
+const twoSidedReceiptsVersion = 3
 
 // receiptChecker collects the receipts of a sweep. The zero value is ready for use.
 type receiptChecker struct {
@@ -23,6 +28,8 @@ type receiptTally struct {
 	wasOnlyOrigin           bool
 	// latestBatch is the latest batch with an answer, and missingBatch the latest without a receipt.
 	latestBatch, missingBatch *measurement.Batch
+	// firstLead and lastLead are nil while leadCount is 0.
+	firstLead, lastLead *measurement.Batch
 }
 
 func (c *receiptChecker) addResult(result *measurement.Result) {
@@ -64,6 +71,7 @@ func (c *receiptChecker) addAnswer(batch *measurement.Batch, echoTimes measureme
 		tally.receiptCount++
 		if echoTimes.HasLed(direction.Source, direction.Sink) {
 			tally.leadCount++
+			tally.firstLead, tally.lastLead = cmp.Or(tally.firstLead, batch), batch
 		}
 		tally.wasOnlyOrigin = tally.wasOnlyOrigin || slices.Contains(origins, direction.Source) && !slices.Contains(origins, direction.Sink)
 	} else {
@@ -84,6 +92,21 @@ func (c *receiptChecker) checkLink(a, b peerIndex, version int) error {
 			return fmt.Errorf("peer %d has led peer %d in %d batches, expected at least %d", direction.Source, direction.Sink, tally.leadCount, minLeadCount)
 		case version == firstRulesVersion && !tally.wasOnlyOrigin:
 			return fmt.Errorf("peer %d has no receipt from a batch with peer %d as the only origin of the two", direction.Sink, direction.Source)
+		}
+	}
+	return nil
+}
+
+// checkLinkAt is checkLink for a link at instant. A hidden relay can carry either proof, so each end must have led
+// a layer that was checked before instant, and one that was released after it.
+func (c *receiptChecker) checkLinkAt(a, b peerIndex, version int, instant time.Time) error {
+	if err := c.checkLink(a, b, version); err != nil || version < twoSidedReceiptsVersion {
+		return err
+	}
+	for _, direction := range []measurement.Probe{{Source: a, Sink: b}, {Source: b, Sink: a}} {
+		if tally := c.tallies[direction]; !tally.firstLead.CheckedAt.Before(instant) || tally.lastLead.ReleasedAt.Before(instant) {
+			return fmt.Errorf("peer %d has led peer %d only in batches %d to %d, expected one on each side of the instant",
+				direction.Source, direction.Sink, tally.firstLead.ID, tally.lastLead.ID)
 		}
 	}
 	return nil

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,5 +42,25 @@ func TestReceiptChecker(t *testing.T) {
 				require.ErrorContains(t, err, test.expectedError)
 			}
 		})
+	}
+}
+
+func TestReceiptsNeedLeadsOnEachSideOfInstant(t *testing.T) {
+	var checker receiptChecker
+	getTime := func(second int) time.Time { return time.Unix(int64(second), 0) }
+	for index := range minReceiptCount { // the ends lead in turn
+		origin, lead := measurement.PeerIndex(index%2), measurement.Microseconds(measurement.MinReceiptLead.Microseconds())
+		plan := measurement.Plan{Layers: make([]measurement.Layer, 1), Receipts: &measurement.ReceiptPlan{Pairs: [][2]measurement.PeerIndex{{0, 1}}}}
+		checker.addResult(&measurement.Result{
+			Batch: &measurement.Batch{Plan: plan, ReleasedAt: getTime(20 * index), CheckedAt: getTime(20*index + 50)},
+			Observations: []*measurement.Observation{{
+				Peers:    []measurement.PeerRecord{{Peer: origin, EchoAt: 1}, {Peer: 1 - origin, EchoAt: 1 + lead}},
+				Receipts: []measurement.ReceiptRecord{{Peer: 0, Received: []measurement.PeerIndex{1}}, {Peer: 1, Received: []measurement.PeerIndex{0}}},
+			}},
+		})
+	}
+	for second, isValid := range map[int]bool{-1: false, 69: false, 71: true, 159: true, 161: false} {
+		require.Equal(t, isValid, checker.checkLinkAt(0, 1, RulesVersion, getTime(second)) == nil, "instant at %d s", second)
+		require.NoError(t, checker.checkLinkAt(0, 1, twoSidedReceiptsVersion-1, getTime(second)))
 	}
 }

@@ -40,8 +40,19 @@ func (t *Tracker) ExtendPlan(plan measurement.Plan, pairs []Pair, usable []measu
 	}
 	receipts := &measurement.ReceiptPlan{Layer: len(plan.Layers), Pairs: pairs}
 	receipts.Origins = t.chooseOrigins(pairs, plan.Layers, usable, random)
+	t.pendingOrigins = append(t.pendingOrigins, receipts.Origins)
 	plan.Layers, plan.Origins, plan.Receipts = append(plan.Layers, measurement.Layer{}), slices.Clone(receipts.Origins), receipts
 	return plan
+}
+
+func (t *Tracker) countPendingLeads(peer, partner measurement.PeerIndex) (count int) {
+	for _, origins := range t.pendingOrigins {
+		_, isOrigin := slices.BinarySearch(origins, peer)
+		if _, isPartnerOrigin := slices.BinarySearch(origins, partner); isOrigin && !isPartnerOrigin {
+			count++
+		}
+	}
+	return count
 }
 
 // lead is an end of a pair, with the gains of making it the pair's only origin or its only delayed peer.
@@ -50,7 +61,7 @@ type lead struct {
 	gain, partnerGain float64
 }
 
-// chooseOrigins returns a greedy maximum directed cut. The gain of a lead falls with the leads that its end has had.
+// chooseOrigins returns a greedy maximum directed cut. The gain of a lead falls with the leads that its end has had since the instant.
 // A delayed sink times no marker, so the source of a target in layers leads only if its pair lacks a lead.
 func (t *Tracker) chooseOrigins(pairs []Pair, layers []measurement.Layer, usable []measurement.PeerIndex, random *rand.Rand) []measurement.PeerIndex {
 	// originChances is 1 for an origin, 0 for a delayed peer, and 0.5 until that is decided.
@@ -69,7 +80,7 @@ func (t *Tracker) chooseOrigins(pairs []Pair, layers []measurement.Layer, usable
 			var gains [2]float64
 			for end, peer := range pair {
 				if h.countMissingLeads() > 0 || !isTarget[measurement.Probe{Source: peer, Sink: pair[1-end]}] || isTarget[measurement.Probe{Source: pair[1-end], Sink: peer}] {
-					gains[end] = math.Ldexp(1, -2*h.leadCounts[end])
+					gains[end] = math.Ldexp(1, -2*(h.laterLeadCounts[end]+t.countPendingLeads(peer, pair[1-end])))
 				}
 			}
 			for end, peer := range pair {

@@ -9,6 +9,7 @@ package receipt
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"gossipmap/internal/measurement"
 )
@@ -40,12 +41,20 @@ type history struct {
 	receiptCounts [2]int
 	// hasPassedLead is true if an end led in one of the first runLength layers.
 	hasPassedLead bool
+	// earlierLayerCount layers precede the instant. hasEarlierLeads is true if each end led in one of them.
+	earlierLayerCount int
+	hasEarlierLeads   bool
+	// laterLeadCounts is the part of leadCounts that follows the instant, or all of it before the first instant.
+	laterLeadCounts [2]int
 }
 
 func (h history) hasMissingReceipt() bool { return h.runLength < h.layerCount }
 
-func (h history) countMissingLeads() int {
-	return max(0, minLeadCount-h.leadCounts[0]) + max(0, minLeadCount-h.leadCounts[1])
+func (h history) countMissingLeads() (count int) {
+	for end := range h.leadCounts {
+		count += max(0, minLeadCount-h.leadCounts[end], 1-h.laterLeadCounts[end])
+	}
+	return count
 }
 
 // peerState is the result of testing one peer's memory of rejected versions.
@@ -68,6 +77,10 @@ type Tracker struct {
 	fastPairs          map[Pair]bool
 	requiredLayerCount int
 	progress           int
+	// instant is zero until the first is committed.
+	instant time.Time
+	// pendingOrigins holds the origins of the plans since then that have no result. It only guides planning.
+	pendingOrigins [][]measurement.PeerIndex
 }
 
 // NewTracker returns nil unless settings require receipts.
@@ -90,6 +103,8 @@ func (t *Tracker) AddResult(result *measurement.Result) {
 	if t.recordFastPairs(result, echoTimes); plan == nil {
 		return
 	}
+	planIndex := slices.IndexFunc(t.pendingOrigins, func(origins []measurement.PeerIndex) bool { return slices.Equal(origins, plan.Origins) })
+	t.pendingOrigins = t.pendingOrigins[planIndex+1:]
 	for peer := range plan.GroupPartners() {
 		if _, isUnconfirmed := slices.BinarySearch(result.Batch.Unconfirmed, peer); !isUnconfirmed {
 			t.addAnswer(peer, answers)
@@ -99,7 +114,7 @@ func (t *Tracker) AddResult(result *measurement.Result) {
 	for _, pair := range plan.Pairs {
 		_, hasFirst := answers[pair[0]]
 		if _, hasSecond := answers[pair[1]]; hasFirst && hasSecond {
-			t.addLayer(newPair(pair[0], pair[1]), answers, echoTimes)
+			t.addLayer(newPair(pair[0], pair[1]), answers, echoTimes, result.Batch.ReleasedAt)
 		}
 	}
 	t.requiredLayerCount = t.chooseLayerCount()
@@ -147,7 +162,7 @@ func (t *Tracker) addDelay(peer measurement.PeerIndex, origins []measurement.Pee
 	t.peers[peer] = state
 }
 
-func (t *Tracker) addLayer(pair Pair, answers answerTable, echoTimes measurement.EchoTimes) {
+func (t *Tracker) addLayer(pair Pair, answers answerTable, echoTimes measurement.EchoTimes, releasedAt time.Time) {
 	h := t.histories[pair]
 	h.layerCount++
 	for end, peer := range pair {
@@ -155,7 +170,9 @@ func (t *Tracker) addLayer(pair Pair, answers answerTable, echoTimes measurement
 			h.receiptCounts[end]++
 		}
 		if echoTimes.HasLed(peer, pair[1-end]) {
-			h.leadCounts[end]++
+			if h.leadCounts[end]++; !releasedAt.Before(t.instant) {
+				h.laterLeadCounts[end]++
+			}
 		}
 	}
 	if h.receiptCounts == [2]int{h.layerCount, h.layerCount} {
@@ -171,7 +188,7 @@ func (t *Tracker) IsRejected(a, b measurement.PeerIndex) bool {
 		return false
 	}
 	h := t.histories[newPair(a, b)]
-	return h.hasMissingReceipt() || h.layerCount >= maxLayerCount && h.countMissingLeads() > 0 || t.peers[a].isUntestable() || t.peers[b].isUntestable()
+	return h.hasMissingReceipt() || h.layerCount-h.earlierLayerCount >= maxLayerCount && h.countMissingLeads() > 0 || t.peers[a].isUntestable() || t.peers[b].isUntestable()
 }
 
 // CountMissingLayers returns the least number of further layers that the pair needs.
@@ -188,7 +205,7 @@ func (t *Tracker) CountMissingLayers(a, b measurement.PeerIndex) int {
 
 // IsConfirmed reports whether the pair may be published as a link.
 func (t *Tracker) IsConfirmed(a, b measurement.PeerIndex) bool {
-	return !t.IsRejected(a, b) && t.CountMissingLayers(a, b) == 0
+	return !t.IsRejected(a, b) && !t.IsLate(Pair{a, b}) && t.CountMissingLayers(a, b) == 0
 }
 
 // GetProgress returns a count that grows with each test of a pair.

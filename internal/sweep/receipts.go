@@ -1,0 +1,51 @@
+package sweep
+
+import (
+	"math"
+
+	"gossipmap/internal/sweep/receipt"
+)
+
+// maxIdleReceiptBatchCount results without a gain end a receiptPhase. Up to 4 of them were planned before the latest gain.
+const maxIdleReceiptBatchCount = 10
+
+// receiptPhase runs receipt layers before the instant, until each end of each candidate has led one.
+type receiptPhase struct {
+	// leastCount is the fewest pairs that have lacked a lead, and gainBatchCount the number of results at that time.
+	leastCount, gainBatchCount int
+}
+
+func choosePhaseAfterFirstProofs(s *sequencer) phase {
+	if s.record.Settings.Receipts {
+		return &receiptPhase{leastCount: math.MaxInt}
+	}
+	return instantPhase{}
+}
+
+func (p *receiptPhase) chooseNext(s *sequencer) phase {
+	pairCount := 0
+	for _, link := range listCandidates(&s.state) {
+		if s.work.awaited.Contains(link.A) && s.work.awaited.Contains(link.B) && s.receipts.NeedsLeads(receipt.Pair{link.A, link.B}) {
+			pairCount++
+		}
+	}
+	if pairCount < p.leastCount {
+		p.leastCount, p.gainBatchCount = pairCount, s.state.GetBatchCount()
+	}
+	if pairCount > 0 && s.state.GetBatchCount()-p.gainBatchCount < maxIdleReceiptBatchCount {
+		return nil
+	}
+	return instantPhase{}
+}
+
+// listDemand fills the other layers with probes that refresh the first proofs and sample the delays.
+func (*receiptPhase) listDemand(s *sequencer) demand {
+	var needed demand
+	needed.requests = append(needed.requests, s.work.requests...)
+	for _, link := range listCandidates(&s.state) {
+		if !s.receipts.IsRejected(link.A, link.B) {
+			needed.requests = append(needed.requests, request{Proof: newReversedProof(link, false), probeCount: math.MaxUint8})
+		}
+	}
+	return needed
+}
