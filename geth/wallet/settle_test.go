@@ -144,9 +144,10 @@ func TestBatchThatNodeHasLostIsSettled(t *testing.T) {
 func TestSettlementWithHighTipFitsDocumentedBalance(t *testing.T) {
 	const tip = 25 * params.GWei
 	f := newFixture(t, 1)
-	f.wallet.config.SettlementTip, f.wallet.miningTimeout = tip, 30*time.Second
+	f.wallet.config.SettlementTip, f.wallet.miningTimeout = tip, pollInterval
 	f.fundAccount(t, 1, params.Ether/20)
 	f.addMessages(t, f.prepareSweep(t), 1, 0, 1<<19)
-	require.NoError(t, f.finishSweep(t))
+	require.ErrorContains(t, f.wallet.FinishSweep(t.Context()), "check that blocks are produced") // empty blocks would lower the base fee
+	f.produceBlocks(t, 1)
 	require.Equal(t, keyCount*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
 }
