@@ -67,7 +67,7 @@ func findOpenPairs(state *infer.State, published []provedLink) *openPairs {
 	for history := range state.Histories() { // published is in the same order
 		if len(published) > 0 && history == published[0].History {
 			published = published[1:]
-		} else if history.IsOpen() || state.WasOpenAtInstant(history) && !state.IsIntermittent(history, false) {
+		} else if history.IsOpen() || state.HasPassNearInstant(history) || state.WasOpenAtInstant(history) && !state.IsIntermittent(history, false) {
 			open.addUnproved(history.A, history.B)
 		}
 	}

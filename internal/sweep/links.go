@@ -79,8 +79,8 @@ func (e *Engine) collectProvedMap() (*provedMap, error) {
 }
 
 // collectProvedLinks returns the proved links in the order of State.Histories, and the number
-// of candidate links between listed peers that were never shown absent. Those of late joiners,
-// which the sweep does not try to finish, count only if they are proved.
+// of candidate links. One that was once shown absent, or has an end that joined late or left before
+// the instant, counts only if it is proved.
 func (e *Engine) collectProvedLinks() ([]provedLink, int) {
 	links := make([]provedLink, 0, e.state.GetTable().GetCandidateCount())
 	for history := range e.state.Histories() {
@@ -89,7 +89,7 @@ func (e *Engine) collectProvedLinks() ([]provedLink, int) {
 		}
 	}
 	var candidateCount atomic.Int64
-	peers, listed := e.state.SelectPeers(e.state.IsDistinctPeer), e.state.SelectPeers(e.isListedPeer)
+	peers, listed := e.state.SelectPeers(e.state.IsDistinctPeer), e.state.SelectPeers(e.isGradedPeer)
 	parallel.ProcessRanges(len(links), linksPerTask, func(start, end int) {
 		var proofs []infer.Proof
 		var count int64
@@ -99,8 +99,8 @@ func (e *Engine) collectProvedLinks() ([]provedLink, int) {
 				proofs = e.state.AppendConfirmedProofs(proofs[:0], link.History)
 				e.citeProofs(link, proofs)
 			}
-			isAttempted := int(link.B) < e.sequencer.surveyor.corePeerCount || link.evidence != nil
-			if isAttempted && !link.IsReopened() && listed.Contains(link.A) && listed.Contains(link.B) {
+			isAttempted := int(link.B) < e.sequencer.surveyor.corePeerCount
+			if link.evidence != nil || isAttempted && !link.IsReopened() && listed.Contains(link.A) && listed.Contains(link.B) {
 				count++
 			}
 		}

@@ -40,12 +40,17 @@ func (e *Engine) gradeDirectory(result *snapshot.Snapshot, quality *snapshot.Qua
 	}
 }
 
+// isGradedPeer is isListedPeer, and also true for a peer that has left since the instant, which the map describes.
+func (e *Engine) isGradedPeer(peer measurement.PeerIndex) bool {
+	return e.state.IsPeer(peer) && !e.state.HasLeftBefore(peer, e.state.GetInstant())
+}
+
 // gradeSnapshot returns the quality of result, whose links are those of proved.
 func (e *Engine) gradeSnapshot(result *snapshot.Snapshot, proved *provedMap) snapshot.Quality {
 	quality := snapshot.Quality{Grade: snapshot.GradeGood, Reasons: []string{}}
-	peerCount := e.countPeers(e.isListedPeer)
+	peerCount := e.countPeers(e.isGradedPeer)
 	unknownCount := e.countPeers(func(peer measurement.PeerIndex) bool {
-		return e.isListedPeer(peer) && result.Peers[peer].UndecidedByDefault
+		return e.isGradedPeer(peer) && result.Peers[peer].UndecidedByDefault
 	})
 	if float64(unknownCount) > maxUnknownPeerShare*float64(peerCount) {
 		quality.AddReason(missingPeers, "%d of the %d listed peers that answered are unknown or undecided by default", unknownCount, peerCount)

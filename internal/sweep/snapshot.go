@@ -34,6 +34,10 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
+	if 2*len(proved.links) < proved.candidateCount {
+		return nil, measurement.NewRefusal(measurement.RefusalEvidence, "only %d of %d candidate links can be published: %d are withheld to keep within max_false_links (%g)",
+			len(proved.links), proved.candidateCount, len(uncertain), e.record.Settings.MaxFalseLinks)
+	}
 	coverage.AbsenceHorizonMs = float64(e.record.Settings.AbsenceHorizon) / float64(time.Millisecond)
 	result := &snapshot.Snapshot{
 		FormatVersion: snapshot.FormatVersion,

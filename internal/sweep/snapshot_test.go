@@ -135,12 +135,20 @@ func TestRedialedLinksAreEstimatedAndWithheld(t *testing.T) {
 		network.Links[2*index].Closed = sweeptest.Interval{Start: start, End: start + 10*time.Second}
 	}
 	run := startRun(t, network, 1)
-	finishRun(t, run)
-	result := buildSnapshot(t, run.Events)
+	_, err := run.FinishSweep()
+	require.ErrorContains(t, err, "withheld to keep within max_false_links (0.05)")
 
+	record := sweeptest.NewRecord()
+	record.Settings.MaxFalseLinks = 1000
+	complete, err := replayEvents(t, record, run.Events).BuildSnapshot(time.Time{})
+	require.NoError(t, err)
+	record.Settings.MaxFalseLinks = 0.8 * complete.Coverage.ExpectedFalseLinks
+	result, err := replayEvents(t, record, run.Events).BuildSnapshot(time.Time{})
+	require.NoError(t, err)
+
+	require.NoError(t, verify.CheckSnapshot(result, sweeptest.ListEvents(run.Events)))
 	require.NotEmpty(t, result.UncertainLinks)
-	assert.Positive(t, checkMap(t, network, result))
-	assert.InDelta(t, 0.04, result.Coverage.ExpectedFalseLinks, 0.01, "the limit of 0.05, less at most the risk of one link")
+	assert.InDelta(t, 0.99, result.Coverage.ExpectedFalseLinks/record.Settings.MaxFalseLinks, 0.01, "the limit, less at most the risk of one link")
 	assert.Contains(t, strings.Join(result.Quality.Reasons, "\n"), "closed and reopened around the instant")
 }
 

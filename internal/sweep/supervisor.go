@@ -111,7 +111,10 @@ func (s *Supervisor) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 	restricted := s.baseline.restrictMap(s.Engine, *proved)
 	s.proved = restricted
 	result, err := s.Engine.BuildSnapshot(end)
-	if s.proved = proved; err == nil && float64(len(restricted.links)) < minAllowedShare*float64(len(proved.links)) {
+	if s.proved = proved; err == nil && len(restricted.links) == 0 && len(proved.links) > 0 {
+		return nil, measurement.NewRefusal(measurement.RefusalEvidence, "all %d proved links are newer than the fills of the reused channels", len(proved.links))
+	}
+	if err == nil && float64(len(restricted.links)) < minAllowedShare*float64(len(proved.links)) {
 		result.Quality.AddReason(missingLinks, "%d of %d proved links are undecided, because they or their peers are newer than the fills of the reused channels",
 			len(proved.links)-len(restricted.links), len(proved.links))
 	}

@@ -7,10 +7,13 @@ import (
 	"gossipmap/internal/measurement"
 )
 
-// applyAlarm discards all results, because a peer that keeps channels may have relayed in any of them.
+// applyAlarm discards all results as evidence, because a peer that keeps channels may have relayed in any of them.
 func (v *Verifier) applyAlarm() error {
 	if !v.settings.Canaries {
 		return errors.New("it is an alarm, but canaries is false")
+	}
+	if v.version >= fillRulesVersion {
+		v.addBaseline()
 	}
 	v.batches, v.instant, v.channels.hasAlarm = nil, time.Time{}, true
 	v.channels.fills = map[uint64]observedFill{}

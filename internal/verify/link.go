@@ -47,7 +47,7 @@ func (c *proofChecker) checkLink(link claimedLink, refutation *batch) error {
 	if c.settings.Receipts {
 		return c.receipts.checkLink(link.a, link.b, c.version)
 	}
-	return nil
+	return c.checkBaselines(link)
 }
 
 func (c *proofChecker) checkIndependence(evidence []snapshot.Evidence) error {

@@ -74,7 +74,7 @@ func (v *Verifier) checkStatements(published *snapshot.Snapshot) (*claims, error
 		return nil, err
 	}
 	claimed := indexClaims(published)
-	return claimed, cmp.Or(v.checkAbsences(claimed), claimed.checkCoverage())
+	return claimed, cmp.Or(v.checkAbsences(claimed), v.checkContradictions(claimed), claimed.checkCoverage())
 }
 
 func (v *Verifier) checkSettings(published *snapshot.Snapshot) error {

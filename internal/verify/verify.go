@@ -12,6 +12,7 @@
 //
 //	link.go        a link has two independent proofs
 //	proof.go       a marker had no other path than the link
+//	baseline.go    a link is no newer than the fills of reused channels
 //	receipts.go    a link passed the receipt test, if the sweep has one
 //	statements.go  absences, peers, statuses and the window
 //
@@ -58,8 +59,9 @@ type Verifier struct {
 	peers    []peerState
 	channels channelTable
 	// batches holds the results in order. An index of it is a batch number.
-	batches  []*batch
-	receipts receiptChecker
+	batches   []*batch
+	baselines []baseline
+	receipts  receiptChecker
 	// instant is the last one in the events.
 	instant    time.Time
 	eventCount int

@@ -130,6 +130,12 @@ func (p *Peers) IsEchoOverdue(peer measurement.PeerIndex) bool {
 	return p.peers[peer].echolessCount > 0
 }
 
+// HasLeftBefore reports whether peer is no longer listed, and had left the directory or stopped answering by deadline.
+func (p *Peers) HasLeftBefore(peer measurement.PeerIndex, deadline time.Time) bool {
+	state := &p.peers[peer]
+	return !p.roster.Listed[peer] && (!state.leftAt.After(deadline) || state.lastAnswerAt.Before(state.missingSince) && state.missingSince.Before(deadline))
+}
+
 // IsMember reports whether the latest exclusive batch, if there is one, included peer.
 func (p *Peers) IsMember(peer measurement.PeerIndex) bool { return p.members.Contains(peer) }
 
