@@ -45,7 +45,7 @@ func (c *proofChecker) checkLink(link claimedLink, refutation *batch) error {
 		return fmt.Errorf("batch %d shows it absent between its proofs", refutation.id)
 	}
 	if c.settings.Receipts {
-		return c.receipts.checkLink(link.a, link.b, c.version)
+		return c.receipts.checkLinkAt(link.a, link.b, c.version, c.instant)
 	}
 	return c.checkBaselines(link)
 }
