@@ -44,7 +44,9 @@ func (e *Executor) handleAnomalies(now time.Time) {
 	if burstTime, isKnown := e.guard.GetBurstTime(); e.isBeaconDue && e.calibrator.CanSendMessages() && isKnown && now.After(burstTime) {
 		e.sendBeacon(now)
 	}
-	e.refusal = cmp.Or(e.refusal, e.backoff.CheckTimeout(now), e.breaker.CheckPeers(int(e.rules.tested.Count()), e.countClosedPeers(now)))
+	testedCount := int(e.rules.tested.Count())
+	closedCount := e.breaker.ConfirmClosedPeers(testedCount, e.countClosedPeers(now), now)
+	e.refusal = cmp.Or(e.refusal, e.backoff.CheckTimeout(now), e.breaker.CheckPeers(testedCount, closedCount))
 }
 
 // disconnectFailingPeers gives up the peers that accept connections and no marked message. As available

@@ -14,6 +14,8 @@ const (
 	// One in lossInverse peers may be lost, plus minLossCount.
 	lossInverse  = 5
 	minLossCount = 5
+	// maxLossDuration is how long more may be lost, as in an outage of their hosts.
+	maxLossDuration = 30 * time.Second
 )
 
 // Breaker is the circuit breaker. It detects harm that the tests did not predict, because
@@ -22,7 +24,29 @@ type Breaker struct {
 	// incompleteWriteCount counts from periodStart.
 	incompleteWriteCount int
 	periodStart          time.Time
+	// excessLossSince is when too many peers were first lost, or zero.
+	excessLossSince time.Time
 }
+
+func isExcessLoss(testedCount, closedCount int) bool {
+	return closedCount > minLossCount+testedCount/lossInverse
+}
+
+// ConfirmClosedPeers returns closedCount once it has been too high for maxLossDuration, and otherwise 0.
+func (b *Breaker) ConfirmClosedPeers(testedCount, closedCount int, now time.Time) int {
+	switch {
+	case !isExcessLoss(testedCount, closedCount):
+		b.excessLossSince = time.Time{}
+	case !b.HasExcessLoss():
+		b.excessLossSince = now
+	case now.Sub(b.excessLossSince) > maxLossDuration:
+		return closedCount
+	}
+	return 0
+}
+
+// HasExcessLoss reports whether the closedCount of the latest ConfirmClosedPeers was too high.
+func (b *Breaker) HasExcessLoss() bool { return !b.excessLossSince.IsZero() }
 
 // RecordIncompleteWrites counts writes of which the peer stored only some versions.
 func (b *Breaker) RecordIncompleteWrites(count int, now time.Time) {
@@ -37,7 +61,7 @@ func (b *Breaker) CheckPeers(testedCount, closedCount int) *measurement.RefusalE
 	switch {
 	case b.incompleteWriteCount > minIncompleteWriteCount+testedCount/incompleteWriteInverse:
 		return measurement.NewRefusal(RefusalCircuitBreaker, "circuit breaker: peers dropped versions from %d writes within the budget", b.incompleteWriteCount)
-	case closedCount > minLossCount+testedCount/lossInverse:
+	case isExcessLoss(testedCount, closedCount):
 		return measurement.NewRefusal(RefusalCircuitBreaker, "circuit breaker: %d of %d tested peers are still listed and no longer accept probers",
 			closedCount, testedCount)
 	}
