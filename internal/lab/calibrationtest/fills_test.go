@@ -11,15 +11,22 @@ import (
 	"gossipmap/internal/measurement"
 )
 
-// runRingWithKeeper requires all 18 links between the reachable peers of a ring with one hidden peer, and no other.
-func runRingWithKeeper(t *testing.T, keeperExpiry string, options simulator.Options, overrides ...string) *simulator.Sweep {
+// mapRing returns the published sweep of a ring of 20 peers, of which one is a hidden keeper.
+func mapRing(t *testing.T, keeperExpiry string, options simulator.Options, overrides ...string) *simulator.Sweep {
 	t.Helper()
-	options.MapperFlags = []string{"--reused-channels"}
 	sweep := runSmallNetwork(t, options, append([]string{
 		"network.peers=20", "network.links=20", "network.topology={model: small_world, rewire_probability: 0}", "network.unreachable_fraction=0.05", "mapper.probers=3",
 		"network.peer_classes=[{share: 1, unreachable_only: true, channel_expiry: " + keeperExpiry + "}]",
 	}, overrides...)...).Sweeps[0]
 	require.Equal(t, measurement.OutcomePublished, sweep.Outcome, sweep.Reason)
+	return sweep
+}
+
+// runRingWithKeeper is mapRing on reused channels. It requires all 18 links between the reachable peers, and no other.
+func runRingWithKeeper(t *testing.T, keeperExpiry string, options simulator.Options, overrides ...string) *simulator.Sweep {
+	t.Helper()
+	options.MapperFlags = []string{"--reused-channels"}
+	sweep := mapRing(t, keeperExpiry, options, overrides...)
 	require.Zero(t, sweep.Score.FalseLinks.Count)
 	require.Len(t, sweep.Snapshot.Links, 18)
 	return sweep

@@ -1,0 +1,4 @@
+package simulator
+
+// RestartHiddenPeers is that of the virtual network.
+func (c *Cluster) RestartHiddenPeers() { c.network.RestartHiddenPeers() }
