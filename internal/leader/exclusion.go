@@ -27,7 +27,7 @@ func (r *sweepRun) superviseExclusion(now time.Time) bool {
 func (r *sweepRun) superviseReuse(supervisor *sweep.Supervisor, now time.Time) bool {
 	wait := channel.PreparationTime
 	if count := supervisor.GetBaselineCount(); count > 0 {
-		r.executor.StartFills(count, now)
+		r.executor.StartFills(count, supervisor.CountBaselineLinks(), now)
 		wait = r.executor.GetPreparationTime(now)
 	}
 	if duration, maxWindow := r.readClusterTime(now).Sub(r.record.StartedAt)+wait, r.record.Settings.MaxWindow; wait > 0 && duration > maxWindow {

@@ -109,6 +109,9 @@ func (b *baseline) getCount() int {
 	return 1 + b.previous.getCount()
 }
 
+// CountBaselineLinks returns the candidate links of the latest baseline, which must exist.
+func (s *Supervisor) CountBaselineLinks() int { return s.baseline.table.GetCandidateCount() }
+
 func (b *baseline) allowsPair(first, second measurement.PeerIndex) bool {
 	return b == nil || b.peers.Contains(first) && b.peers.Contains(second) && b.table.GetState(first, second) != pairs.Absent && b.previous.allowsPair(first, second)
 }

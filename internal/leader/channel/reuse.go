@@ -20,6 +20,11 @@ const (
 	// After maxGossipedCount further messages, a peer may have evicted a filled channel.
 	// Fills take at most half of them.
 	maxGossipedCount = gossip.MaxHeldMessages * 3 / 4
+	// maxSeededCount limits the reused channels in the pool.
+	maxSeededCount = 2 * maxChannelCount
+	// Batches use channels several times faster than seeds provide them, and the risk of a reopened link grows with the number
+	// of links and the time between their proofs. So the engine waits for one seeded channel per linksPerBufferedChannel links.
+	linksPerBufferedChannel = 500
 )
 
 // filledChannel is a channel whose first sequences all peers have got as blockers.
@@ -42,6 +47,9 @@ type supplyRecord struct {
 	Channels []*filledChannel
 	// GossipedCount counts the messages of all releases.
 	GossipedCount int
+	// IsBuffering is true from the first fill until the pool has had BufferSize channels.
+	BufferSize  int
+	IsBuffering bool
 }
 
 // Supply prepares reused channels. It fills a channel with blockers, and waits until the peers with
@@ -70,40 +78,60 @@ func (s *Supply) saveRecord(now time.Time) {
 }
 
 // StartFills discards the channels from before the latest baseline. It returns false if that is not new.
-func (s *Supply) StartFills(baselineCount int, now time.Time) bool {
+// linkCount is the number of that baseline's candidate links, or 0 for no buffer.
+func (s *Supply) StartFills(baselineCount, linkCount int, now time.Time) bool {
 	if s.record.BaselineCount == baselineCount {
 		return false
 	}
-	s.record = supplyRecord{BaselineCount: baselineCount}
+	s.record = supplyRecord{BaselineCount: baselineCount, BufferSize: min(linkCount/linksPerBufferedChannel, maxSeededCount)}
 	s.Pool.RemoveAllChannels(now)
 	s.saveRecord(now)
 	return true
 }
 
 // GetWait returns the time until the next channel can be seeded again.
-func (s *Supply) GetWait(now time.Time) time.Duration {
+func (s *Supply) GetWait(now time.Time) time.Duration { return s.getSeedWait(0, now) }
+
+// getSeedWait is GetWait for the channel at index, or for the last one if there are fewer.
+func (s *Supply) getSeedWait(index int, now time.Time) time.Duration {
 	if len(s.record.Channels) == 0 {
 		return PreparationTime
 	}
 	ignoreTime := measurement.IgnoreDuration + measurement.IgnoreDuration/timing.MaxClockDriftInverse
-	return max(0, s.record.Channels[0].RelayedUntil+s.Pool.getLongestExpiry()+timing.MinHitReserve+ignoreTime-s.Pool.readClock(now))
+	return max(0, s.record.Channels[min(index, len(s.record.Channels)-1)].RelayedUntil+s.Pool.getLongestExpiry()+timing.MinHitReserve+ignoreTime-s.Pool.readClock(now))
 }
 
-// IsPreparing reports whether no channel will be exclusive for so long that other batches should wait.
-func (s *Supply) IsPreparing(now time.Time) bool {
+// GetPreparationTime returns the wait for the seeds that the engine's batches need, or 0 if those may run.
+func (s *Supply) GetPreparationTime(now time.Time) time.Duration {
+	switch {
+	case s.record.IsBuffering && len(s.record.Channels) > 0:
+		return max(timing.LeaderTick, s.getSeedWait(max(0, s.record.BufferSize-len(s.Pool.channels)-1), now))
+	case s.isFilling(now):
+		return s.GetWait(now)
+	}
+	return 0
+}
+
+// IsBufferHalfFull reports whether the sweep buffers channels, and the pool has over half of them.
+func (s *Supply) IsBufferHalfFull() bool {
+	return s.record.BufferSize > minChannelCount && 2*len(s.Pool.channels) > s.record.BufferSize
+}
+
+// isFilling reports whether no channel will be exclusive for so long that other batches should wait.
+func (s *Supply) isFilling(now time.Time) bool {
 	return s.record.BaselineCount > 0 && s.Pool.IsEmpty() && s.GetWait(now) > discoveryTime
 }
 
 // NeedsFill reports whether a fill is due, at least interval after the previous one. A supply that is used up starts again.
 func (s *Supply) NeedsFill(interval time.Duration, now time.Time) bool {
 	channels := s.record.Channels
-	return s.IsPreparing(now) && (len(channels) == 0 ||
+	return s.isFilling(now) && (len(channels) == 0 ||
 		s.record.GossipedCount-channels[0].GossipedCount < maxGossipedCount/2 && s.Pool.readClock(now)-channels[len(channels)-1].RelayedUntil > interval)
 }
 
 // NeedsSeed returns the channel that is due for its second seed, if there is one.
 func (s *Supply) NeedsSeed(now time.Time) (id uint64, isDue bool) {
-	isPoolFull := len(s.Pool.channels) >= 2*maxChannelCount // a later seed would lengthen its wait
+	isPoolFull := len(s.Pool.channels) >= maxSeededCount // a later seed would lengthen its wait
 	for s.GetWait(now) == 0 && (isPoolFull || !s.isWorthSeeding(s.record.Channels[0], now)) {
 		s.removeChannel(s.record.Channels[0].ID, now)
 	}
@@ -162,8 +190,10 @@ func (s *Supply) RecordRelease(slot measurement.Slot, plan *measurement.Plan, no
 	if seeded := s.findChannel(slot.Channel); seeded != nil {
 		s.Pool.AddChannel(measurement.Slot{Channel: slot.Channel, ReleaseSequence: 1}, &seeded.Fill, now)
 		s.Pool.findChannel(slot.Channel).Unfilled = seeded.Unfilled
+		s.record.IsBuffering = s.record.IsBuffering && len(s.Pool.channels) < s.record.BufferSize
 		s.removeChannel(slot.Channel, now)
 	} else if plan.IsFill {
+		s.record.IsBuffering = s.record.BufferSize > minChannelCount
 		fill := measurement.Fill{SequenceCount: 1 + uint32(len(plan.Layers)), ReleasedAt: s.Pool.Anchor.Convert(now)}
 		s.record.Channels = append(s.record.Channels, &filledChannel{Fill: fill, ID: slot.Channel, RelayedUntil: s.Pool.readClock(now), GossipedCount: s.record.GossipedCount})
 	}

@@ -60,7 +60,8 @@ func (p *Pool) ChooseChannel(leadTime time.Duration, now time.Time) (best *Choic
 		// A tie goes to the channel in use, so that the others stay idle.
 		if best == nil {
 			best = choice
-		} else if order := cmp.Or(cmp.Compare(choice.mismatchCount, best.mismatchCount), cmp.Compare(best.Usable.Count(), choice.Usable.Count())); order < 0 || order == 0 && c == p.current {
+		} else if order := cmp.Or(cmp.Compare(choice.mismatchCount, best.mismatchCount), cmp.Compare(best.Usable.Count(), choice.Usable.Count()),
+			cmp.Compare(best.Channel.CountRemainingLayers(), c.CountRemainingLayers())); order < 0 || order == 0 && c == p.current {
 			best = choice
 		}
 	}

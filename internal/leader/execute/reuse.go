@@ -8,6 +8,9 @@ import (
 	"gossipmap/internal/measurement"
 )
 
+// minBufferingWindow is the least max_window that has time for two baselines with full buffers of reused channels.
+const minBufferingWindow = time.Hour
+
 // RecordAlarm ends all batches without a result, and continues on reused channels.
 func (e *Executor) RecordAlarm(alarmAt, now time.Time) {
 	e.sweep.AlarmAt = alarmAt
@@ -35,8 +38,11 @@ func (e *Executor) discardBatchesBeforeAlarm(now time.Time) {
 
 // StartFills starts the preparation of reused channels, once for each baseline.
 // It ends the batches of the baseline that await their horizon.
-func (e *Executor) StartFills(baselineCount int, now time.Time) {
-	if e.pool.Supply.StartFills(baselineCount, now) {
+func (e *Executor) StartFills(baselineCount, linkCount int, now time.Time) {
+	if e.sweep.Settings.MaxWindow < minBufferingWindow {
+		linkCount = 0
+	}
+	if e.pool.Supply.StartFills(baselineCount, linkCount, now) {
 		e.RecordAlarm(e.anchor.Convert(now), now)
 	}
 }
@@ -48,10 +54,10 @@ func (e *Executor) AwaitsResult() bool {
 
 // GetPreparationTime returns the wait for the first reused channel, or for a new supply. It is 0 while the engine gets batches.
 func (e *Executor) GetPreparationTime(now time.Time) time.Duration {
-	if !e.sweep.ReusesChannels() || !e.pool.Supply.IsPreparing(now) {
+	if !e.sweep.ReusesChannels() {
 		return 0
 	}
-	return e.pool.Supply.GetWait(now)
+	return e.pool.Supply.GetPreparationTime(now)
 }
 
 // queueSupplyBatch queues a fill or a second seed if one is due. It reports whether the engine gets no batch now.
@@ -60,7 +66,9 @@ func (e *Executor) queueSupplyBatch(request *PlanRequest, queue []*batch, now ti
 		return false
 	}
 	supply := &e.pool.Supply
-	if id, isDue := supply.NeedsSeed(now); isDue && !slices.ContainsFunc(queue, (*batch).isSeed) {
+	// A seed between exclusive batches would move their proofs away from the instant.
+	isDeferred := supply.IsBufferHalfFull() && slices.ContainsFunc(e.batches, func(b *batch) bool { return b.Batch.Members != nil && b.state <= batchSaving })
+	if id, isDue := supply.NeedsSeed(now); isDue && !isDeferred && !slices.ContainsFunc(queue, (*batch).isSeed) {
 		e.queueOwnBatch(request, id, measurement.Plan{}, now)
 		return true
 	}
@@ -69,7 +77,7 @@ func (e *Executor) queueSupplyBatch(request *PlanRequest, queue []*batch, now ti
 	if len(queue) == 0 && layerCount > 1 && supply.NeedsFill(e.getChannelInterval(), now) {
 		e.queueOwnBatch(request, e.allocateChannel(), measurement.Plan{Layers: make([]measurement.Layer, layerCount), IsFill: true}, now)
 	}
-	return supply.IsPreparing(now)
+	return supply.GetPreparationTime(now) > 0
 }
 
 func (e *Executor) queueOwnBatch(request *PlanRequest, channel uint64, plan measurement.Plan, now time.Time) {
