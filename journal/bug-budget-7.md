@@ -14,3 +14,5 @@ A field that is meant as hosts but is no address or CIDR network is an error tha
 **Cost.** One more write for a reading or a map that changes such an address. A list with such a line now refuses sweeps until it is corrected.
 
 **Tests**, failing without the fix: `TestOptOutByAddressOutlastsItsRow`, `TestOptOutLineExcludesItsPeerOrIsRefused`.
+
+**On real processes.** Both cases pass.

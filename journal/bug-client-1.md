@@ -16,3 +16,5 @@ in the forms that releases since 17c6da7 wrote. Stored records and backups are u
 
 **Tests**, all failing without the fix: `TestUnsafeAPIURLIsRefused`, `TestTokenIsNotForwardedWithoutTLS`, `TestURLWithoutSchemeIsNotRepeatedInError`,
 `TestRefusalsOfEarlierReleasesAreServedWithoutCredentials`.
+
+**On real processes.** Both cases pass.

@@ -11,3 +11,5 @@
 **Cost.** One mapped peer without a link removes the bound.
 
 **Tests**, failing without the fix: `TestDisconnectionIsBoundOnlyOnConnectedMap`.
+
+**On real processes.** The tester's case passes.

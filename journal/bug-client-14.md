@@ -11,3 +11,5 @@
 **Cost.** One more read index for each scrape.
 
 **Tests**, failing without the fix: `TestLeaderWithHungDiskExportsNoLeadership`, `TestAlertRules`.
+
+**On real processes.** The tester's case passes.

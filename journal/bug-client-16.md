@@ -11,3 +11,5 @@
 **Cost.** Each scrape reads all sweep records.
 
 **Tests**, failing without the fix: `TestGaugesDescribeRefusalsOfEarlierProcess`, `TestAlertRules`.
+
+**On real processes.** The tester's case passes.

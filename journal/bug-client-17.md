@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests**, failing without the fix: `TestCoordinatorExportsExpiryOfProberCertificate`, `TestAlertRules`.
+
+**On real processes.** In the tester's case `GossipmapProberCertificateExpiring` fires. The script still exits with 1, because it expects the name of the coordinators' alert.

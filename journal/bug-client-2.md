@@ -13,3 +13,5 @@ and one undecided pair with a joiner makes an isolated peer `partial`. Its undec
 **Cost.** A mapped joiner without a proved link loosens the bounds.
 
 **Test**, failing without the fix: `TestPartialPeerWithoutLinkCountsInBounds`.
+
+**On real processes.** The case passes.

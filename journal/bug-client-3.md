@@ -14,3 +14,5 @@ In any other map they are at most 0.5% of the candidates, and count neither way,
 **Cost.** None.
 
 **Test**, failing without the fix in all three cases: `TestChurnIsUnbiasedIfUndecidedPairsDependOnSurvival`.
+
+**On real processes.** The case passes.

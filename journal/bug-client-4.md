@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests**, failing without the fix: `TestEachHostGetsItsOwnPort`.
+
+**On real processes.** The case passes.

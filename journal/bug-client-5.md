@@ -13,3 +13,5 @@ A row that starts with `#` in the id or address column stays a comment, as docum
 **Cost.** A server that gives every page a successor gets 15 more requests for each reading.
 
 **Tests**, failing without the fix: `TestEmptyPageDoesNotEndDirectory`, `TestEverySignOfFurtherPagesIsRefused`, `TestAmbiguousRowIsCountedAsSkipped`, `TestPrintedDirectoryIsReadBackUnchanged`.
+
+**On real processes.** Both cases pass.

@@ -11,3 +11,5 @@
 **Cost.** Such a column can be selected only if `--directory-fields` gives it another name.
 
 **Tests**, failing without the fix: `TestOnlyAttributeFileOverridesRegion`.
+
+**On real processes.** The case passes.

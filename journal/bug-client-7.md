@@ -13,3 +13,5 @@ Three leads of the same kind were reproduced in tests and fixed: `peer` and `pai
 **Cost.** One quorum round trip for each status request.
 
 **Tests**, failing without the fix: `TestWithdrawalOfAnyUnconfirmedCoordinatorApplies`, `TestLeaderWithoutQuorumServesNoClusterStatus`, `TestPeerAndPairAreCheckedAgainstDigest`, `TestRangeOfChangeableResponseNeedsIfRange`.
+
+**On real processes.** Both cases pass.

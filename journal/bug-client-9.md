@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests**, failing without the fix: `TestQueuedUploadHasItsOwnReadTimeout`, `TestUploadReportsSizeAndUnlistedIDs`, `TestControlCharacterInAttributeBlocksNoTextExport`.
+
+**On real processes.** All three cases pass.

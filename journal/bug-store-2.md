@@ -23,3 +23,5 @@ A plain client that half-closes its connection gets 503.
 
 **Tests**, in `internal/coordinator`, all failing without the fix: `TestDelayedWriteDoesNotUndoLaterWrite`,
 `TestWriteWithLostResponseIsRepeatedOnlyWithoutLaterWrite`, `TestPlainWriteNeedsConnectedClient`.
+
+**On real processes.** Both cases pass: no replay in 10 rounds, nor in 8 attempts of each of the three commands.

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"gossipmap/internal/serve/status"
 	"gossipmap/internal/storage/replica"
@@ -16,7 +17,7 @@ func (c *Coordinator) RunWrite(ctx context.Context, attempt status.WriteAttempt,
 		return nil, c.newNotLeaderError()
 	}
 	if err := c.writeLock.Acquire(ctx, 1); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("the write had no effect, because earlier writes were still running: %w", err)
 	}
 	var value any
 	result := make(chan error, 1)

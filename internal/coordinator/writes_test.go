@@ -2,12 +2,14 @@ package coordinator
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
@@ -174,4 +176,16 @@ func TestPlainWriteNeedsConnectedClient(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(response), "204 No Content")
 	require.Equal(t, "awaited", f.getWithdrawalReason(t))
+}
+
+func TestQueuedWriteNamesEarlierWritesAtItsTimeout(t *testing.T) {
+	t.Parallel()
+	f := startWriteFixture(t)
+	_, err := f.RunWrite(t.Context(), status.WriteAttempt{RequestID: "first", Revision: "0"}, func(ctx context.Context) (any, error) {
+		ctx, cancel := context.WithTimeout(ctx, time.Millisecond)
+		defer cancel()
+		return f.RunWrite(ctx, status.WriteAttempt{RequestID: "second"}, nil)
+	})
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.ErrorContains(t, err, "had no effect")
 }
