@@ -21,9 +21,11 @@ const (
 	faultyProberInverse = 4
 )
 
-// failureKey names the stagings, the releases or the exchanges of one peer.
+// failureKey names the Stalled stagings, releases or exchanges of one peer, or all of its Failed writes.
+// A write also fails if others hold the credits until its lease ends, so any answer ends that series.
 type failureKey struct {
 	peer                 measurement.PeerIndex
+	status               Status
 	isStaging, isRelease bool
 }
 
@@ -38,18 +40,23 @@ type failureSeries struct {
 func (i *Issuer) trackFailures(g *Grant) {
 	handleResult := g.handler
 	g.handler = func(result Result) {
-		switch key := (failureKey{result.Peer, result.Layers != 0, result.Release}); {
+		stalledKey, failedKey := failureKey{result.Peer, Stalled, result.Layers != 0, result.Release}, failureKey{peer: result.Peer, status: Failed}
+		switch {
 		case result.FrameSize == 0:
 		case result.Status == Answered:
-			delete(i.failures, key)
-		case !result.HadStalled:
-			i.recordFailure(key, i.Fleet.FindProber(g.Prober, g.Incarnation), result.LatestAt)
+			delete(i.failures, stalledKey)
+			delete(i.failures, failedKey)
+		case result.Status == Stalled:
+			i.recordFailure(stalledKey, g, result.LatestAt)
+		case !result.HadStalled && i.stalledCredits[result.Peer] == 0:
+			i.recordFailure(failedKey, g, result.LatestAt)
 		}
 		handleResult(result)
 	}
 }
 
-func (i *Issuer) recordFailure(key failureKey, prober *fleet.Prober, at time.Time) {
+func (i *Issuer) recordFailure(key failureKey, g *Grant, at time.Time) {
+	prober := i.Fleet.FindProber(g.Prober, g.Incarnation)
 	if prober == nil || !prober.IsHeardWithin(timing.TakeoverTimeout, at) {
 		return
 	}
