@@ -45,6 +45,7 @@ type connection struct {
 	lastRoundTrip  float64
 	// minRoundTrip and secondRoundTrip are the two smallest.
 	minRoundTrip, secondRoundTrip float64
+	plateau                       plateauTracker
 }
 
 // registerEpoch returns the index of the observation's clock and its epoch on that clock.
@@ -100,6 +101,7 @@ func (c *connection) addRoundTrip(roundTrip float64) (change float64, ok bool) {
 	}
 	c.minRoundTrip, c.secondRoundTrip = min(c.minRoundTrip, roundTrip), min(c.secondRoundTrip, max(c.minRoundTrip, roundTrip))
 	c.lastRoundTrip = roundTrip
+	c.plateau.addRoundTrip(roundTrip)
 	c.roundTripCount++
 	return change, ok
 }

@@ -69,6 +69,7 @@ func (e *Estimator) EstimateLinks(links [][]Transit, instant time.Time) (*Result
 		for index := start; index < end; index++ {
 			if link := &result.Links[index]; len(fit.links[index].samples) > 0 {
 				link.Delay, link.Status = estimateLink(index)
+				link.Delay = fit.coverRouteChanges(&fit.links[index], link.Delay)
 			}
 		}
 	})
