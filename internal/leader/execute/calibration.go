@@ -53,7 +53,9 @@ func (h *calibrationHost) startCalibrator(config Config, now time.Time) error {
 		Sweep: *h.sweep, MinBudget: budget.MinLimit, FirstChannel: firstChannel, Roster: &h.placement.Roster, Events: config.Calibrations,
 	}
 	var saved counters
-	err := errors.Join(state.DecodeValue(config.State, state.CalibrationKey, &calibration.State), state.DecodeValue(config.State, state.CountersKey, &saved))
+	var err error
+	calibration.Discontinuity, err = findDiscontinuity(&config, h.anchor)
+	err = errors.Join(err, state.DecodeValue(config.State, state.CalibrationKey, &calibration.State), state.DecodeValue(config.State, state.CountersKey, &saved))
 	calibration.IsRestored, calibration.PredecessorStoppedAt = saved.RestoreCount != config.RestoreCount, h.anchor.Convert(config.PredecessorStoppedAt)
 	h.calibrator = calibrate.New(calibration, h, h.anchor.Convert(now))
 	return err

@@ -21,6 +21,7 @@ const (
 	PreparationKey = "leader/v1/preparation"
 	CalibrationKey = "calibrate/v1/state"
 	SweepKey       = "execute/v2/sweep"
+	ClockKey       = "execute/v4/clock"
 	PoolKey        = "execute/v3/pool"
 	ChannelPrefix  = "execute/v3/channel/"
 	CanaryKey      = "execute/v4/canary"

@@ -48,6 +48,8 @@ type Config struct {
 	// IsRestored is true if State is from a backup. No earlier leader issued a grant after PredecessorStoppedAt.
 	IsRestored           bool
 	PredecessorStoppedAt time.Time
+	// Discontinuity is nil if the cluster time continues that of State and Events.
+	Discontinuity *ClockDiscontinuity
 }
 
 // stage names the next test of an entry.
@@ -132,7 +134,8 @@ type Calibrator struct {
 // New returns a Calibrator that continues from the saved state and events in config.
 func New(config Config, host Host, now time.Time) *Calibrator {
 	c := &Calibrator{config: config, host: host, savedState: config.State, bumpCounts: map[int]int{}}
-	c.now, c.state = now.Sub(config.Sweep.StartedAt), config.State.continueWith(config.Sweep.ID, now)
+	c.now = now.Sub(config.Sweep.StartedAt)
+	c.state = config.State.applyDiscontinuity(config.Discontinuity, c.now).continueWith(config.Sweep.ID, now)
 	c.expiry = expiryTest{shortest: gossip.ChannelExpiry, surveyAge: gossip.ChannelExpiry}
 	c.state.MaxBudget = min(config.Sweep.Settings.Budget, cmp.Or(c.state.MaxBudget, maxBudget))
 	c.flood.frames = map[frameLayout][]gossip.Message{}
@@ -153,6 +156,7 @@ func New(config Config, host Host, now time.Time) *Calibrator {
 	}
 	c.presence.hasPassed = (c.state.Generation > 0 || c.events.latest.Ready) && !c.IsNetworkOccupied()
 	c.ExpirePresence(now)
+	c.discardUndatedTests()
 	return c
 }
 

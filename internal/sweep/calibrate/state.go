@@ -22,6 +22,8 @@ type State struct {
 	OpenFrames string
 	// FramesAbsentAt is a time, from the sweep's start, at which none of those frames had arrived.
 	FramesAbsentAt time.Duration
+	// ContinuousSince is the time, from the sweep's start, of its latest ClockDiscontinuity, or 0.
+	ContinuousSince time.Duration `cbor:",omitempty"`
 	// SurvivedAge is an idle time after which all sentinels of the expiry test held their channel.
 	SurvivedAge time.Duration
 	// CooldownUntil delays flood frames, because those of an earlier sweep have unknown results.
