@@ -55,8 +55,8 @@ type Heartbeat struct {
 	CommandSentAt, CommandReceivedAt time.Duration
 	// ClockOrigin is that of the latest Scope.
 	ClockOrigin time.Time
-	// WallOrigins holds the same moment by the prober's wall clock, as read when the
-	// process started and as read now. They differ after a clock step.
+	// WallOrigins holds the same moment by the prober's wall clock, without its recent
+	// steps (clock.Debouncer) and as read now.
 	WallOrigins [2]time.Time
 	// Lag is the smoothed scheduling delay of the process.
 	Lag time.Duration

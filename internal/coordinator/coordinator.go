@@ -33,12 +33,13 @@ type Config struct {
 
 // Coordinator is one member of the cluster. It implements status.Controller.
 type Coordinator struct {
-	config       Config
-	node         *replica.Node
-	archive      *archive.Archive
-	logger       *slog.Logger
-	metrics      *metrics
-	processStart clock.Anchor
+	config  Config
+	node    *replica.Node
+	archive *archive.Archive
+	logger  *slog.Logger
+	metrics *metrics
+	// Only the event loop reads wallClock.
+	wallClock *clock.Debouncer
 	// events carries actions to the event loop, which closes stopped when it ends.
 	events  chan func(now time.Time)
 	stopped chan struct{}
@@ -56,7 +57,7 @@ type Coordinator struct {
 // New returns a coordinator for a resolved config. store must be the archive on node.
 func New(config Config, node *replica.Node, store *archive.Archive, logger *slog.Logger, registerer prometheus.Registerer) *Coordinator {
 	c := &Coordinator{
-		config: config, node: node, archive: store, logger: logger, processStart: clock.NewAnchor(), writeLock: semaphore.NewWeighted(1),
+		config: config, node: node, archive: store, logger: logger, wallClock: clock.NewDebouncer(clock.NewAnchor()), writeLock: semaphore.NewWeighted(1),
 		events: make(chan func(time.Time)), stopped: make(chan struct{}), connections: map[*proberConnection]bool{},
 	}
 	c.metrics = newMetrics(c, registerer)

@@ -9,7 +9,6 @@ import (
 
 	"gossipmap/internal/leader"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/storage/replica"
 )
 
@@ -36,7 +35,8 @@ func (c *Coordinator) runLeadership(ctx context.Context, term *replica.Leadershi
 		Store: NewStore(c.archive, writer, c.metrics.observations.Inc), OpenDirectory: c.config.OpenDirectory, NewEngine: leader.NewSweepEngine,
 		StartJob: func(job *leader.Job) { l.jobs.Go(func() { c.runJob(l, job) }) },
 		ListWallTimes: func(now time.Time) []time.Time {
-			return []time.Time{c.processStart.Convert(now), clock.ConvertToWall(now)}
+			votes := c.wallClock.ReadVotes(now)
+			return votes[:]
 		},
 		HandleEvent: c.handleEvent, HandleOutcome: c.metrics.countOutcome,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: c.logger,

@@ -1,24 +1,63 @@
 package leader
 
 import (
+	"slices"
 	"time"
 
 	"gossipmap/internal/platform/clock"
+	"gossipmap/internal/sweep/infer"
 )
 
-// estimateWallTime returns the median wall-clock time of this process and the
-// probers. Each has one vote as its clock was at its start and one as it is now,
-// which outvotes both a few wrong clocks and a step of many.
-func (l *Leader) estimateWallTime(now time.Time) time.Time {
-	times, _ := l.fleet.ListTimes(0, now)
-	return clock.GetMedian(append(times, l.runtime.ListWallTimes(now)...), now)
+const (
+	// Votes within voteTolerance of their median agree with it.
+	voteTolerance = 5 * time.Second
+	// voteTimeout ends a leader's wait for the votes of further probers.
+	voteTimeout    = 10 * time.Second
+	votesPerProber = 2
+)
+
+// listClockVotes returns the wall-clock times of this process and the probers. Each has one vote as its
+// clock is, and one without any recent step, which outvotes both a few wrong clocks and a brief step of many.
+func (l *Leader) listClockVotes(now time.Time) (votes []time.Time, missingCount int) {
+	votes, _ = l.fleet.ListTimes(0, now)
+	return append(votes, l.runtime.ListWallTimes(now)...), votesPerProber*len(l.savedProbers) - len(votes)
 }
 
-// readClusterTime follows the wall clocks between sweeps. It keeps its anchor
-// during a sweep, and while too few probers vote.
+func (l *Leader) estimateWallTime(now time.Time) time.Time {
+	votes, _ := l.listClockVotes(now)
+	return clock.GetMedian(votes, now)
+}
+
+// awaitsClockVotes reports whether the known probers that have not voted could outvote the median.
+// Its first call starts voteTimeout, so enough probers for a sweep must be working.
+func (l *Leader) awaitsClockVotes(now time.Time) bool {
+	if l.voteDeadline.IsZero() {
+		l.voteDeadline = now.Add(voteTimeout)
+	}
+	votes, missingCount := l.listClockVotes(now)
+	totalCount, median := len(votes)+missingCount, clock.GetMedian(votes, now)
+	agreeing := slices.DeleteFunc(votes, func(vote time.Time) bool { return vote.Sub(median).Abs() > voteTolerance })
+	return missingCount > 0 && 2*len(agreeing) <= totalCount && now.Before(l.voteDeadline)
+}
+
+// awaitsAnchor reports whether a resumed sweep has neither its predecessor's cluster time nor enough votes.
+func (r *sweepRun) awaitsAnchor(now time.Time) bool {
+	_, clusterTimes := r.fleet.ListTimes(r.record.ID, now)
+	return r.isResumed && len(clusterTimes) == 0 && r.awaitsClockVotes(now)
+}
+
+// readClusterTime follows the wall clocks between sweeps, and the probers until a resumed sweep has its executor.
+// It keeps its anchor during a sweep, and keeps one that probers have voted on while too few do.
 func (l *Leader) readClusterTime(now time.Time) time.Time {
-	if (l.run == nil && l.fleet.CountWorking(now) >= l.config.MinProbers) || l.anchor.Local.IsZero() {
-		l.anchor = clock.Anchor{Local: now, Cluster: l.estimateWallTime(now)}
+	r, hasVotes := l.run, l.fleet.CountWorking(now) >= l.config.MinProbers
+	switch {
+	case r != nil && r.isResumed && r.executor == nil:
+		_, clusterTimes := l.fleet.ListTimes(r.record.ID, now)
+		earliest := clock.GetLater(r.record.StartedAt, r.executorConfig.Anchor.Cluster).Add(infer.InstantGuard)
+		l.anchor = clock.Anchor{Local: now, Cluster: clock.GetLater(clock.GetMedian(clusterTimes, l.estimateWallTime(now)), earliest)}
+		l.isAnchorVoted = hasVotes
+	case r == nil && (hasVotes || !l.isAnchorVoted):
+		l.anchor, l.isAnchorVoted = clock.Anchor{Local: now, Cluster: l.estimateWallTime(now)}, hasVotes
 	}
 	return l.anchor.Convert(now)
 }

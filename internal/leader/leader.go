@@ -54,7 +54,11 @@ type Leader struct {
 	// isFailing is true while the refusal that precedes err is being saved.
 	isLoaded, isFailing bool
 
-	anchor   clock.Anchor
+	anchor clock.Anchor
+	// isAnchorVoted is true if enough probers voted on anchor. voteDeadline ends the wait for more.
+	isAnchorVoted bool
+	voteDeadline  time.Time
+
 	fleet    *fleet.Fleet
 	sessions map[string]control.Sender
 	// savedProbers holds the names under state.ProberPrefix.
@@ -74,7 +78,7 @@ type Leader struct {
 // New returns a core for a valid config, and starts to load the saved state.
 func New(config Config, runtime Runtime, now time.Time) *Leader {
 	l := &Leader{
-		config: config, runtime: runtime, startedAt: now, executorStoppedAt: now,
+		config: config, runtime: runtime, startedAt: now, executorStoppedAt: now, schedule: schedule{lacksProbers: true},
 		fleet: fleet.NewFleet(runtime.Term, now), sessions: map[string]control.Sender{}, savedProbers: map[string]bool{},
 	}
 	var isPaused bool

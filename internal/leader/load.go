@@ -9,7 +9,6 @@ import (
 	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
-	"gossipmap/internal/sweep/infer"
 	"gossipmap/internal/timing"
 	"gossipmap/protocol"
 	"gossipmap/snapshot"
@@ -159,16 +158,11 @@ func (r *sweepRun) awaitProbers(now time.Time) {
 	if refusal != nil && now.Sub(r.enteredAt) > timing.CapacityTimeout {
 		r.refuseSweep(refusal, now)
 	}
-	if refusal != nil || now.Sub(r.startedAt) < timing.RegistrationTime {
+	if refusal != nil || now.Sub(r.startedAt) < timing.RegistrationTime || r.awaitsAnchor(now) {
 		return
 	}
 	config := r.executorConfig
-	if r.isResumed {
-		_, clusterTimes := r.fleet.ListTimes(r.record.ID, now)
-		clusterTime := clock.GetMedian(clusterTimes, r.estimateWallTime(now))
-		r.anchor = clock.Anchor{Local: now, Cluster: clock.GetLater(clusterTime, config.Anchor.Cluster.Add(infer.InstantGuard))}
-	}
-	config.Fleet, config.Anchor, config.PredecessorStoppedAt = r.fleet, r.anchor, r.executorStoppedAt
+	config.Fleet, config.Anchor, config.PredecessorStoppedAt = r.fleet, clock.Anchor{Local: now, Cluster: r.readClusterTime(now)}, r.executorStoppedAt
 	config.Logger, config.Random = r.runtime.Logger, r.runtime.Random
 	if r.executor, r.err = execute.New(config, now); r.err != nil {
 		return

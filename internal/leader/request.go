@@ -46,7 +46,7 @@ func (l *Leader) stepRequests(now time.Time) {
 	switch {
 	case l.run != nil && l.run.isRunning():
 		l.rejectRequest(request)
-	case l.run != nil, now.Sub(l.startedAt) < timing.RegistrationTime, refusal != nil && now.Before(request.deadline):
+	case l.run != nil, now.Sub(l.startedAt) < timing.RegistrationTime, (refusal != nil || l.awaitsClockVotes(now)) && now.Before(request.deadline):
 		return
 	default:
 		l.createSweep(request, cmp.Or(l.checkDefense(), refusal), now)
@@ -95,7 +95,7 @@ func (l *Leader) createSweep(request sweepRequest, refusal *measurement.RefusalE
 			l.run = nil
 			l.reportOutcome(record)
 		}
-		l.schedule.isPaused = false
+		l.schedule.isPaused, l.schedule.hasRecovered, l.schedule.decidedAt = false, false, time.Time{}
 		request.reply(record, nil)
 	})
 }

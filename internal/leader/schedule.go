@@ -7,7 +7,6 @@ import (
 
 	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/timing"
 )
 
@@ -15,7 +14,6 @@ const (
 	schedulePollInterval = time.Second
 	// firstRetryDelay follows a slot's first refusal. Each further one doubles it.
 	firstRetryDelay = 15 * time.Second
-	pruneInterval   = time.Hour
 )
 
 // scheduleDecision is the next action of the schedule. A slot is a multiple of
@@ -39,11 +37,12 @@ func decideSchedule(history []measurement.Sweep, interval time.Duration, now tim
 	last := slices.MaxFunc(scheduled, func(a, b measurement.Sweep) int { return int(a.ID) - int(b.ID) })
 	nextSlot := last.ScheduledFor.Truncate(interval).Add(interval)
 	if !slot.Before(nextSlot) {
-		return scheduleDecision{slot: slot, startAt: slot, missedCount: int(slot.Sub(nextSlot) / interval)}
+		longest := max(interval, last.SweepInterval) // the time of a change is unknown, so only these slots were certainly due
+		return scheduleDecision{slot: slot, startAt: slot, missedCount: max(0, int(slot.Sub(last.ScheduledFor.Truncate(longest))/longest)-1)}
 	}
 	if last.Outcome == measurement.OutcomeRefused {
 		attempts := slices.DeleteFunc(scheduled, func(s measurement.Sweep) bool { return !s.ScheduledFor.Equal(last.ScheduledFor) })
-		if retryAt := last.EndedAt.Add(firstRetryDelay << (len(attempts) - 1)); retryAt.Before(nextSlot) {
+		if retryAt := getRetryTime(&last, len(attempts)); retryAt.Before(nextSlot) {
 			return scheduleDecision{slot: last.ScheduledFor, startAt: retryAt}
 		}
 	}
@@ -57,20 +56,30 @@ func decidePreparedSchedule(history []measurement.Sweep, config *Config, now tim
 		settings.ExclusiveChannels && slices.ContainsFunc(history, func(s measurement.Sweep) bool { return hasRecentAlarm(&s, settings, now) }) {
 		lead = min(channel.PreparationTime, config.SweepInterval/2)
 	}
-	decision := decideSchedule(history, config.SweepInterval, now.Add(lead))
+	decision := decideSchedule(removeMisdatedRefusals(history, now), config.SweepInterval, now.Add(lead))
 	if decision.startAt.Equal(decision.slot) { // otherwise it is a retry
 		decision.startAt = decision.slot.Add(-lead)
+	} else if nextSlot := decision.slot.Truncate(config.SweepInterval).Add(config.SweepInterval); decision.startAt.After(nextSlot.Add(-lead)) {
+		decision.slot, decision.startAt = nextSlot, nextSlot.Add(-lead)
 	}
 	return decision
 }
 
 // schedule is the state of the leader's periodic work.
 type schedule struct {
-	// startAt is that of the latest decision.
-	startAt              time.Time
+	// startAt is that of the latest decision. decidedAt is its cluster time, or zero once it is out of date.
+	startAt, decidedAt   time.Time
 	nextPollAt, prunedAt time.Time
+	pruneJobs            jobQueue
 	// isPaused is true from a restore until a client requests a sweep.
 	isPaused bool
+	// lacksProbers is that of the latest poll. hasRecovered is true if a shortage has ended since the latest sweep.
+	lacksProbers, hasRecovered bool
+}
+
+// isWaiting reports whether the latest decision holds at clusterTime, and is not due.
+func (s *schedule) isWaiting(clusterTime time.Time) bool {
+	return !s.decidedAt.IsZero() && !clusterTime.Before(s.decidedAt) && clusterTime.Before(s.startAt)
 }
 
 // stepSchedule starts scheduled sweeps and applies the retention period, between sweeps.
@@ -81,15 +90,15 @@ func (l *Leader) stepSchedule(now time.Time) {
 	}
 	s.nextPollAt = now.Add(schedulePollInterval)
 	clusterTime := l.readClusterTime(now)
-	if now.Sub(clock.GetLater(s.prunedAt, l.startedAt)) > min(pruneInterval, l.config.Retention) {
-		s.prunedAt = now
-		l.startJob(nil, JobStore, func(ctx context.Context) error {
-			return l.runtime.Store.Prune(ctx, clusterTime.Add(-l.config.Retention))
-		}, nil)
+	l.stepRetention(clusterTime, now)
+	if lacksProbers := l.checkProberCount(l.peerCount, now) != nil; lacksProbers != s.lacksProbers {
+		s.lacksProbers, s.hasRecovered, s.decidedAt = lacksProbers, !lacksProbers, time.Time{}
 	}
-	isStartingUp := now.Sub(l.startedAt) < timing.CapacityTimeout && l.checkProberCount(0, now) != nil
-	wait := s.startAt.Sub(clusterTime) // exceeds the interval only if the clock was corrected
-	if l.config.SweepInterval == 0 || s.isPaused || isStartingUp || (wait > 0 && wait <= l.config.SweepInterval) {
+	isStartingUp := now.Sub(l.startedAt) < timing.CapacityTimeout
+	if l.checkProberCount(0, now) == nil {
+		isStartingUp = l.awaitsClockVotes(now)
+	}
+	if l.config.SweepInterval == 0 || s.isPaused || isStartingUp || s.isWaiting(clusterTime) {
 		return
 	}
 	var history []measurement.Sweep
@@ -105,12 +114,15 @@ func (l *Leader) stepSchedule(now time.Time) {
 
 func (l *Leader) followSchedule(history []measurement.Sweep, now time.Time) {
 	clusterTime := l.readClusterTime(now)
+	if l.schedule.hasRecovered {
+		history = removeRepeatedShortages(history)
+	}
 	decision := decidePreparedSchedule(history, &l.config, clusterTime)
 	request := sweepRequest{
-		record:   measurement.Sweep{Settings: l.config.Settings, ScheduledFor: decision.slot},
+		record:   measurement.Sweep{Settings: l.config.Settings, ScheduledFor: decision.slot, SweepInterval: l.config.SweepInterval},
 		deadline: now.Add(timing.StartTimeout), reply: func(measurement.Sweep, error) {},
 	}
-	switch l.schedule.startAt = decision.startAt; {
+	switch l.schedule.startAt, l.schedule.decidedAt = decision.startAt, clusterTime; {
 	case decision.missedCount > 0:
 		request.record.ScheduledFor = decision.slot.Add(-l.config.SweepInterval)
 		l.createSweep(request, measurement.NewRefusal(measurement.RefusalMissedSchedule,

@@ -91,6 +91,8 @@ type Sweep struct {
 	// and not served, and are 0 in sweeps of earlier releases.
 	ProofRulesVersion int    `cbor:"proof_rules_version,omitempty" json:"-"`
 	DirectoryChecksum uint32 `cbor:"directory_checksum,omitempty" json:"-"`
+	// SweepInterval is that of the schedule of ScheduledFor. It is stored and not served, and is 0 in sweeps of earlier releases.
+	SweepInterval time.Duration `cbor:"sweep_interval,omitempty" json:"-"`
 	// Cost is what the sweep's messages can cost on the network, in CostUnit.
 	Cost     uint64 `json:"cost,omitempty"`
 	CostUnit string `json:"cost_unit,omitempty"`

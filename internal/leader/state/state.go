@@ -19,6 +19,7 @@ const (
 	DrainedPrefix  = "coordinator/v1/drained/"
 	ProberPrefix   = "leader/v1/prober/"
 	PreparationKey = "leader/v1/preparation"
+	RetentionKey   = "leader/v1/retention"
 	CalibrationKey = "calibrate/v1/state"
 	SweepKey       = "execute/v2/sweep"
 	ClockKey       = "execute/v4/clock"

@@ -39,7 +39,9 @@ type Config struct {
 type Daemon struct {
 	config Config
 	start  clock.Anchor
-	spool  *spool
+	// Only the core reads wallClock.
+	wallClock *clock.Debouncer
+	spool     *spool
 	// ctx is that of Run, which waits for the goroutines of background.
 	ctx        context.Context
 	background sync.WaitGroup
@@ -65,7 +67,7 @@ func New(config Config) (*Daemon, error) {
 	if config.SleepUntilTick == nil {
 		config.SleepUntilTick = clock.SleepUntilTick
 	}
-	d := &Daemon{config: config, start: clock.NewAnchor(), spool: spool}
+	d := &Daemon{config: config, start: clock.NewAnchor(), wallClock: clock.NewDebouncer(clock.NewAnchor()), spool: spool}
 	indexer, _ := config.PeerDialer.(protocol.VersionIndexer)
 	configurer, _ := config.PeerDialer.(protocol.SweepConfigurer)
 	d.core = prober.New(prober.Config{Hello: hello, Runtime: coreRuntime{d}, Indexer: indexer, Configurer: configurer, Logger: config.Logger})

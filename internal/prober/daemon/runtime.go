@@ -6,7 +6,6 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/prober"
 	"gossipmap/internal/timing"
 	"gossipmap/protocol"
@@ -19,7 +18,8 @@ func (r coreRuntime) ReadClock() time.Duration { return r.readClock() }
 
 func (r coreRuntime) ReadWallOrigins() [2]time.Time {
 	now := time.Now()
-	return [2]time.Time{r.start.Cluster, clock.ConvertToWall(now).Add(r.start.Local.Sub(now))}
+	votes, uptime := r.wallClock.ReadVotes(now), now.Sub(r.start.Local)
+	return [2]time.Time{votes[0].Add(-uptime), votes[1].Add(-uptime)}
 }
 
 func (r coreRuntime) DialPeer(entry gossip.DirectoryEntry, stream *prober.Stream) {

@@ -1,0 +1,55 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/calibrate"
+)
+
+const (
+	// breakerRetryDelay is the duration of a ban. Before it ends, a retry would add to the harm that stopped the sweep.
+	breakerRetryDelay = 10 * time.Minute
+	// maxDoublingCount keeps a retry delay from overflowing.
+	maxDoublingCount = 28
+)
+
+// getRetryTime returns the start of the retry after refused, which is the last of a slot's attemptCount records.
+func getRetryTime(refused *measurement.Sweep, attemptCount int) time.Time {
+	delay := firstRetryDelay << min(attemptCount-1, maxDoublingCount)
+	if refused.ReasonCode == calibrate.RefusalCircuitBreaker {
+		delay = max(delay, breakerRetryDelay)
+	}
+	return refused.EndedAt.Add(delay)
+}
+
+// removeMisdatedRefusals omits the refusals that a leader recorded under a wrong clock:
+// those that end after now, and those for a slot before one that an earlier record has.
+func removeMisdatedRefusals(history []measurement.Sweep, now time.Time) (kept []measurement.Sweep) {
+	var previous measurement.Sweep
+	for _, record := range history {
+		isAhead := record.EndedAt.After(now.Add(firstRetryDelay))
+		isBehind := record.SweepInterval == previous.SweepInterval && record.ScheduledFor.Before(previous.ScheduledFor)
+		if record.Outcome == measurement.OutcomeRefused && (isAhead || isBehind) {
+			continue
+		}
+		if kept = append(kept, record); !isAhead && !record.ScheduledFor.IsZero() {
+			previous = record
+		}
+	}
+	return kept
+}
+
+// removeRepeatedShortages omits the refusals for too few probers, except as the latest scheduled record. They then lengthen no retry delay.
+func removeRepeatedShortages(history []measurement.Sweep) []measurement.Sweep {
+	var lastScheduled measurement.SweepID
+	for _, record := range history {
+		if !record.ScheduledFor.IsZero() {
+			lastScheduled = record.ID
+		}
+	}
+	return slices.DeleteFunc(history, func(s measurement.Sweep) bool {
+		return s.ID < lastScheduled && s.ReasonCode == measurement.RefusalTooFewProbers
+	})
+}

@@ -1,0 +1,110 @@
+package leader
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/leader/channel"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/calibrate"
+	"gossipmap/internal/timing"
+)
+
+// newScheduleScript returns a core that starts an hour after slot.
+func newScheduleScript(t *testing.T) (s *script, slot time.Time) {
+	s = newScript(t, "--sweep-interval=6h", "--reused-channels=false")
+	slot, s.now = s.now, s.now.Add(time.Hour)
+	s.changeLeader()
+	return s, slot
+}
+
+func TestRefusalUnderAFastClockDoesNotDelayTheSchedule(t *testing.T) {
+	for _, offset := range []time.Duration{2 * time.Hour, 5 * time.Hour} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprint(offset, "/", restarts), func(t *testing.T) {
+				s, slot := newScheduleScript(t)
+				s.wallOffset = offset
+				s.advanceTime(timing.CapacityTimeout + 10*time.Second)
+				require.Equal(t, measurement.RefusalTooFewProbers, s.getLatestSweep().ReasonCode)
+				if s.wallOffset = 0; restarts {
+					s.changeLeader()
+				}
+				s.connectProbers(0, "p0", "p1")
+				s.advanceTime(firstRetryDelay)
+				require.Equal(t, measurement.OutcomeRunning, s.getLatestSweep().Outcome)
+				require.WithinDuration(t, slot, s.getLatestSweep().ScheduledFor, 0)
+			})
+		}
+	}
+}
+
+func TestRefusalUnderASlowClockRepeatsNoSlot(t *testing.T) {
+	slot := time.Date(2027, 1, 1, 6, 0, 0, 0, time.UTC)
+	history := []measurement.Sweep{
+		{ID: 1, ScheduledFor: slot, Outcome: measurement.OutcomePublished},
+		{ID: 2, ScheduledFor: slot.Add(-24 * time.Hour), Outcome: measurement.OutcomeRefused},
+	}
+	nextSlot := slot.Add(6 * time.Hour)
+	require.Equal(t, scheduleDecision{slot: nextSlot, startAt: nextSlot}, decidePreparedSchedule(history, &Config{SweepInterval: 6 * time.Hour}, slot.Add(time.Hour)))
+}
+
+func TestRetryDoesNotDelayTheEarlyStartOfTheNextSlot(t *testing.T) {
+	nextSlot := time.Date(2027, 1, 1, 6, 0, 0, 0, time.UTC)
+	startAt := nextSlot.Add(-channel.PreparationTime)
+	history := []measurement.Sweep{{ID: 1, ScheduledFor: nextSlot.Add(-6 * time.Hour), EndedAt: startAt.Add(-time.Second), Outcome: measurement.OutcomeRefused}}
+	config := &Config{SweepInterval: 6 * time.Hour, Settings: measurement.Settings{ReusedChannels: true}}
+	require.Equal(t, scheduleDecision{slot: nextSlot, startAt: startAt}, decidePreparedSchedule(history, config, history[0].EndedAt))
+}
+
+func TestAlarmOfARequestedSweepAdvancesTheNextStart(t *testing.T) {
+	s, slot := newScheduleScript(t)
+	s.addHistory(measurement.Sweep{ScheduledFor: slot, Outcome: measurement.OutcomeCancelled})
+	s.connectProbers(0, "p0", "p1")
+	s.advanceTime(3 * time.Second)
+	require.WithinDuration(t, slot.Add(6*time.Hour), s.GetCluster(s.now).NextSweepAt, 0)
+	reply := s.requestSweep()
+	s.advanceTime(time.Second)
+	s.run.record.AlarmAt = s.now
+	s.CancelSweep(reply.ID, s.now, func(bool) {})
+	s.advanceTime(timing.SettleTimeout + 2*time.Second)
+	require.WithinDuration(t, slot.Add(6*time.Hour-channel.PreparationTime), s.GetCluster(s.now).NextSweepAt, 0)
+}
+
+func TestSweepStartsOnceTheProberShortageEnds(t *testing.T) {
+	s, _ := newScheduleScript(t)
+	s.advanceTime(315 * time.Second)
+	require.EqualValues(t, 5, s.getLatestSweep().ID, "the retry delay doubles during the shortage")
+	s.connectProbers(0, "p0", "p1")
+	s.advanceTime(firstRetryDelay + 2*time.Second)
+	require.Equal(t, measurement.OutcomeRunning, s.getLatestSweep().Outcome)
+}
+
+func TestShorterIntervalRecordsOnlySlotsThatWereDue(t *testing.T) {
+	for outage, expected := range map[time.Duration]string{0: "^$", 12 * time.Hour: "^missed 1 "} {
+		s, _ := newScheduleScript(t)
+		s.connectProbers(0, "p0", "p1")
+		s.advanceTime(3 * time.Second)
+		s.CancelSweep(1, s.now, func(wasRunning bool) { require.True(t, wasRunning) })
+		s.advanceTime(time.Second)
+		s.config.SweepInterval, s.now = 5*time.Minute, s.now.Add(outage)
+		s.changeLeader()
+		s.connectProbers(0, "p0", "p1")
+		s.advanceTime(3 * time.Second)
+		history, err := s.runtime.Store.ListSweeps(t.Context())
+		require.NoError(t, err)
+		require.Regexp(t, expected, history[1].Reason)
+	}
+}
+
+func TestRetryAfterACircuitBreakerTripOutlastsBans(t *testing.T) {
+	s, slot := newScheduleScript(t)
+	s.addHistory(measurement.Sweep{ScheduledFor: slot, EndedAt: s.now, Outcome: measurement.OutcomeRefused, ReasonCode: calibrate.RefusalCircuitBreaker})
+	s.connectProbers(0, "p0", "p1")
+	s.advanceTime(10 * time.Minute)
+	require.EqualValues(t, 1, s.getLatestSweep().ID)
+	s.advanceTime(3 * time.Second)
+	require.Equal(t, measurement.OutcomeRunning, s.getLatestSweep().Outcome)
+}
