@@ -20,6 +20,11 @@ type churnTracker struct {
 	lifetimes []finding.LifetimeRow
 	// survivorCounts holds, for each row of lifetimes, the number of its links that isSurvivor accepts.
 	survivorCounts []int
+	// previousLifetimes and previousSurvivorCounts are from before the latest step.
+	previousLifetimes      []finding.LifetimeRow
+	previousSurvivorCounts []int
+	// isLatestMisdated is true if the instant of latest is not later than that of its predecessor. Either can be the wrong one.
+	isLatestMisdated bool
 }
 
 // isSurvivor reports whether a link counts against those that are gone in next. It does not if next
@@ -76,18 +81,35 @@ func (c *churnTracker) addSnapshot(next *query.Index) error {
 		if err := query.CheckSameNetwork(c.latest, next); err != nil {
 			return err
 		}
-		if a, b := c.latest.Snapshot, next.Snapshot; b.Window.Instant <= a.Window.Instant {
+		a, b := c.latest.Snapshot, next.Snapshot
+		isMisdated := b.Window.Instant <= a.Window.Instant
+		if isMisdated && b.Number <= a.Number {
 			return fmt.Errorf("%w: snapshot %d at %s is not later than snapshot %d at %s", ErrInvalidOptions, b.Number, b.Window.Instant, a.Number, a.Window.Instant)
 		}
 		next = next.WithAliasesOf(c.latest)
 		duration := next.Snapshot.Window.Instant.Time().Sub(c.latest.Snapshot.Window.Instant.Time())
 		step := finding.TrendStep{From: c.latest.Snapshot.Number, To: next.Snapshot.Number, Hours: duration.Hours()}
+		if isMisdated {
+			c.discardLatestRates()
+		}
+		c.previousLifetimes, c.previousSurvivorCounts = slices.Clone(c.lifetimes), slices.Clone(c.survivorCounts)
 		c.countEnds(next, &step)
 		c.countStarts(next, &step, ages)
-		c.steps = append(c.steps, step)
+		if c.steps = append(c.steps, step); isMisdated || c.isLatestMisdated {
+			c.discardLatestRates()
+			clear(ages)
+		}
+		c.isLatestMisdated = isMisdated
 	}
 	c.latest, c.ages = next, ages
 	return nil
+}
+
+// discardLatestRates removes the results that rest on the duration of the latest step.
+func (c *churnTracker) discardLatestRates() {
+	if count := len(c.steps); count > 0 {
+		c.steps[count-1].ChurnRates, c.lifetimes, c.survivorCounts = finding.ChurnRates{}, c.previousLifetimes, c.previousSurvivorCounts
+	}
 }
 
 // countEnds counts the links of c.latest by their state in next.
