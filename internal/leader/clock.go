@@ -28,22 +28,31 @@ func (l *Leader) estimateWallTime(now time.Time) time.Time {
 	return clock.GetMedian(votes, now)
 }
 
-// awaitsClockVotes reports whether the known probers that have not voted could outvote the median.
-// Its first call starts voteTimeout, so enough probers for a sweep must be working.
+// awaitsClockVotes reports whether the anchor needs further heartbeats. Enough probers for a sweep must be working.
 func (l *Leader) awaitsClockVotes(now time.Time) bool {
-	if l.voteDeadline.IsZero() {
-		l.voteDeadline = now.Add(voteTimeout)
+	l.voteWaitTime, l.votesCheckedAt = l.voteWaitTime+min(now.Sub(l.votesCheckedAt), schedulePollInterval), now // a pause of the leader is no wait
+	if l.fleet.HasPreciseClock(now) && (l.hasPredecessorTime(now) || l.hasVoteMajority(now)) {
+		l.voteWaitTime = 0
+		return false
 	}
+	return l.voteWaitTime < voteTimeout
+}
+
+// hasVoteMajority reports whether the known probers that have not voted are too few to outvote the median.
+func (l *Leader) hasVoteMajority(now time.Time) bool {
 	votes, missingCount := l.listClockVotes(now)
 	totalCount, median := len(votes)+missingCount, clock.GetMedian(votes, now)
 	agreeing := slices.DeleteFunc(votes, func(vote time.Time) bool { return vote.Sub(median).Abs() > voteTolerance })
-	return missingCount > 0 && 2*len(agreeing) <= totalCount && now.Before(l.voteDeadline)
+	return missingCount <= 0 || 2*len(agreeing) > totalCount
 }
 
-// awaitsAnchor reports whether a resumed sweep has neither its predecessor's cluster time nor enough votes.
-func (r *sweepRun) awaitsAnchor(now time.Time) bool {
-	_, clusterTimes := r.fleet.ListTimes(r.record.ID, now)
-	return r.isResumed && len(clusterTimes) == 0 && r.awaitsClockVotes(now)
+// hasPredecessorTime reports whether a prober has the cluster time of the running sweep.
+func (l *Leader) hasPredecessorTime(now time.Time) bool {
+	if l.run == nil {
+		return false
+	}
+	_, clusterTimes := l.fleet.ListTimes(l.run.record.ID, now)
+	return len(clusterTimes) > 0
 }
 
 // readClusterTime follows the wall clocks between sweeps, and the probers until a resumed sweep has its executor.

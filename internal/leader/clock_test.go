@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/internal/control"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/timing"
 )
@@ -52,5 +53,26 @@ func (s *script) addHistory(records ...measurement.Sweep) {
 	for _, record := range records {
 		_, err := s.runtime.Store.CreateSweep(s.t.Context(), record)
 		require.NoError(s.t, err)
+	}
+}
+
+// A stall delays either the first command to each prober, or its first heartbeat.
+func TestStalledExchangeDoesNotAnchorAResumedSweep(t *testing.T) {
+	const stall = 44 * time.Second
+	for _, reading := range []time.Duration{stall, 0} {
+		s := startScriptedSweep(t)
+		s.changeLeader()
+		s.advanceTime(stall)
+		s.connectProbers(0, "p0", "p1")
+		for _, p := range s.probers {
+			require.NoError(t, s.HandleReport(p, p.name, &control.Report{Heartbeat: &control.Heartbeat{
+				Time: reading, CommandReceivedAt: reading, Sweep: 1, SweepStartedAt: s.run.record.StartedAt,
+				ClockOrigin: s.startedAt, WallOrigins: [2]time.Time{s.startedAt, s.startedAt},
+			}}, s.now))
+		}
+		s.Step(s.now)
+		s.advanceTime(time.Second)
+		require.Equal(t, sweepMeasuring, s.run.state)
+		require.WithinDuration(t, s.now, s.readClusterTime(s.now), 100*time.Millisecond)
 	}
 }

@@ -55,9 +55,10 @@ type Leader struct {
 	isLoaded, isFailing bool
 
 	anchor clock.Anchor
-	// isAnchorVoted is true if enough probers voted on anchor. voteDeadline ends the wait for more.
-	isAnchorVoted bool
-	voteDeadline  time.Time
+	// isAnchorVoted is true if enough probers voted on anchor. At votesCheckedAt, the leader had waited voteWaitTime for more.
+	isAnchorVoted  bool
+	voteWaitTime   time.Duration
+	votesCheckedAt time.Time
 
 	fleet    *fleet.Fleet
 	sessions map[string]control.Sender

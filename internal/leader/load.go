@@ -158,7 +158,7 @@ func (r *sweepRun) awaitProbers(now time.Time) {
 	if refusal != nil && now.Sub(r.enteredAt) > timing.CapacityTimeout {
 		r.refuseSweep(refusal, now)
 	}
-	if refusal != nil || now.Sub(r.startedAt) < timing.RegistrationTime || r.awaitsAnchor(now) {
+	if refusal != nil || now.Sub(r.startedAt) < timing.RegistrationTime || r.isResumed && r.awaitsClockVotes(now) {
 		return
 	}
 	config := r.executorConfig

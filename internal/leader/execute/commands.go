@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"slices"
 	"time"
 
 	"gossipmap/internal/control"
@@ -38,9 +39,10 @@ func listWatchedPeers(prober *fleet.Prober, placement *fleet.Placement) []measur
 }
 
 func (e *Executor) sendScope() {
-	if !e.hasScopeChanged {
+	if !e.hasScopeChanged && !slices.ContainsFunc(e.fleet.Probers, e.hasStaleClockOrigin) {
 		return
 	}
+	e.sentClockOrigins = map[string]time.Time{}
 	scope := control.Scope{Sweep: e.sweep.ID, SweepStartedAt: e.sweep.StartedAt, ClusterID: e.counters.ClusterID, Parameters: e.preparation.Parameters}
 	scope.StagedVersions = e.calibrator.ListCommonVersions()
 	for _, b := range e.batches {
@@ -48,7 +50,7 @@ func (e *Executor) sendScope() {
 	}
 	for _, prober := range e.fleet.Probers {
 		if scope.ClockOrigin = e.anchor.Convert(prober.EstimateTime(0)); prober.IsActive() {
-			prober.GetCommand().Scope = new(scope)
+			prober.GetCommand().Scope, e.sentClockOrigins[prober.Name] = new(scope), scope.ClockOrigin
 		}
 	}
 	e.hasScopeChanged = false

@@ -13,6 +13,10 @@ const (
 	clockSaveInterval = 5 * time.Second
 	// maxHandoverError covers the error of an anchor that a leader takes over from the probers.
 	maxHandoverError = 250 * time.Millisecond
+	// Readings with an error above maxDatingError show no continuity.
+	maxDatingError = 500 * time.Millisecond
+	// maxOriginError is the change of a clock estimate at which its prober gets a new control.Scope.
+	maxOriginError = 100 * time.Millisecond
 )
 
 // clockRecord relates the cluster time of the saved state to the probers' monotonic clocks. It outlasts the sweep.
@@ -28,6 +32,10 @@ func (e *Executor) saveClocks(now time.Time) {
 	}
 }
 
+func (e *Executor) hasStaleClockOrigin(prober *fleet.Prober) bool {
+	return prober.IsActive() && e.anchor.Convert(prober.EstimateTime(0)).Sub(e.sentClockOrigins[prober.Name]).Abs() > maxOriginError
+}
+
 // findDiscontinuity returns nil if a prober's monotonic clock shows that anchor continues the saved cluster time.
 func findDiscontinuity(config *Config, anchor *clock.Anchor) (*calibrate.ClockDiscontinuity, error) {
 	saved := clockRecord{ClusterTime: anchor.Convert(config.PredecessorStoppedAt)} // earlier releases saved none
@@ -39,7 +47,7 @@ func findDiscontinuity(config *Config, anchor *clock.Anchor) (*calibrate.ClockDi
 		savedAt = config.PredecessorStoppedAt
 	}
 	shift := anchor.Convert(savedAt).Sub(saved.ClusterTime)
-	if isKnown && shift.Abs() <= uncertainty+maxHandoverError {
+	if isKnown && uncertainty <= maxDatingError && shift.Abs() <= uncertainty+maxHandoverError {
 		return nil, nil
 	}
 	return &calibrate.ClockDiscontinuity{MaxShift: shift + uncertainty}, nil

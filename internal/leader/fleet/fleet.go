@@ -198,11 +198,22 @@ func (f *Fleet) countProbers(predicate func(*Prober) bool) int {
 	return count
 }
 
+// maxPreciseRoundTrip is twice the error that a clock estimate may add to the cluster time.
+const maxPreciseRoundTrip = time.Second
+
+// HasPreciseClock reports whether a responsive prober has a precise clock estimate. ListTimes then omits the others.
+func (f *Fleet) HasPreciseClock(now time.Time) bool {
+	return slices.ContainsFunc(f.Probers, func(p *Prober) bool {
+		return p.IsHeardWithin(timing.ReassignTimeout, now) && p.roundTrip <= maxPreciseRoundTrip
+	})
+}
+
 // ListTimes returns the responsive probers' estimates of now: two each by their
 // wall clocks, and one by the cluster time that an earlier leader of sweep gave them.
 func (f *Fleet) ListTimes(sweep measurement.SweepID, now time.Time) (wallTimes, clusterTimes []time.Time) {
+	hasPreciseClock := f.HasPreciseClock(now)
 	for _, p := range f.Probers {
-		if !p.IsHeardWithin(timing.ReassignTimeout, now) {
+		if !p.IsHeardWithin(timing.ReassignTimeout, now) || hasPreciseClock && p.roundTrip > maxPreciseRoundTrip {
 			continue
 		}
 		elapsed := now.Sub(p.clockOrigin)

@@ -135,7 +135,7 @@ type Calibrator struct {
 func New(config Config, host Host, now time.Time) *Calibrator {
 	c := &Calibrator{config: config, host: host, savedState: config.State, bumpCounts: map[int]int{}}
 	c.now = now.Sub(config.Sweep.StartedAt)
-	c.state = config.State.applyDiscontinuity(config.Discontinuity, c.now).continueWith(config.Sweep.ID, now)
+	c.state = config.State.applyDiscontinuity(config.Discontinuity, now, c.now).continueWith(config.Sweep.ID, now)
 	c.expiry = expiryTest{shortest: gossip.ChannelExpiry, surveyAge: gossip.ChannelExpiry}
 	c.state.MaxBudget = min(config.Sweep.Settings.Budget, cmp.Or(c.state.MaxBudget, maxBudget))
 	c.flood.frames = map[frameLayout][]gossip.Message{}

@@ -10,7 +10,7 @@ type ClockDiscontinuity struct {
 }
 
 // applyDiscontinuity makes the saved cooldowns last at least their real remainder, and marks the saved ages as unknown.
-func (s State) applyDiscontinuity(discontinuity *ClockDiscontinuity, elapsed time.Duration) State {
+func (s State) applyDiscontinuity(discontinuity *ClockDiscontinuity, now time.Time, elapsed time.Duration) State {
 	if discontinuity == nil {
 		return s
 	}
@@ -20,6 +20,9 @@ func (s State) applyDiscontinuity(discontinuity *ClockDiscontinuity, elapsed tim
 		if !at.IsZero() {
 			*at = at.Add(discontinuity.MaxShift)
 		}
+	}
+	if s.PresencePeriod > getPresencePeriod(now)+1 {
+		s.PresencePeriod += int64(min(0, discontinuity.MaxShift) / presencePeriod)
 	}
 	s.ContinuousSince, s.FramesAbsentAt = elapsed, elapsed-maxExpiry
 	s.Truncation.TestedBudget = 0 // frames of unknown age test no later sweep

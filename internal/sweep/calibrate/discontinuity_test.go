@@ -22,3 +22,13 @@ func TestForwardClockStepShortensNoCooldown(t *testing.T) {
 	require.Equal(t, 6, c.state.LowestLimit)
 	require.True(t, c.HasInheritedFrames())
 }
+
+// The presence test omits the periods up to State.PresencePeriod.
+func TestBackwardClockStepDoesNotDisableThePresenceTest(t *testing.T) {
+	now := time.Unix(10_000, 0)
+	c := New(Config{
+		Sweep: measurement.Sweep{ID: 2, StartedAt: now}, Roster: &measurement.Roster{}, Discontinuity: &ClockDiscontinuity{MaxShift: -time.Hour},
+		State: State{Sweep: 1, PresencePeriod: getPresencePeriod(now.Add(time.Hour - time.Minute))},
+	}, &mockPeer{}, now)
+	require.Equal(t, getPresencePeriod(now.Add(-time.Minute)), c.state.PresencePeriod)
+}
