@@ -114,9 +114,16 @@ func (r *sweepRun) describePreparation(progress *measurement.Progress, now time.
 	}
 }
 
-// inheritAlarm makes a new sweep reuse channels if the latest one has a recent alarm.
+// inheritAlarm makes a new sweep reuse channels if any earlier one has a recent alarm.
+// The last record can lack it, because of its leader's clock or settings.
 func inheritAlarm(ctx context.Context, store Store, record *measurement.Sweep) error {
-	latest, err := store.GetLatestSweep(ctx)
+	history, err := store.ListSweeps(ctx)
+	var latest measurement.Sweep
+	for _, earlier := range history {
+		if earlier.AlarmAt.After(latest.AlarmAt) {
+			latest = earlier
+		}
+	}
 	if hasRecentAlarm(&latest, &record.Settings, record.StartedAt) {
 		record.AlarmAt, record.Settings.ReusedChannels = latest.AlarmAt, record.Settings.ExclusiveChannels
 	}
@@ -127,5 +134,5 @@ func inheritAlarm(ctx context.Context, store Store, record *measurement.Sweep) e
 }
 
 func hasRecentAlarm(latest *measurement.Sweep, settings *measurement.Settings, now time.Time) bool {
-	return !latest.AlarmAt.IsZero() && now.Sub(latest.AlarmAt) < settings.AlarmRetention
+	return !latest.AlarmAt.IsZero() && max(0, now.Sub(latest.AlarmAt)) < settings.AlarmRetention
 }
