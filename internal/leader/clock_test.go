@@ -8,6 +8,7 @@ import (
 
 	"gossipmap/internal/control"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/knownbug"
 	"gossipmap/internal/timing"
 )
 
@@ -75,4 +76,20 @@ func TestStalledExchangeDoesNotAnchorAResumedSweep(t *testing.T) {
 		require.Equal(t, sweepMeasuring, s.run.state)
 		require.WithinDuration(t, s.now, s.readClusterTime(s.now), 100*time.Millisecond)
 	}
+}
+
+func TestKnownBugSweepIsDatedBeforeItsPredecessorAfterAClockCorrection(t *testing.T) {
+	s := newScript(t, "--max-window=1ns") // each sweep is refused at once
+	var replies []*sweepReply
+	for _, offset := range []time.Duration{time.Hour, 0} {
+		s.wallOffset = offset
+		s.connectProbers(offset, "p0", "p1")
+		reply := s.requestSweep()
+		s.advanceTime(timing.SettleTimeout + 2*time.Second)
+		require.NotZero(t, reply.ID)
+		replies = append(replies, reply)
+		s.disconnectProbers()
+	}
+	first, second := replies[0].StartedAt, replies[1].StartedAt
+	knownbug.RequireSymptom(t, "client-11", second.Before(first), "sweep 1 started at %s, and sweep 2 at %s", first, second)
 }
