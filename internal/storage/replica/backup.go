@@ -42,7 +42,11 @@ func Restore(path string, backup io.Reader) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, directory.lock.Close()) }()
-	if _, err := os.Stat(directory.getStorePath()); !errors.Is(err, os.ErrNotExist) {
+	storePaths, err := directory.listStorePaths()
+	if err != nil {
+		return err
+	}
+	if len(storePaths) > 0 {
 		return fmt.Errorf("data directory %q already contains a store: %w", path, os.ErrExist)
 	}
 	tables, err := newStagedTables(directory.fs, directory.getStagingPath())
@@ -50,7 +54,7 @@ func Restore(path string, backup io.Reader) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, tables.removeFiles()) }()
-	if _, err := readState(bufio.NewReaderSize(backup, streamBufferBytes), tables); err != nil {
+	if err := readBackup(backup, tables); err != nil {
 		return fmt.Errorf("read backup: %w", err)
 	}
 	stagedStore := directory.fs.PathJoin(tables.directory, "store")
@@ -58,6 +62,19 @@ func Restore(path string, backup io.Reader) (err error) {
 		return err
 	}
 	return errors.Join(os.Rename(stagedStore, directory.getStorePath()), syncDirectory(directory.fs, path))
+}
+
+// readBackup copies backup, which must be exactly one state stream, to tables.
+func readBackup(backup io.Reader, tables *stagedTables) error {
+	reader := bufio.NewReaderSize(backup, streamBufferBytes)
+	if _, err := readState(reader, tables); err != nil {
+		return err
+	}
+	trailingBytes, err := io.Copy(io.Discard, reader)
+	if trailingBytes > 0 {
+		return fmt.Errorf("the backup has %d bytes after its checksum, expected 0: another backup or other data was appended to the file", trailingBytes)
+	}
+	return err
 }
 
 func createRestoredStore(path string, tables *stagedTables) error {

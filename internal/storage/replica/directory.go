@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -20,6 +22,8 @@ const (
 	stagingName      = "staging"
 	quarantinePrefix = "corrupt-"
 	directoryMode    = 0o700
+	// ancestorMode lets the service's user reach a data directory that root has restored for it.
+	ancestorMode = 0o755
 )
 
 // dataDirectory is a locked data directory.
@@ -33,7 +37,7 @@ type dataDirectory struct {
 
 // lockDataDirectory creates path if necessary, locks it and checks its format version.
 func lockDataDirectory(fs vfs.FS, path string) (*dataDirectory, error) {
-	if err := createDirectory(fs, path); err != nil {
+	if err := createDirectory(fs, filepath.Clean(path), directoryMode); err != nil {
 		return nil, fmt.Errorf("create data directory %q: %w", path, err)
 	}
 	names, err := fs.List(path)
@@ -54,26 +58,39 @@ func lockDataDirectory(fs vfs.FS, path string) (*dataDirectory, error) {
 	if directory.lock, err = fs.Lock(fs.PathJoin(path, "LOCK")); err != nil {
 		return nil, fmt.Errorf("lock data directory %q, which another process may be using: %w", path, err)
 	}
-	// Each version only adds keys. The new name keeps earlier releases, which would ignore them, from opening the store.
-	for version := 1; version < formatVersion; version++ {
-		previousName := fmt.Sprintf(storeNameFormat, version)
-		if !slices.Contains(names, previousName) {
-			continue
-		}
-		if err := errors.Join(fs.Rename(fs.PathJoin(path, previousName), directory.getStorePath()), syncDirectory(fs, path)); err != nil {
-			return nil, errors.Join(fmt.Errorf("upgrade data directory %q: %w", path, err), directory.lock.Close())
-		}
-	}
 	return directory, nil
 }
 
-// createDirectory creates path and its missing ancestors durably.
-func createDirectory(fs vfs.FS, path string) error {
+// upgradeStore renames a store of an earlier version. Each version only adds keys.
+// The new name keeps earlier releases, which would ignore them, from opening the store.
+func (d *dataDirectory) upgradeStore() error {
+	paths, err := d.listStorePaths()
+	for _, path := range paths {
+		if path != d.getStorePath() {
+			err = errors.Join(err, d.fs.Rename(path, d.getStorePath()), syncDirectory(d.fs, d.path))
+		}
+	}
+	return err
+}
+
+// listStorePaths returns the paths of the existing stores up to formatVersion.
+func (d *dataDirectory) listStorePaths() (paths []string, err error) {
+	names, err := d.fs.List(d.path)
+	for version := 1; version <= formatVersion; version++ {
+		if name := fmt.Sprintf(storeNameFormat, version); slices.Contains(names, name) {
+			paths = append(paths, d.fs.PathJoin(d.path, name))
+		}
+	}
+	return paths, err
+}
+
+// createDirectory durably creates path with mode, and its missing ancestors with ancestorMode.
+func createDirectory(fs vfs.FS, path string, mode os.FileMode) error {
 	parent := fs.PathDir(path)
 	if _, err := fs.Stat(path); err == nil || parent == path {
 		return nil
 	}
-	if err := errors.Join(createDirectory(fs, parent), fs.MkdirAll(path, directoryMode)); err != nil {
+	if err := errors.Join(createDirectory(fs, parent, ancestorMode), fs.MkdirAll(path, mode)); err != nil {
 		return err
 	}
 	return syncDirectory(fs, parent)

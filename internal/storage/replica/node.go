@@ -55,6 +55,9 @@ func Open(config Config) (*Node, error) {
 	if n.listener, err = new(net.ListenConfig).Listen(n.ctx, "tcp", config.ListenAddress); err != nil {
 		return nil, errors.Join(fmt.Errorf("listen for members: %w", err), n.directory.lock.Close())
 	}
+	if err := n.directory.upgradeStore(); err != nil {
+		return nil, errors.Join(fmt.Errorf("upgrade data directory %q: %w", config.DataDirectory, err), n.listener.Close(), n.directory.lock.Close())
+	}
 	if config.ServerTLS != nil {
 		n.listener = tls.NewListener(n.listener, config.ServerTLS)
 	}
