@@ -13,6 +13,7 @@ import (
 const (
 	protocolVersion  = 1
 	handshakeTimeout = 2 * time.Second
+	idleChunkBytes   = 64 << 10
 )
 
 // hello is the first frame in each direction of a connection.
@@ -87,7 +88,7 @@ func (i *incarnation) exchangeHello(connection net.Conn, isTransfer bool) (*hell
 	return received, errors.Join(received.History.checkPosition(own.Last), connection.SetDeadline(time.Time{}))
 }
 
-// idleConnection fails a read or a write that takes longer than timeout.
+// idleConnection fails a read, or the write of idleChunkBytes, that takes longer than timeout.
 type idleConnection struct {
 	connection net.Conn
 	timeout    time.Duration
@@ -100,9 +101,15 @@ func (c idleConnection) Read(data []byte) (int, error) {
 	return c.connection.Read(data)
 }
 
-func (c idleConnection) Write(data []byte) (int, error) {
-	if err := c.connection.SetWriteDeadline(time.Now().Add(c.timeout)); err != nil {
-		return 0, err
+func (c idleConnection) Write(data []byte) (writtenBytes int, _ error) {
+	for chunk := range slices.Chunk(data, idleChunkBytes) {
+		if err := c.connection.SetWriteDeadline(time.Now().Add(c.timeout)); err != nil {
+			return writtenBytes, err
+		}
+		count, err := c.connection.Write(chunk)
+		if writtenBytes += count; err != nil {
+			return writtenBytes, err
+		}
 	}
-	return c.connection.Write(data)
+	return writtenBytes, nil
 }

@@ -154,6 +154,9 @@ func (l *loop) handleTick() error {
 
 // processReady performs one round of Raft's output: persist, send, apply.
 func (l *loop) processReady() error {
+	for _, remote := range l.remotes {
+		remote.hasHeartbeatResponse = false
+	}
 	if !l.raft.HasReady() {
 		return l.updateRole()
 	}

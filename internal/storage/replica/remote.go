@@ -20,6 +20,10 @@ type remote struct {
 	// Only frames of the incarnation that answered it are accepted.
 	link              *link
 	hasDroppedMessage bool
+	// probe is the leader's term and the preceding index of the probe whose entries were sent on link, or zero.
+	probe position
+	// hasHeartbeatResponse is true if Raft has received one since its last Ready.
+	hasHeartbeatResponse bool
 	// disconnectedAt is the time of the first failure since the last link opened.
 	disconnectedAt time.Time
 	comparison     comparison
@@ -61,7 +65,7 @@ func (l *loop) attachLink(id uint64, connected *link) error {
 	if !connected.isOpen() {
 		return nil
 	}
-	remote.link, remote.disconnectedAt = connected, time.Time{}
+	remote.link, remote.disconnectedAt, remote.probe = connected, time.Time{}, position{}
 	if remote.comparison == contentsCompatible {
 		remote.comparison = contentsUncompared
 	}
@@ -127,7 +131,7 @@ func (l *loop) allowsExchange(other *remote, message *raftpb.Message) bool {
 }
 
 func (l *loop) stepMessage(message *raftpb.Message) error {
-	if !l.allowsExchange(l.remotes[message.GetFrom()], message) {
+	if !l.allowsExchange(l.remotes[message.GetFrom()], message) || !l.admitMessage(message) {
 		return nil
 	}
 	if err := l.raiseTerm(getPreVoteTerm(message)); err != nil {
@@ -147,8 +151,11 @@ func (l *loop) sendMessage(message *raftpb.Message) {
 		l.startTransfer(remote, message)
 	case isTransfer:
 		l.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
+	case isAllowed && message.GetType() == raftpb.MsgApp:
+		l.sendAppend(remote, message)
 	case isAllowed:
-		if payload, err := proto.Marshal(message); err != nil || !remote.link.sendFrame(frame{frameRaft, payload}) {
+		// While the link is open, the loss of another message implies no loss of entries.
+		if !remote.link.sendMessage(message) && !remote.link.isOpen() {
 			remote.hasDroppedMessage = true
 		}
 	}

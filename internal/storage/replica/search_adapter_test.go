@@ -6,6 +6,10 @@ import "errors"
 
 func sendQueries(l *loop) error { return l.pollMembers() }
 
+func newSearchLink(l *loop, queue chan frame) *link {
+	return &link{ctx: l.ctx, queue: queue, appendQueue: queue}
+}
+
 func applyTrustDisk(l *loop) { l.trustDisk() }
 
 func refreshAddresses(l *loop) error { return errors.Join(l.refreshView(), l.adoptRestoredTerm()) }

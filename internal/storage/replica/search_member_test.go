@@ -270,7 +270,7 @@ func (r *memberRunner) handleInput(l *loop, received input) error {
 		require.NoError(r.t, err)
 		return handle(l)
 	case inputOpenLink, inputOpenNewLink:
-		opened := &link{ctx: l.ctx, queue: r.queues[received.peer]}
+		opened := newSearchLink(l, r.queues[received.peer])
 		if previous := l.remotes[peerID].link; previous != nil {
 			opened.incarnationID = previous.incarnationID
 		}

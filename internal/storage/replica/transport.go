@@ -4,12 +4,16 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 )
 
-// Each member dials every other and sends its frames on that connection. The
+// Each member dials every other and sends its frames on that link. The
 // acceptor returns only keepalive bytes, whose absence reveals a partition or a
 // power loss long before TCP does.
 const (
@@ -20,39 +24,53 @@ const (
 	dialWarningInterval = 30 * time.Second
 )
 
-// link is an outgoing connection to one incarnation of a member. Frames that
+// link is a pair of outgoing connections to one incarnation of a member. Frames that
 // are queued when it closes are lost, and never reach a later incarnation.
 type link struct {
 	incarnationID uint64
 	ctx           context.Context
-	queue         chan frame
+	// appendQueue has Raft's MsgApp, and queue all other frames. Each has its own
+	// connection, so no heartbeat waits for the transmission of log entries.
+	queue, appendQueue chan frame
 }
 
 // isOpen accepts a nil link.
 func (k *link) isOpen() bool { return k != nil && k.ctx.Err() == nil }
 
 // sendFrame queues outgoing without blocking, and reports whether it did.
-func (k *link) sendFrame(outgoing frame) bool {
+func (k *link) sendFrame(outgoing frame) bool { return k.isOpen() && enqueueFrame(k.queue, outgoing) }
+
+// sendMessage is sendFrame for a Raft message.
+func (k *link) sendMessage(message *raftpb.Message) bool {
 	if !k.isOpen() {
 		return false
 	}
+	queue := k.queue
+	if message.GetType() == raftpb.MsgApp {
+		queue = k.appendQueue
+	}
+	payload, err := proto.Marshal(message)
+	return err == nil && enqueueFrame(queue, frame{frameRaft, payload})
+}
+
+func enqueueFrame(queue chan<- frame, outgoing frame) bool {
 	select {
-	case k.queue <- outgoing:
+	case queue <- outgoing:
 		return true
 	default:
 		return false
 	}
 }
 
-func (k *link) writeFrames(connection net.Conn) error {
+func (k *link) writeFrames(connection net.Conn, queue <-chan frame) error {
 	writer := bufio.NewWriterSize(connection, streamBufferBytes)
 	var err error
 	for err == nil {
 		select {
 		case <-k.ctx.Done():
 			err = context.Cause(k.ctx)
-		case outgoing := <-k.queue:
-			if err = writeFrame(writer, outgoing.kind, outgoing.payload); err == nil && len(k.queue) == 0 {
+		case outgoing := <-queue:
+			if err = writeFrame(writer, outgoing.kind, outgoing.payload); err == nil && len(queue) == 0 {
 				err = writer.Flush()
 			}
 		}
@@ -98,15 +116,28 @@ func (i *incarnation) runLink(parent context.Context, id uint64, address string)
 	if err != nil {
 		return err
 	}
-	i.tasks.Go(func() {
-		_, err := io.Copy(io.Discard, idleConnection{connection, keepaliveTimeout})
-		cancel(cmp.Or(err, io.EOF))
-	})
-	connected := &link{incarnationID: answer.IncarnationID, ctx: ctx, queue: make(chan frame, linkQueueLength)}
+	appendConnection, appendAnswer, err := i.dialMember(ctx, id, address, false)
+	if err != nil {
+		return err
+	}
+	if appendAnswer.IncarnationID != answer.IncarnationID {
+		return fmt.Errorf("member %q restarted between the two connections of a link", answer.Name)
+	}
+	for _, monitored := range []net.Conn{connection, appendConnection} {
+		i.tasks.Go(func() {
+			_, err := io.Copy(io.Discard, idleConnection{monitored, keepaliveTimeout})
+			cancel(cmp.Or(err, io.EOF))
+		})
+	}
+	connected := &link{
+		incarnationID: answer.IncarnationID, ctx: ctx,
+		queue: make(chan frame, linkQueueLength), appendQueue: make(chan frame, linkQueueLength),
+	}
 	if err := i.postEvent(ctx, func(l *loop) error { return l.attachLink(id, connected) }); err != nil {
 		return err
 	}
-	return connected.writeFrames(connection)
+	i.tasks.Go(func() { cancel(connected.writeFrames(appendConnection, connected.appendQueue)) })
+	return connected.writeFrames(connection, connected.queue)
 }
 
 func (n *Node) acceptConnections() {

@@ -41,6 +41,8 @@ type Member struct {
 	Config   replica.Config
 	Disk     *vfs.MemFS
 	WrapDisk func(vfs.FS) vfs.FS
+	// WrapConnection applies, from the next Start, to each connection that the member dials.
+	WrapConnection func(net.Conn) net.Conn
 
 	t       testing.TB
 	network *network
@@ -173,9 +175,13 @@ func (m *Member) Start() {
 
 // Open opens the member.
 func (m *Member) Open() error {
-	config, disk, address := m.Config, m.Disk, m.getAddress()
+	config, disk, address, wrapConnection := m.Config, m.Disk, m.getAddress(), m.WrapConnection
 	config.Dial = func(ctx context.Context, _, to string) (net.Conn, error) {
-		return m.network.dialListener(ctx, address, to)
+		connection, err := m.network.dialListener(ctx, address, to)
+		if err == nil && wrapConnection != nil {
+			connection = wrapConnection(connection)
+		}
+		return connection, err
 	}
 	getCrashedDisk := sync.OnceValue(func() *vfs.MemFS { return disk.CrashClone(vfs.CrashCloneCfg{}) })
 	var opened atomic.Pointer[replica.Node]

@@ -18,6 +18,8 @@ import (
 	"net"
 )
 
+func newSearchLink(l *loop, queue chan frame) *link { return &link{ctx: l.ctx, queue: queue} }
+
 func applyTrustDisk(l *loop) { l.recovery.hasTarget = l.log.last.Index > 0 }
 
 // The search opens the links itself, so the dialers end at once.
