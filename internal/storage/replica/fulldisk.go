@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -49,6 +50,10 @@ func (fs *retryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 
 func (fs *retryingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return fs.openFile(func() (vfs.File, error) { return fs.FS.ReuseForWrite(oldName, newName, category) })
+}
+
+func (fs *retryingFS) MkdirAll(path string, mode os.FileMode) error {
+	return fs.retryWhileFull(func() error { return fs.FS.MkdirAll(path, mode) })
 }
 
 func (fs *retryingFS) Rename(oldName, newName string) error {

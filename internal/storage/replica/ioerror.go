@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"io"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -70,6 +71,9 @@ type checkingFile struct {
 
 func (f *checkingFile) ReadAt(data []byte, offset int64) (int, error) {
 	count, err := f.File.ReadAt(data, offset)
+	if count < len(data) && errors.Is(err, io.EOF) { // Pebble reads only ranges that it has written
+		f.fs.onCorruption(f.path, fmt.Errorf("the file is truncated: read %d of %d bytes at offset %d", count, len(data), offset))
+	}
 	return count, f.fs.checkRead(f.path, err)
 }
 

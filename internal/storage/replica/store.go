@@ -23,6 +23,8 @@ const (
 // only through commitBatch and installTables, which maintain the commit chain.
 type store struct {
 	*pebble.DB
+	// fs is the file system of DB. A failed write to it fails the store.
+	fs vfs.FS
 	// commitNumber is the number of the commit chain's last marker.
 	commitNumber uint64
 	// usable ends, with an errStorageFailed, when Pebble can neither continue nor be closed.
@@ -41,7 +43,8 @@ func openStore(fs vfs.FS, path string, logger *slog.Logger, onFailure func(error
 		onFailure(err)
 		select {} // Pebble requires that Fatalf does not return
 	}
-	options := newPebbleOptions(&checkingFS{fs, reportCorruption, abort})
+	s.fs = &checkingFS{fs, reportCorruption, abort}
+	options := newPebbleOptions(s.fs)
 	options.Logger = libraryLogger{logger, abort}
 	options.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) { reportCorruption(info.Path, info.Details) },

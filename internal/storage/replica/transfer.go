@@ -91,8 +91,8 @@ func (i *incarnation) receiveTransfer(stream io.ReadWriter, sender *hello) (err 
 		return errors.New("another state transfer is being received")
 	}
 	defer i.staging.Unlock()
-	// On a full disk the transfer fails and frees its files, instead of blocking.
-	tables, err := newStagedTables(i.config.FileSystem, i.stagingPath)
+	// On a full disk the transfer blocks and pauses the member, so the leader does not repeat it.
+	tables, err := newStagedTables(i.db.fs, i.stagingPath)
 	if err != nil {
 		return err
 	}
