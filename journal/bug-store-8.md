@@ -19,3 +19,4 @@ next heartbeat, which is due every 100 ms. Neither was measured.
 
 **Rerun.** The case's 80,000 withdrawals take many minutes now that administrative writes run one at a time, so 6429855 wrote them and the
 cluster was then upgraded. The follower caught up in 15 s with 86 MiB sent. The peak memory was 236 MiB, and none of 17,601 queries failed.
+The unchanged case also passes, but it sent only 6 MiB to the follower, so it no longer has the trigger.
