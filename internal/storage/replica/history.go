@@ -19,6 +19,10 @@ const (
 	minRestoredTerm = 1e9 * termsPerSecond
 )
 
+// restoreDelayTicks lets a running majority reach a restored member that has none of its
+// addresses. With the default tick, it exceeds keepaliveTimeout plus handshakeTimeout.
+const restoreDelayTicks = 100
+
 // CountRestores returns a number that every restore before term has increased.
 func CountRestores(term uint64) uint64 { return term / termsPerSecond }
 
@@ -96,7 +100,7 @@ func (l *loop) isRestoredStore() bool { return l.raft.BasicStatus().GetTerm() < 
 
 // applyRestoreDecision adds the restore of this member's store to the view, once the reports show that it takes effect.
 func (l *loop) applyRestoreDecision() error {
-	restore, isRestore := l.recovery.decideRestore(l.log.last)
+	restore, isRestore := l.recovery.decideRestore(l.log.last, l.tickCount)
 	if !isRestore {
 		return nil
 	}

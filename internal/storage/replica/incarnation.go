@@ -60,6 +60,9 @@ func (n *Node) openIncarnation(trustDisk bool) (*loop, error) {
 	if created.isRestoredStore() {
 		created.recovery.restoredTerm = reserveRestoredTerm(created.log.last.Term)
 	}
+	if len(n.names) > 2 { // otherwise the other members are no majority
+		created.recovery.restoreTick = restoreDelayTicks
+	}
 	created.recovery.requiresData = created.log.last.Index == 0 && n.directory.hasQuarantinedStore
 	created.recovery.hasTarget = len(n.names) == 1
 	if trustDisk {

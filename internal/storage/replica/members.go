@@ -8,8 +8,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"gossipmap/internal/platform/codec"
 )
 
 // memberRecord decides between a member's configured address and one set by
@@ -27,66 +25,6 @@ type addressRecord struct {
 	// Term and CommandID order the calls for one member. CommandID is that of the
 	// previous call plus 1 or, from an earlier release, the ID of the command.
 	Term, CommandID uint64
-}
-
-// SetMemberAddress makes all members connect to the named member at address,
-// and ignore the process at its previous address. Only the leader accepts it;
-// the others return ErrNotLeader.
-func (n *Node) SetMemberAddress(ctx context.Context, name, address string) error {
-	if n.names.getID(name) == 0 {
-		return fmt.Errorf("%w: name %q is not in members %q", ErrUnknownMember, name, n.names)
-	}
-	if err := validateMember(name, address); err != nil {
-		return err
-	}
-	for {
-		status := n.GetStatus()
-		if err := checkQuorumAfterMove(status, name, address); err != nil {
-			return err
-		}
-		var transaction *Transaction
-		err := n.useIncarnation(func(current *incarnation) (err error) {
-			transaction, err = current.newMoveTransaction(name, address, status.Term)
-			return err
-		})
-		if err == nil {
-			err = n.Write(ctx, status.Term, transaction)
-		}
-		if !errors.Is(err, ErrConflict) {
-			return err
-		}
-	}
-}
-
-// checkQuorumAfterMove fails if status is a leader's, and the members other than name that work with it
-// are neither a majority nor all. They could then neither admit the new process nor correct the move.
-func checkQuorumAfterMove(status Status, name, address string) error {
-	var missing []string
-	for _, member := range status.Members {
-		if member.Name == name && member.Address == address {
-			return nil
-		}
-		if member.Name != name && (!member.Connected || member.DataDiffers) {
-			missing = append(missing, member.Name)
-		}
-	}
-	if count := len(status.Members); status.Leader != status.Name || len(missing) == 0 || count-1-len(missing) > count/2 {
-		return nil
-	}
-	return fmt.Errorf("%w: moving %q would end the quorum while members %q are disconnected or have different data: start or replace those first",
-		ErrInvalidMember, name, missing)
-}
-
-// newMoveTransaction returns a transaction that fails with ErrConflict if another
-// move of the member commits first, so that the order of the records is that of the log.
-func (i *incarnation) newMoveTransaction(name, address string, term uint64) (*Transaction, error) {
-	key := []byte(prefixAddress + name)
-	applied, appliedErr := getValue(i.db, key)
-	view, viewErr := readView(i.db, i.names, term)
-	previous := view.Moves[i.names.getID(name)].Record
-	value, err := codec.Marshal(addressRecord{address, max(term, previous.Term), previous.CommandID + 1})
-	operations := []operation{{Kind: operationRequire, Key: key, Value: applied}, {Kind: operationPut, Key: key, Value: value}}
-	return &Transaction{operations: operations}, errors.Join(appliedErr, viewErr, err)
 }
 
 // saveMembers records the configured members, and adds each address that has changed since a move
@@ -122,6 +60,9 @@ func (l *loop) loadMembers() (err error) {
 	if l.view, err = readView(l.db, l.names, l.raft.BasicStatus().GetTerm()); err != nil {
 		return err
 	}
+	if l.log.last.Index == 0 { // the view may be that of a cluster that the member never joined
+		l.view = mergeViews(0)
+	}
 	if l.isRestoredStore() {
 		clear(l.view.Moves)
 	}
@@ -137,11 +78,15 @@ func (l *loop) loadMembers() (err error) {
 	return nil
 }
 
+func (l *loop) getMemberAddress(name string) string {
+	return l.view.Moves[l.names.getID(name)].selectAddress(l.config.Members[name])
+}
+
 // updateAddresses disconnects from each process that the view has replaced, and forgets what it has acknowledged.
 func (l *loop) updateAddresses() {
 	for _, name := range l.names {
 		id := l.names.getID(name)
-		remote, address := l.remotes[id], l.view.Moves[id].selectAddress(l.config.Members[name])
+		remote, address := l.remotes[id], l.getMemberAddress(name)
 		if remote == nil || address == remote.address {
 			continue
 		}

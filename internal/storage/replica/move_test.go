@@ -164,7 +164,11 @@ func TestWrongMoveIsUndoneWithoutAQuorum(t *testing.T) {
 	keys := writeKeys(t, cluster, "key", 1)
 	moved := awaitFollower(cluster)
 	other, name := cluster.ListOthers(moved)[0], moved.Config.Name
+	wrong := moved.NewReplacement("wrong.invalid:1") // it answers the leader's check, but never catches up
+	wrong.Config.Members[other.Config.Name] = "unreachable.invalid:1"
+	wrong.Start()
 	require.NoError(t, setMemberAddress(t, cluster, name, "wrong.invalid:1"))
+	wrong.Stop()
 	for _, address := range []string{"wrong.invalid:1", moved.Config.Members[name]} {
 		other.Stop()
 		other.Config.Members[name] = address

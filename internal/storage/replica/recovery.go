@@ -1,6 +1,10 @@
 package replica
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"maps"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // recovery is the restart rule. It performs no I/O.
 //
@@ -27,6 +31,8 @@ type recovery struct {
 	requiresData bool
 	// restoredTerm is the term that a restored store proposes until decideRestore has decided, and otherwise 0.
 	restoredTerm uint64
+	// restoreTick is the value of loop.tickCount before which a restored store does not restore the cluster.
+	restoreTick uint64
 	// round counts the incarnations of other members to which this one has connected, and the changes of its view.
 	round   uint64
 	reports map[uint64]report
@@ -91,6 +97,9 @@ func (r *recovery) addReport(from uint64, received report, last position) (minim
 	if received.Sequence != r.round {
 		return 0
 	}
+	maps.DeleteFunc(r.reports, func(_ uint64, other report) bool {
+		return areDifferentClusters(other.getClusterID(), received.getClusterID())
+	})
 	r.reports[from] = received
 	summary := r.summarizeReports()
 	isComplete := len(r.reports) == r.memberCount-1
@@ -122,13 +131,13 @@ func (r *recovery) addReport(from uint64, received report, last position) (minim
 // the cluster, and isRestore is true. No member takes a target from an undecided report
 // meanwhile, so the restored cluster has no entry before every member has checked its
 // log against the restore.
-func (r *recovery) decideRestore(last position) (restore restoreRecord, isRestore bool) {
+func (r *recovery) decideRestore(last position, tickCount uint64) (restore restoreRecord, isRestore bool) {
 	if r.restoredTerm == 0 {
 		return restore, false
 	}
 	summary := r.summarizeReports()
 	isOldDisk := summary.runningCount > r.memberCount/2
-	if !isOldDisk && len(r.reports) < r.memberCount-1 {
+	if !isOldDisk && (len(r.reports) < r.memberCount-1 || tickCount < r.restoreTick) {
 		return restore, false
 	}
 	restore = restoreRecord{last, max(r.restoredTerm, summary.restoredTerm, summary.target.Term+termsPerSecond)}

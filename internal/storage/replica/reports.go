@@ -13,9 +13,10 @@ type query struct {
 	// Sequence is recovery.round of the incarnation IncarnationID.
 	IncarnationID, Sequence uint64
 	AppliedIndex            uint64
-	// View and HasTarget are as in report.
-	View      *clusterView
-	HasTarget bool
+	// View is as in report.
+	View *clusterView
+	// MovedID is the sender's Raft ID if it has moved and has evidence that it is not replaced, and otherwise 0.
+	MovedID uint64
 }
 
 // report is a member's durable state at some time after it received a query.
@@ -39,6 +40,13 @@ type report struct {
 	RestoredTerm uint64
 }
 
+func (r report) getClusterID() uint64 {
+	if r.View == nil {
+		return 0
+	}
+	return r.View.ClusterID
+}
+
 // pollMembers runs at each tick. A member that has caught up only repeats the comparison of contents.
 func (l *loop) pollMembers() error {
 	isDue := !l.isCaughtUp || l.tickCount%electionTicks == 0
@@ -54,11 +62,11 @@ func (l *loop) pollMembers() error {
 }
 
 func (l *loop) requestReport(from *remote) error {
-	return from.sendControlFrame(frameQuery, query{l.id, l.recovery.round, l.log.applied.Index, &l.view, l.recovery.hasTarget})
+	return from.sendControlFrame(frameQuery, query{l.id, l.recovery.round, l.log.applied.Index, &l.view, l.getMovedID()})
 }
 
 func (l *loop) answerQuery(id uint64, received query) error {
-	if err := l.receiveView(l.remotes[id], received.View, received.HasTarget); err != nil {
+	if err := l.receiveView(l.remotes[id], received.View); err != nil {
 		return err
 	}
 	if err := l.processReady(); err != nil { // a report states durable values
@@ -78,7 +86,7 @@ func (l *loop) answerQuery(id uint64, received query) error {
 }
 
 func (l *loop) applyReport(id uint64, received report) error {
-	if err := l.receiveView(l.remotes[id], received.View, received.HasTarget); err != nil || l.remotes[id].link == nil {
+	if err := l.receiveView(l.remotes[id], received.View); err != nil || l.remotes[id].link == nil {
 		return err
 	}
 	if err := l.compareContents(id, received); err != nil {

@@ -11,7 +11,7 @@ func (m *moveState) getMoveTarget(moveCount uint8) uint8 { return m.moveTargets[
 
 // isReplaced reports whether a committed move has replaced the process, and no later one may return to it.
 func (m *moveState) isReplaced(index uint8) bool {
-	return m.committedMoveCount > 0 && m.committedMoveCount == m.proposedMoveCount && index == m.getMoveTarget(m.committedMoveCount+1)
+	return m.moveTargets[0] != m.moveTargets[1] && m.committedMoveCount == m.proposedMoveCount && index == m.getMoveTarget(m.committedMoveCount+1)
 }
 
 // hasCaughtUp is false for the target of a move until it has also applied that move.
@@ -34,7 +34,23 @@ func (c *simulatedCluster) moveMember(leader uint8) {
 	c.applyInput(leader, input{kind: inputMove, peer: target})
 }
 
+// reconfigureMembers restarts the other members with the additional process in Config.Members. The original process keeps running.
+func (c *simulatedCluster) reconfigureMembers() {
+	original, additional := c.moveTargets[0], c.moveTargets[1]
+	c.moveTargets = [2]uint8{additional, original}
+	for member := range additional {
+		if runner := c.runners[member]; member != original {
+			runner.config.Members[c.runners[original].config.Name] = formatProcessAddress(additional)
+			clear(runner.starts)
+			clear(runner.states)
+			c.beginAction(action{kind: actionStart, member: member})
+		}
+	}
+	c.beginAction(action{kind: actionWipe, member: additional})
+	c.checkRecovery()
+}
+
 // isMember is false for a process that the committed moves give no name.
 func (c *clusterState) isMember(p *process) bool {
-	return c.proposedMoveCount == 0 || p != &c.processes[c.getMoveTarget(c.committedMoveCount+1)]
+	return c.moveTargets[0] == c.moveTargets[1] || p != &c.processes[c.getMoveTarget(c.committedMoveCount+1)]
 }

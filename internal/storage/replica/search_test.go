@@ -33,6 +33,8 @@ type searchBounds struct {
 	TrustsFaultyDisks bool
 	// MovedMember is 0 or 1. It moves to an additional process, which starts empty, and then back. No move stops a process.
 	MovedMember uint8
+	// StartsReconfigured begins after a move by Config.Members alone, so the first move returns to the original process.
+	StartsReconfigured bool
 	// IgnoresRecovery reports only violations of safety.
 	IgnoresRecovery bool
 }
@@ -85,7 +87,9 @@ func newSimulatedCluster(t *testing.T, bounds searchBounds) *simulatedCluster {
 	for index := range memberIDs {
 		c.runners = append(c.runners, newMemberRunner(t, uint8(index), memberIDs))
 	}
-	c.checkRecovery()
+	if c.checkRecovery(); bounds.StartsReconfigured {
+		c.reconfigureMembers()
+	}
 	require.NoError(t, c.err)
 	return c
 }
@@ -231,6 +235,7 @@ func TestExhaustiveSearch(t *testing.T) {
 		// The following searches fail in 6429855.
 		"3 members, move and wipe":                {Members: 3, Depth: 6, MovedMember: 1, actionCounts: actionCounts{Moves: 1, Wipes: 1, Writes: 1, Elections: 1}},
 		"3 members, the leader moves and returns": {Members: 3, Depth: 6, actionCounts: actionCounts{Moves: 2, Wipes: 1, Elections: 1}},
+		"3 members, return after reconfiguration": {Members: 3, Depth: 8, MovedMember: 1, StartsReconfigured: true, actionCounts: actionCounts{Moves: 1, Elections: 1}},
 		"3 members, restores":                     {Members: 3, Depth: 5, actionCounts: actionCounts{Copies: 1, Restores: 2, Writes: 1, Elections: 1}},
 		"5 members, restore":                      {Members: 5, Depth: 4, PausesPairs: true, actionCounts: actionCounts{Restarts: 1, Copies: 1, Restores: 1}},
 	}

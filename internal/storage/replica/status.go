@@ -131,7 +131,7 @@ func (l *loop) publishStatus(leaderID, term uint64) {
 	}
 	for _, name := range l.names {
 		id := l.names.getID(name)
-		member := Member{Name: name, Address: l.config.Members[name], Connected: true}
+		member := Member{Name: name, Address: l.getMemberAddress(name), Connected: true}
 		if remote := l.remotes[id]; remote != nil {
 			member.Address, member.Connected = remote.address, remote.link.isOpen()
 			member.DisconnectedSince, member.DataDiffers = remote.disconnectedAt, remote.comparison == contentsDifferent

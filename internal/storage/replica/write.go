@@ -109,7 +109,7 @@ func (l *loop) applyEntry(batch *pebble.Batch, entry *raftpb.Entry) (uint64, err
 		return 0, err
 	}
 	if l.log.clusterID == 0 {
-		l.log.clusterID = decoded.ID
+		l.log.clusterID, l.isViewStale = decoded.ID, true
 		if err := setRecord(batch, []byte(keyClusterID), decoded.ID); err != nil {
 			return 0, err
 		}
