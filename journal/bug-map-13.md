@@ -19,3 +19,5 @@ Every proved link counts as a candidate.
 
 **Tests**, failing without the fix: `TestDeletedLinkNeverVerifiesAsAbsent` and `TestBaselineRules` in `internal/verify`, and
 `TestUndecidedLinkCountIncludesAllUncertainLinks` in `internal/sweep`.
+
+**Rerun.** `verify_accepts_contradicted_absence.py`: all 337 edited archives of its last sweep are rejected.

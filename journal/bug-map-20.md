@@ -11,3 +11,5 @@
 **Cost.** Peer churn degrades more maps.
 
 **Test**, failing without the fix: `TestLinksOfPeersThatLeaveAfterTheInstantCountAsCandidates` in `internal/sweep`.
+
+**Rerun.** `core-departed-links-graded-good.py` is refused, with 38 of 200 candidate links.

@@ -74,7 +74,7 @@ func findOpenPairs(state *infer.State, published []provedLink) *openPairs {
 	parallel.ProcessRanges(len(open.partners), peersPerTask, func(start, end int) {
 		for peer := measurement.PeerIndex(start); int(peer) < end; peer++ {
 			if open.listed.Contains(peer) {
-				partners := slices.AppendSeq(open.partners[peer], state.UnconfirmedAmong(peer, open.listed))
+				partners := slices.AppendSeq(open.partners[peer], state.SelectUndecidedAtInstant(peer, open.listed).All())
 				slices.Sort(partners)
 				open.partners[peer] = slices.Compact(partners)
 			}

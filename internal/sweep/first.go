@@ -22,8 +22,8 @@ const (
 // channel is exclusive, open batches prove nothing, and the survey requests no proof of them.
 type discoveryPhase struct{}
 
-// chooseNext ends the phase once nearly all links probably have a first proof. The last
-// absences can as well be shown after the instant.
+// chooseNext ends the phase once nearly all links probably have a first proof, and nearly
+// all other pairs a confirmed absence.
 func (*discoveryPhase) chooseNext(s *sequencer) phase {
 	if s.stall.isStalled() {
 		return choosePhaseAfterFirstProofs(s)
@@ -33,6 +33,7 @@ func (*discoveryPhase) chooseNext(s *sequencer) phase {
 	if hasJoiners := s.state.GetPeerCount() > s.surveyor.corePeerCount && !s.needsExclusiveProofs(); hasJoiners || s.work.isSmallNetwork {
 		missingCount = s.work.countUnfinished()
 	}
+	missingCount = max(missingCount, s.work.weighMissingAbsences(s.stall.isSlow()))
 	isCalibrating := !s.pace.hasProbed() && s.state.GetPeerCount() > 0 // no peer is awaited yet
 	if isCalibrating || !s.work.canLeaveOver(missingCount, s.stall.isBlocked()) {
 		return nil
@@ -42,6 +43,7 @@ func (*discoveryPhase) chooseNext(s *sequencer) phase {
 
 func (*discoveryPhase) listDemand(s *sequencer) demand {
 	needed := demand{requests: s.work.requests, isPerturbed: s.stall.needsPerturbation(), isDiscovery: true}
+	needed.awaitsAbsences, needed.awaitsHorizon = true, s.work.unconfirmedPairCount > 0
 	// Varied origins reveal relays, which matters at once only if no channel will exclude them.
 	needed.hasFixedOrigins = s.record.Settings.ExclusiveChannels
 	// So many refuted pairs are paths through relays, whose follow-ups would displace the proofs.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gossipmap/internal/platform/knownbug"
 	"gossipmap/internal/sweep/sweeptest"
 	"gossipmap/internal/verify"
 	"gossipmap/snapshot"
@@ -27,7 +26,7 @@ func countStatedAbsences(t *testing.T, result *snapshot.Snapshot, links []sweept
 	return count
 }
 
-func TestKnownBugLinksThatOpenJustBeforeTheInstantAreAbsent(t *testing.T) {
+func TestLinksThatOpenJustBeforeTheInstantAreNotAbsent(t *testing.T) {
 	t.Parallel()
 	network := sweeptest.NewRandomNetwork(200, 600, 1)
 	opened := network.Links[500:]
@@ -43,6 +42,6 @@ func TestKnownBugLinksThatOpenJustBeforeTheInstantAreAbsent(t *testing.T) {
 	result := withCurrentRules(finishRun(t, run))
 
 	require.NoError(t, verify.CheckSnapshot(result, sweeptest.ListEvents(run.Events)))
-	count := countStatedAbsences(t, result, opened)
-	knownbug.RequireSymptom(t, "map-7", count > 0, "%d of %d links are stated absent", count, len(opened))
+	require.Zero(t, countStatedAbsences(t, result, opened))
+	require.EqualValues(t, 200*199/2-600, result.Coverage.AbsentPairCount)
 }

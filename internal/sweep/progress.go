@@ -40,7 +40,7 @@ func (e *Engine) GetProgress() measurement.Progress {
 		progress.Phase, progress.ProvedTwice = PhaseProveAgain, s.work.linkCount-s.work.notProvedTwiceCount
 	}
 	if elapsed := e.state.GetTime().Sub(e.record.StartedAt).Seconds(); s.pace.hasProbed() && elapsed > 0 {
-		secondsLeft := s.estimateSecondsLeft()
+		secondsLeft := s.estimateSecondsLeft() + s.estimateRediscoverySeconds()
 		if !math.IsInf(secondsLeft, 1) {
 			progress.RemainingSeconds = math.Ceil(secondsLeft)
 		}
@@ -57,7 +57,7 @@ func (e *Engine) GetProgress() measurement.Progress {
 func (s *sequencer) estimateSecondsLeft() float64 {
 	passSeconds, stallSeconds := s.estimatePassTime().Seconds(), 0.0
 	switch s.phase.(type) {
-	case *waitPhase, *refreshPhase, instantPhase:
+	case *waitPhase, *refreshPhase, instantPhase, *rediscoveryPhase:
 	default: // a wait without gain is expected to last as long again, up to its timeout
 		stallSeconds = max(0, min(s.stall.gainTime, stallTimeout-s.stall.gainTime).Seconds())
 	}

@@ -108,13 +108,16 @@ func (*secondProofPhase) chooseNext(s *sequencer) phase {
 		return nil
 	case areSecondProofsOver(s):
 		return &finishPhase{}
+	case canStartRediscoveryEarly(s):
+		return startRediscovery(s)
 	default:
 		return nil
 	}
 }
 
 func areSecondProofsOver(s *sequencer) bool {
-	return s.stall.isStalled() || s.work.canLeaveOver(s.work.weighUnpublishable(s.stall.isSlow()), s.stall.isBlocked())
+	return s.stall.isStalled() || s.rediscovery != nil && s.rediscovery.hasStalled ||
+		s.work.canLeaveOver(s.work.weighUnpublishable(s.stall.isSlow()), s.stall.isBlocked())
 }
 
 // isLaterInstantSafer reports whether the map would withhold links for their risk of having
@@ -153,6 +156,9 @@ func (*finishPhase) chooseNext(s *sequencer) phase {
 	}
 	if isLaterInstantSafer(s) && s.rejectInstant() {
 		return nil
+	}
+	if s.rediscovery == nil {
+		return startRediscovery(s)
 	}
 	return publishPhase{}
 }

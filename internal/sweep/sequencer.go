@@ -24,6 +24,8 @@ type demand struct {
 	idleTime time.Duration
 	// awaitsHorizon asks for a batch even if it has no probe.
 	awaitsHorizon bool
+	// awaitsAbsences is true if the phase ends only once its absences are confirmed.
+	awaitsAbsences bool
 	// isPerturbed asks for a plan that differs from the earlier ones.
 	isPerturbed bool
 	// hasFixedOrigins is Plan.HasFixedOrigins, and isDiscovery is plan.Request.IsDiscovery.
@@ -54,6 +56,8 @@ type sequencer struct {
 	phase     phase
 	stall     stallDetector
 	forecast  riskForecast
+	// rediscovery is nil until that phase has started for the objective.
+	rediscovery *rediscoveryPhase
 	// fraction is the latest Progress.Fraction.
 	fraction float64
 }
@@ -95,7 +99,7 @@ func (s *sequencer) updatePhase() phase {
 func (s *sequencer) updateWork() {
 	isRestart := s.phase == nil || s.getObjective() != s.objective
 	if isRestart {
-		s.objective, s.phase = s.getObjective(), &discoveryPhase{}
+		s.objective, s.phase, s.rediscovery = s.getObjective(), &discoveryPhase{}, nil
 		s.forecast = riskForecast{exclusiveOnly: s.record.Settings.ExclusiveChannels && !s.rejectedInstant.IsZero()}
 		s.stall = newStallDetector(s.pace.batchCount + len(s.inFlight))
 		if s.hasInstant() {

@@ -99,7 +99,7 @@ func (v *surveyor) addChanged(state *infer.State, isAll bool) {
 
 // surveyWork returns the remaining work. With isNewObjective it reads finished links too.
 func (v *surveyor) surveyWork(s *sequencer, isNewObjective bool) *work {
-	state, table := &s.state, s.state.GetTable()
+	state, table := &s.state, s.getPlanningTable()
 	if state.GetBatchCount() <= v.lastStarBatchCount {
 		v.lastStarReleasedAt = s.pace.lastReleasedAt
 	}

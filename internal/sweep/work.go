@@ -110,16 +110,29 @@ func (w *work) countUnfinished() float64 {
 	return float64(w.undecidedPairCount) + float64(w.unfinishedCount)
 }
 
-// weighUnpublishable returns the weighted number of pairs that need a probe or a horizon. If isSlow,
-// a few undecided pairs no longer count: they are probably those of a peer that can take no role.
+// weighUnpublishable returns the weighted number of pairs that need a probe or a horizon.
 func (w *work) weighUnpublishable(isSlow bool) float64 {
+	return float64(w.unfinishedCount+w.unconfirmedCount) + w.weighUndecidedPairs(isSlow) + absenceWeight*float64(w.unconfirmedPairCount)
+}
+
+// weighMissingAbsences returns the weighted number of pairs that a snapshot could not call absent if the instant were now.
+func (w *work) weighMissingAbsences(isSlow bool) float64 {
+	if w.isSmallNetwork {
+		return float64(w.undecidedPairCount + w.unconfirmedPairCount)
+	}
+	return w.weighUndecidedPairs(isSlow) + absenceWeight*float64(w.unconfirmedPairCount)
+}
+
+// weighUndecidedPairs returns the weighted number of undecided pairs. If isSlow, a few
+// no longer count: they are probably those of a peer that can take no role.
+func (w *work) weighUndecidedPairs(isSlow bool) float64 {
 	undecidedWeight := absenceWeight
 	if w.isSmallNetwork {
 		undecidedWeight = 1
 	} else if isSlow && w.undecidedPairCount < int64(w.awaited.Count()) {
 		undecidedWeight = 0
 	}
-	return float64(w.unfinishedCount+w.unconfirmedCount) + undecidedWeight*float64(w.undecidedPairCount) + absenceWeight*float64(w.unconfirmedPairCount)
+	return undecidedWeight * float64(w.undecidedPairCount)
 }
 
 // hasManyLateLinks reports whether too many links turned out to have no proof before the instant.

@@ -103,9 +103,9 @@ func (r *row) isComplete() bool {
 	return b[0]&b[1]&b[2]&b[3]&b[4]&b[5]&b[6]&b[7] == math.MaxUint64
 }
 
-// findUnshownAbsence returns a pair that c calls absent and no layer does. It tests the pairs of
+// findUnshownAbsence returns a pair that c calls absent and no layer of batches does. It tests the pairs of
 // the ascending peers that have an end among the first blockLength.
-func (v *Verifier) findUnshownAbsence(c *claims, peers []peerIndex) (a, b peerIndex, found bool) {
+func findUnshownAbsence(c *claims, batches []*batch, peers []peerIndex) (a, b peerIndex, found bool) {
 	columns, rows := peers[:min(len(peers), blockLength)], make([]row, len(peers))
 	unused := block(pairs.NewFullSet(len(columns)).GetComplement(blockLength))
 	for index, peer := range peers {
@@ -118,7 +118,7 @@ func (v *Verifier) findUnshownAbsence(c *claims, peers []peerIndex) (a, b peerIn
 			}
 		}
 	}
-	for l := range listConfirmedLayers(v.batches) {
+	for l := range listConfirmedLayers(batches) {
 		rows = l.settleRows(rows, columns)
 	}
 	for _, open := range rows {

@@ -33,6 +33,19 @@ func TestDeletedLinkNeverVerifiesAsAbsent(t *testing.T) {
 	require.Zero(t, countAcceptedDeletions(verify.RulesVersion))
 }
 
+func TestAbsentPairNeedsAnAbsenceOnEachSideOfTheInstant(t *testing.T) {
+	separate, wait := showAbsent(peerX, peerY), showAbsent(source, peerX)
+	withBatches := func(before []modification, after ...modification) []modification {
+		return []modification{rebuildFixture(before, append(after, wait, wait)...), setHorizon(5 * time.Second), claimAbsence}
+	}
+	runVersionTests(t, ruleTests{
+		"both sides":                {withBatches([]modification{separate, wait}, separate), ""},
+		"only before":               {withBatches([]modification{separate, wait}), "shows that after the instant"},
+		"only after":                {withBatches(nil, separate), "shows that before the instant"},
+		"horizon after the instant": {withBatches([]modification{separate}, separate), "shows that before the instant"},
+	})
+}
+
 func TestBaselineRules(t *testing.T) {
 	addAlarm := func(f *linkFixture) {
 		f.Settings.Canaries, f.events = true, append(f.events, measurement.Event{Alarm: &measurement.Alarm{At: f.getTime()}})

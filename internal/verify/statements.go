@@ -124,13 +124,25 @@ func (v *Verifier) checkPeers(stated []snapshot.Peer) error {
 	return nil
 }
 
-// checkAbsences requires a layer for each pair that the snapshot calls absent.
+// checkAbsences requires a layer for each pair that the snapshot calls absent, on each side of the instant. The horizon of
+// the first precedes the instant, because a slow link that closes after the instant loses the markers in flight.
 func (v *Verifier) checkAbsences(c *claims) error {
+	if v.version < fillRulesVersion {
+		return c.checkAbsencesIn(v.batches, "in the window")
+	}
+	before := slices.DeleteFunc(slices.Clone(v.batches), func(b *batch) bool {
+		return b.checkedAt.After(v.instant) || v.instant.Sub(b.releasedAt) < v.settings.AbsenceHorizon
+	})
+	after := slices.DeleteFunc(slices.Clone(v.batches), func(b *batch) bool { return b.releasedAt.Before(v.instant) })
+	return cmp.Or(c.checkAbsencesIn(before, "before the instant"), c.checkAbsencesIn(after, "after the instant"))
+}
+
+func (c *claims) checkAbsencesIn(batches []*batch, period string) error {
 	decided := slices.Collect(selectPeers(len(c.Peers), func(peer peerIndex) bool { return !c.Peers[peer].UndecidedByDefault }).All())
 	failures := make([]error, len(decided)/blockLength+1)
 	parallel.ProcessRanges(len(decided), blockLength, func(start, _ int) {
-		if a, b, found := v.findUnshownAbsence(c, decided[start:]); found {
-			failures[start/blockLength] = fmt.Errorf("the snapshot calls pair %q-%q absent, but no observation shows that", c.Peers[a].ID, c.Peers[b].ID)
+		if a, b, found := findUnshownAbsence(c, batches, decided[start:]); found {
+			failures[start/blockLength] = fmt.Errorf("the snapshot calls pair %q-%q absent, but no observation shows that %s", c.Peers[a].ID, c.Peers[b].ID, period)
 		}
 	})
 	return cmp.Or(failures...)

@@ -42,13 +42,11 @@ func (r *Report) checkRecall(index *query.Index, peers []truth.Peer, alive []tru
 		pair, err := index.GetPair(link.A, link.B) // an error means that the snapshot lacks an end
 		isPublished := err == nil && pair.State == query.StateLinked
 		r.Recall.AtInstant.addSample(isPublished)
-		if !link.IsAliveThroughout(window.Start.Time(), window.End.Time()) {
-			continue
-		}
-		if err == nil && pair.State == query.StateAbsent && link.DelayMs <= maxDelayMs {
+		isTransient := link.Up.After(window.Start.Time()) && !link.IsAliveThroughout(window.Instant.Time(), window.End.Time())
+		if err == nil && pair.State == query.StateAbsent && !isTransient && link.DelayMs <= maxDelayMs {
 			r.FalseAbsences.addViolation("%q is stated absent, but was linked with a delay of %.1f ms", newPairKey(link.A, link.B), link.DelayMs)
 		}
-		if a, b := profiles[link.A], profiles[link.B]; a.isObservable && b.isObservable {
+		if a, b := profiles[link.A], profiles[link.B]; a.isObservable && b.isObservable && link.IsAliveThroughout(window.Start.Time(), window.End.Time()) {
 			r.Recall.addStableLink(a, b, link.IsSlow, isPublished)
 		}
 	}

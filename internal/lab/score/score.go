@@ -34,8 +34,8 @@ type Report struct {
 	FalseLinks Violations `json:"false_links"`
 	// NeverLinkedCount is the number of false links that did not exist at any time.
 	NeverLinkedCount int `json:"never_linked_count"`
-	// FalseAbsences are stated absent, but were linked throughout the window with a
-	// delay within the absence horizon.
+	// FalseAbsences are stated absent, but were linked at the instant with a delay within the
+	// absence horizon. A link that both opened and closed inside the window does not count.
 	FalseAbsences Violations `json:"false_absences"`
 	// InvalidEvidence are links without two independent proofs.
 	InvalidEvidence Violations `json:"invalid_evidence"`

@@ -66,6 +66,12 @@ func (f *fixture) addUnpublishedLink(up snapshot.Time) {
 	f.history.Links = append(f.history.Links, truth.Link{A: "a", B: "e", DelayMs: 40, Up: up.Time()})
 }
 
+// addClosingLink adds an unpublished link that closes between the instant and the window's end.
+func (f *fixture) addClosingLink(up snapshot.Time) {
+	f.addUnpublishedLink(up)
+	f.history.Links[len(f.history.Links)-1].Down = convertTime(250)
+}
+
 func (f *fixture) addEntry(status snapshot.PeerStatus) {
 	f.published.Peers = append(f.published.Peers, snapshot.Peer{ID: "x", Status: status, UndecidedByDefault: true})
 }
@@ -142,8 +148,10 @@ func TestEachDefectFailsOnlyItsCondition(t *testing.T) {
 		{"flood disconnects", func(f *fixture) { f.counters.FloodDisconnects = 1 }},
 		{"peak rate on a connection", func(f *fixture) { f.counters.PeakConnectionRate = 11 }},
 		{"peak rate from all probers", func(f *fixture) { f.counters.PeakInjectionRate = 11 }},
-		{"recall of all links at the instant", func(f *fixture) { f.addUnpublishedLink(150) }},
-		{"", func(f *fixture) { f.addUnpublishedLink(150); f.config.Network.Peers = 5 }},
+		{"recall of all links at the instant", func(f *fixture) { f.addClosingLink(150) }},
+		{"", func(f *fixture) { f.addClosingLink(150); f.config.Network.Peers = 5 }},
+		{"false absences", func(f *fixture) { f.addUnpublishedLink(150); f.config.Network.Peers = 5 }},
+		{"false absences", func(f *fixture) { f.addClosingLink(1); f.config.Network.Peers = 5 }},
 		{"delay coverage", func(f *fixture) { f.published.Links[0].Delay.Lower = 40.1 }},
 		{"median delay error", func(f *fixture) { f.setDelays(42.1, 37, 45) }},
 		{"median delay error", func(f *fixture) { f.setDelays(42.1, 37, 45); f.counters.LagP99Ms = 500 }},
@@ -210,7 +218,7 @@ func TestMissedLinkBreaksPromiseOnlyIfStatedAbsent(t *testing.T) {
 func TestEarlierWindowStartDoesNotHideMissedLinks(t *testing.T) {
 	f := newFixture()
 	f.config.Network.Peers, f.published.Links, f.published.Window.Start = 5, f.published.Links[:1], -hour
-	assert.Equal(t, []string{"window errors: 1, expected at most 0", "recall of stable links: no such link, expected at least 99.9%"},
+	assert.Equal(t, []string{"false absences: 3, expected at most 0", "window errors: 1, expected at most 0", "recall of stable links: no such link, expected at least 99.9%"},
 		f.buildReport().ListFailures())
 }
 

@@ -39,7 +39,7 @@ func (s *State) applyAbsences(applied *batch, layers []layerAbsences) *pendingBa
 	s.decidePairs(pending, layers)
 	for _, absences := range layers {
 		for _, pair := range absences.candidates {
-			s.table.SetState(pair.Source, pair.Sink, pairs.Absent)
+			s.setPairState(pair.Source, pair.Sink, pairs.Absent)
 			pending.decidedPeers.Add(pair.Source)
 			pending.decidedPeers.Add(pair.Sink)
 			if !s.HasInstant() || !s.settings.ExclusiveChannels { // otherwise the horizon leaves the pair undecided too
@@ -65,6 +65,11 @@ func (s *State) decidePairs(pending *pendingBatch, layers []layerAbsences) {
 		previousCounts[peer] = s.table.GetUndecidedCount(peer)
 	}
 	s.table.MarkAbsent(coverages...)
+	if s.rediscovery != nil {
+		previousCount := s.rediscovery.CountUndecidedPairs(nil)
+		s.rediscovery.MarkAbsent(coverages...)
+		pending.decidedPairCount += previousCount - s.rediscovery.CountUndecidedPairs(nil)
+	}
 	var endCount int64
 	for peer := range measurement.PeerIndex(len(s.peers)) {
 		if count := previousCounts[peer] - s.table.GetUndecidedCount(peer); count > 0 {

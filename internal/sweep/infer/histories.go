@@ -123,10 +123,10 @@ func (s *State) indexHistory(history *History, wasOpen bool) {
 	if history.IsOpen() && !wasOpen {
 		openChange = 1
 		s.cancelRequest(history.A, history.B)
-		s.table.SetState(history.A, history.B, pairs.Candidate)
+		s.setPairState(history.A, history.B, pairs.Candidate)
 	} else if wasOpen && !history.IsOpen() {
 		openChange = -1
-		s.table.SetState(history.A, history.B, pairs.Absent)
+		s.setPairState(history.A, history.B, pairs.Absent)
 	}
 	s.openPairCount += openChange
 	if delete(s.failedPairs, history); hasFailedRun {

@@ -1,7 +1,6 @@
 package infer
 
 import (
-	"iter"
 	"slices"
 	"sync"
 
@@ -32,22 +31,18 @@ func (s *State) CountUnconfirmedPairs() int64 {
 	return count
 }
 
-// UnconfirmedAmong iterates over the members of within that have neither a confirmed
-// absence nor a candidate link with peer.
-func (s *State) UnconfirmedAmong(peer measurement.PeerIndex, within pairs.Set) iter.Seq[measurement.PeerIndex] {
-	if !s.unconfirmedPeers.Contains(peer) && len(s.peers[peer].requested) == 0 {
-		return s.table.UndecidedAmong(peer, within)
-	}
-	return s.selectUndecided(peer, absenceRule{confirmedOnly: true}).Common(within)
-}
-
 // subtractConfirmed removes from others peer, its candidate links and its confirmed absences.
 func (s *State) subtractConfirmed(peer measurement.PeerIndex, others pairs.Set) {
+	s.subtractDecided(s.getConfirmedLayers(), peer, others)
+}
+
+// subtractDecided removes from others peer, its candidate links and its absences in layers.
+func (s *State) subtractDecided(layers []*layer, peer measurement.PeerIndex, others pairs.Set) {
 	others.Remove(peer)
 	for _, neighbor := range s.table.GetNeighbors(peer) {
 		others.Remove(neighbor)
 	}
-	subtractAbsent(s.getConfirmedLayers(), peer, others)
+	subtractAbsent(layers, peer, others)
 }
 
 func (s *State) getConfirmedLayers() []*layer {
@@ -76,6 +71,7 @@ func (s *State) applyHorizons(result *measurement.Result) {
 	retracted, affected, partners := pairs.NewSet(len(s.peers)), pairs.NewSet(len(s.peers)), pairs.NewSet(len(s.peers))
 	for len(listed) > 0 && len(s.pending) > 0 && s.pending[0].id <= slices.Max(listed) {
 		settled := s.pending[0]
+		s.hasLostHorizon = s.hasLostHorizon || !slices.Contains(listed, settled.id)
 		for _, sink := range settled.retractSinks(s.mergeHorizonRecords(result, settled.batch)) {
 			if retracted.Add(sink); settled.decidedPeers.Contains(sink) {
 				affected.Add(sink)
@@ -89,6 +85,7 @@ func (s *State) applyHorizons(result *measurement.Result) {
 	}
 	s.rebuildHistories(retracted)
 	s.invalidateDependents(retracted)
+	s.requestSecondAbsences(retracted)
 	if affected.Count() > 0 {
 		s.restoreUndecidedPairs(pairs.NewSet(len(s.peers), slices.Collect(retracted.Common(partners))...), partners)
 	}

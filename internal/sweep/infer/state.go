@@ -24,6 +24,8 @@ type State struct {
 	tracker  *carrier.Tracker
 	peers    []peerPairs
 	table    pairs.Table
+	// rediscovery is nil until StartRediscovery, and again once the instant changes.
+	rediscovery *pairs.Table
 	// failedPairs holds the histories with a failed run. openPairCount counts the open ones.
 	failedPairs   map[*History]struct{}
 	openPairCount int
@@ -35,6 +37,7 @@ type State struct {
 	// pending holds the last batches, and unconfirmedPeers the union of their decidedPeers.
 	pending          []*pendingBatch
 	unconfirmedPeers pairs.Set
+	hasLostHorizon   bool
 	// exclusionError describes the first relay of an exclusive batch by a peer that is no member.
 	exclusionError error
 	closureError   error
@@ -97,7 +100,9 @@ func (s *State) applyRosterChange(change *measurement.RosterChange) error {
 	}
 	s.tracker.ApplyRosterChange(change)
 	s.discardCaches()
-	s.table.Grow(s.GetPeerCount())
+	for _, table := range s.listTables() {
+		table.Grow(s.GetPeerCount())
+	}
 	for range change.Joined {
 		s.peers = append(s.peers, peerPairs{undecided: &ruleCache[pairs.Set]{}})
 	}
@@ -123,7 +128,7 @@ func (s *State) applyCalibration(calibration *measurement.Calibration) error {
 }
 
 func (s *State) setInstant(instant time.Time) {
-	s.instant = instant
+	s.instant, s.rediscovery = instant, nil
 	s.generation++
 	s.advanceTime(instant)
 }
