@@ -143,7 +143,7 @@ func (v *Verifier) applyResult(result *measurement.Result) error {
 	if result.Batch == nil {
 		return errors.New("the result has no batch")
 	}
-	if err := v.validateResult(result); err != nil {
+	if err := cmp.Or(v.validateResult(result), v.checkDefenses(result.Batch)); err != nil {
 		return fmt.Errorf("batch %d: %w", result.Batch.ID, err)
 	}
 	if result.Batch.IsFill && v.version >= fillRulesVersion {
