@@ -92,7 +92,7 @@ func (c *Calibrator) canSend(e *entry) bool {
 
 // sendExchange requires canSend. If it returns true, handleAnswer will be called exactly once.
 func (c *Calibrator) sendExchange(e *entry, messages, query []gossip.Message, handleAnswer func(Answer)) bool {
-	if len(messages) > 0 && !c.CanSendMessages() {
+	if len(messages) > 0 && (!c.CanSendMessages() || e.identity.mayBeAlias) { // a refused attempt would delay the queries
 		return false
 	}
 	c.lastToken++
