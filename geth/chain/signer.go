@@ -83,9 +83,12 @@ func (c *Chain) NewSigner(encoded []byte) (*Signer, error) {
 	return s, nil
 }
 
+// IsFar reports whether message tests a single node, and so never becomes pending.
+func IsFar(message gossip.Message) bool { return message.Sequence >= minFarSequence }
+
 // FindAccount returns the account of message, with the nonce of its channel's sequence 0.
 func (s *Signer) FindAccount(message gossip.Message) (Account, error) {
-	batchNumber, count, isFar := uint64(uint32(message.Channel)), uint64(len(s.Accounts)), message.Sequence >= minFarSequence
+	batchNumber, count, isFar := uint64(uint32(message.Channel)), uint64(len(s.Accounts)), IsFar(message)
 	if count == 0 || !s.reusesAccounts && !isFar && batchNumber > count {
 		return Account{}, fmt.Errorf("%w for batch %d: the genesis funds %d accounts of this secret; a coordinator with --rpc-url can use others",
 			ErrAccountNotFunded, batchNumber, count)

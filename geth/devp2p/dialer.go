@@ -88,11 +88,26 @@ func (d *Dialer) dialWithKey(ctx context.Context, peer gossip.DirectoryEntry, ke
 		err = ctx.Err()
 	}
 	d.throttle.recordHandshake(peer.Address, err, time.Now())
+	if err == nil {
+		err = d.pinNodeKey(peer)
+	}
 	if err != nil {
 		_ = stream.Close()
 		return nil, fmt.Errorf("handshake with peer %q: %w", peer.ID, err)
 	}
 	return startConnection(stream, peer.Address, &d.index, handler), nil
+}
+
+// pinNodeKey keeps an alternate address of peer from replacing the calibrated node with another.
+func (d *Dialer) pinNodeKey(peer gossip.DirectoryEntry) error {
+	node, err := enode.ParseV4(peer.Address)
+	if err != nil {
+		return err
+	}
+	if first, _ := d.index.Load().nodeIDs.LoadOrStore(peer.ID, node.ID()); first != node.ID() {
+		return errors.New("the entry had another node key earlier in the sweep")
+	}
+	return nil
 }
 
 // ResolveAddress converts a node record, as in the nodes.json of the devp2p crawler, to an enode URL.

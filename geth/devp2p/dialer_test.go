@@ -225,3 +225,22 @@ func TestResolvedNodeRecordIsDialed(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, opened.Close())
 }
+
+func TestEntryKeepsItsNodeKeyDuringSweep(t *testing.T) {
+	dialer, other := newDialer(t, "a"), startNode(t)
+	connectClient(t, startNode(t), dialer)
+	_, err := dialer.Dial(t.Context(), gossip.DirectoryEntry{ID: "n", Address: other.GetURL()}, &client{closed: make(chan error, 1)})
+	require.ErrorContains(t, err, "another node key")
+	require.NoError(t, dialer.ConfigureSweep(nil))
+	connectClient(t, other, dialer)
+}
+
+func TestNewConnectionReportsRelayedCalibrationVersion(t *testing.T) {
+	node, dialer := startMockNode(t, testnet.MockConfig{}), newDialer(t, "a")
+	staged := []gossip.Message{{Channel: 1, Sequence: 1 << 16, Rank: measurement.BlockerRank}}
+	require.NoError(t, dialer.IndexVersions(1, staged))
+	owner, witness := connectClient(t, node, dialer), connectClient(t, node, dialer)
+	owner.sendRequest(t, staged)
+	witness.sendRequest(t, nil)
+	require.Len(t, witness.echoes, 1)
+}

@@ -23,6 +23,8 @@ type versionIndex struct {
 	batches []*batchIndex
 	// fullPools has the address of each node that is left out of the sweep for errPoolFull.
 	fullPools sync.Map
+	// nodeIDs maps the ID of each directory entry to the enode.ID that first answered for it.
+	nodeIDs sync.Map
 }
 
 // batchIndex holds the transactions of one batch.
@@ -89,17 +91,14 @@ func (i *versionIndex) listTransactions(versions []gossip.Message) (transactions
 }
 
 // findVersions returns the versions with the given hashes in the batches that were
-// added after the time since. It searches the newest batch last, because that one
-// can block.
+// added after the time since, and far versions of any age. It searches the newest batch
+// last, because that one can block.
 func (i *versionIndex) findVersions(hashes []common.Hash, since time.Time) []gossip.Message {
 	var versions []gossip.Message
 	batches := i.listBatches()
 	for _, hash := range hashes {
 		for _, batch := range batches {
-			if batch.createdAt.Before(since) {
-				continue
-			}
-			if version, found := batch.getVersions()[hash]; found {
+			if version, found := batch.getVersions()[hash]; found && (!batch.createdAt.Before(since) || chain.IsFar(version)) {
 				versions = append(versions, version)
 				break
 			}

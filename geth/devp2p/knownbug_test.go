@@ -104,3 +104,11 @@ func TestKnownBugReorganizationRelaysSettledBatches(t *testing.T) {
 	peakCount := neighbor.GetPeakMarkedCount()
 	knownbug.RequireSymptom(t, "geth-11", peakCount > budget, "the link has carried %d marked transactions in one second", peakCount)
 }
+
+func TestKnownBugRestartedProberAcceptsAnotherNodeForEntry(t *testing.T) {
+	connectClient(t, startNode(t), newDialer(t, "a"))
+	entry := gossip.DirectoryEntry{ID: "n", Address: startNode(t).GetURL()}
+	connection, err := newDialer(t, "a").Dial(t.Context(), entry, &client{closed: make(chan error, 1)})
+	knownbug.RequireSymptom(t, "geth-14", err == nil, "the dial of a second node under one ID returned %v", err)
+	require.NoError(t, connection.Close())
+}
