@@ -123,8 +123,15 @@ func (s *savedSweep) prepare(ctx context.Context, store Store, preparer *sweepPr
 		Sweep measurement.SweepID
 		protocol.Preparation
 	}
-	if err := state.DecodeValue(s.config.State, state.PreparationKey, &saved); err != nil || preparer == nil {
+	if err := state.DecodeValue(s.config.State, state.PreparationKey, &saved); err != nil {
 		return err
+	}
+	if wasPrepared := saved.Sweep == s.config.Sweep.ID; len(s.config.RosterChanges) > 0 && wasPrepared != (preparer != nil) {
+		s.refusal = measurement.NewRefusal(measurement.RefusalPreparation, "the peer protocol's preparation was turned on or off during the sweep")
+		return nil
+	}
+	if preparer == nil {
+		return nil
 	}
 	if saved.Sweep != s.config.Sweep.ID {
 		keyCounts, err := execute.LoadKeyCounts(s.config.State, saved.Sweep)

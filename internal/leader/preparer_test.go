@@ -78,3 +78,18 @@ func TestSuccessorRecordsUsageOfLatestSweep(t *testing.T) {
 	s.advanceTime(time.Second)
 	require.Equal(t, &recordingPreparer{state: []byte("accounts"), keyCounts: keyCounts}, successor)
 }
+
+func TestResumedSweepIsRefusedIfPreparerWasAddedOrRemoved(t *testing.T) {
+	for _, preparers := range [][2]protocol.Preparer{{nil, new(recordingPreparer)}, {new(recordingPreparer), nil}} {
+		s := newScript(t)
+		s.config.Preparer = preparers[0]
+		s.connectProbers(0, "p0", "p1")
+		s.requestSweep()
+		s.advanceTime(2 * time.Second)
+		s.config.Preparer = preparers[1]
+		s.changeLeader()
+		s.connectProbers(0, "p0", "p1")
+		s.advanceTime(2 * time.Second)
+		require.Equal(t, measurement.RefusalPreparation, s.getLatestSweep().ReasonCode)
+	}
+}
