@@ -47,7 +47,7 @@ func (e *Engine) collectProvedMap() (*provedMap, error) {
 	links, candidateCount := e.collectProvedLinks()
 	churn := make(chan churnRates, 1)
 	go func() { // the estimator reads neither the state nor the risks
-		rates := estimateChurnRates(&e.state, e.state.HasExclusiveFirstPasses())
+		rates := estimateChurnRates(&e.state, e.receipts, e.state.HasExclusiveFirstPasses())
 		rates.assignRisks(links, e.state.GetInstant())
 		churn <- rates
 	}()

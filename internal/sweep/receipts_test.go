@@ -62,3 +62,16 @@ func TestPairsThatFailReceiptTestDegradeTheMap(t *testing.T) {
 		require.NoError(t, verify.CheckSnapshot(result, sweeptest.ListEvents(run.Events)))
 	})
 }
+
+func TestHiddenPathsDoNotCountAsClosedLinks(t *testing.T) {
+	runSeeds(t, 60, func(t *testing.T, seed uint64) {
+		network, record := sweeptest.NewRandomNetwork(26, 120, seed), sweeptest.NewRecord()
+		network.Peers[0].Hidden = true
+		record.Settings.Receipts, record.Settings.ExclusiveChannels, record.Settings.RelayModel = true, false, "push-or-announce"
+		run, err := sweeptest.NewRun(network, record, nil, seed)
+		require.NoError(t, err)
+		result := finishRun(t, run)
+		require.EqualValues(t, 1, checkMap(t, network, result))
+		require.Less(t, result.Coverage.ExpectedFalseLinks, 0.001)
+	})
+}

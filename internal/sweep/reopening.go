@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"gossipmap/internal/sweep/infer"
+	"gossipmap/internal/sweep/receipt"
 )
 
 const (
@@ -30,8 +31,16 @@ type churnRates struct {
 	hasExcessReturns bool
 }
 
-func estimateChurnRates(state *infer.State, exclusiveOnly bool) churnRates {
+func estimateChurnRates(state *infer.State, receipts *receipt.Tracker, exclusiveOnly bool) churnRates {
 	churn := state.MeasureChurn(exclusiveOnly)
+	if receipts != nil { // a pair that a relay has carried looks like a link that closed, so only receipts observe links
+		churn.LinkSeconds = min(churn.LinkSeconds, float64(len(churn.Links))*state.GetTime().Sub(receipts.GetStartTime()).Seconds())
+		for _, closed := range churn.ClosedLinks {
+			if !receipts.WasLink(receipt.Pair{closed.A, closed.B}) {
+				churn.ClosureCount--
+			}
+		}
+	}
 	rates := churnRates{closureRate: estimateClosureRate(&churn), odds: newPairHistogram(churn.Links, state.GetPeerCount())}
 	// The returns themselves are too few for a rate, unless peers redial their neighbors.
 	expectedCount := rates.convertOdds(rates.odds.getMeanOdds()) * churn.ClosedSeconds

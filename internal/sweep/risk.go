@@ -35,8 +35,8 @@ func (e *Engine) estimateLateOpenings(proved *provedMap) float64 {
 		return upperBound
 	}
 	// The closures among exclusively proved links explain their share of the refuted pairs.
-	exclusive := estimateChurnRates(&e.state, true)
-	return estimateCount(exclusive) * max(0, 1-exclusive.closureRate/estimateChurnRates(&e.state, false).closureRate)
+	exclusive := estimateChurnRates(&e.state, e.receipts, true)
+	return estimateCount(exclusive) * max(0, 1-exclusive.closureRate/estimateChurnRates(&e.state, e.receipts, false).closureRate)
 }
 
 func (e *Engine) selectMappedPeers() pairs.Set {

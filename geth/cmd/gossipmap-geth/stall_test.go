@@ -23,9 +23,10 @@ func (d *deployment) hasDelayableRelease() bool {
 	return false
 }
 
-// The stall begins between the release at the origins and the delayed one.
+// The stall begins between the release at the origins and the delayed one. It outlasts the spacing, so a
+// link can deliver two bursts together, which no sender can prevent.
 func TestSweepMapsLinksThatStallInReceiptLayer(t *testing.T) {
-	d := newDeployment(t, loadTinyScenario(t), writeGenesis(t, userSecret, userCount), nil)
+	d := newUnmeteredDeployment(t, loadTinyScenario(t), writeGenesis(t, userSecret, userCount), nil)
 	d.startMapper(t, d.fundAccounts(t, fundedAccountCount)...)
 	d.startTraffic(t)
 	stallEnded := make(chan struct{}, 1)

@@ -13,6 +13,8 @@ const peersPerTask = 1024
 type Churn struct {
 	// Links holds the pairs that were linked when they were first tested.
 	Links []*History
+	// ClosedLinks holds those of Links that ClosureCount counts.
+	ClosedLinks []*History
 	// ClosureCount links closed during LinkSeconds of observation of all links together.
 	ClosureCount int
 	LinkSeconds  float64
@@ -43,6 +45,7 @@ func (s *State) MeasureChurn(exclusiveOnly bool) (churn Churn) {
 	parallel.ProcessRanges(len(s.peers), peersPerTask, func(start, end int) { parts[start/peersPerTask] = s.measureChurnInRange(start, end, exclusiveOnly) })
 	for _, part := range parts {
 		churn.Links = append(churn.Links, part.Links...)
+		churn.ClosedLinks = append(churn.ClosedLinks, part.ClosedLinks...)
 		churn.ClosureCount += part.ClosureCount
 		churn.LinkSeconds += part.LinkSeconds
 		churn.ReturnCount += part.ReturnCount
@@ -79,6 +82,7 @@ func (s *State) addClosedPair(churn *Churn, history *History, exclusiveOnly bool
 	// A pair that is a link later has hardly passed through a relay before.
 	if first := s.findFirstPass(&closed.run, exclusiveOnly && returned == nil); first != nil && !closed.isReopened {
 		churn.Links = append(churn.Links, history)
+		churn.ClosedLinks = append(churn.ClosedLinks, history)
 		churn.ClosureCount++
 		churn.LinkSeconds += closed.refutedBy.releasedAt.Sub(first.releasedAt).Seconds()
 	}

@@ -3,6 +3,7 @@ package receipt
 import (
 	"math"
 	"slices"
+	"time"
 
 	"gossipmap/internal/measurement"
 )
@@ -87,4 +88,13 @@ func (t *Tracker) estimateOpposedPaths() float64 {
 	}
 	sameEndChance := float64(squareSum) / float64(degreeSum) / float64(degreeSum)
 	return float64(pathCount*pathCount) / 2 * sameEndChance * sameEndChance
+}
+
+// GetStartTime returns the release of the first receipt layer, or zero.
+func (t *Tracker) GetStartTime() time.Time { return t.startedAt }
+
+// WasLink reports whether the pair passed a lead, and has had no receipt since the layer that ended its run.
+func (t *Tracker) WasLink(pair Pair) bool {
+	h := t.histories[newPair(pair[0], pair[1])]
+	return h.hasPassedLead && max(h.receiptCounts[0], h.receiptCounts[1]) <= h.runLength+1
 }

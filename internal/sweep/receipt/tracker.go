@@ -77,6 +77,7 @@ type Tracker struct {
 	fastPairs          map[Pair]bool
 	requiredLayerCount int
 	progress           int
+	startedAt          time.Time
 	// instant is zero until the first is committed.
 	instant time.Time
 	// pendingOrigins holds the origins of the plans since then that have no result. It only guides planning.
@@ -102,6 +103,9 @@ func (t *Tracker) AddResult(result *measurement.Result) {
 	plan, answers, echoTimes := result.Batch.Receipts, collectAnswers(result), result.CollectEchoTimes()
 	if t.recordFastPairs(result, echoTimes); plan == nil {
 		return
+	}
+	if t.startedAt.IsZero() {
+		t.startedAt = result.Batch.ReleasedAt
 	}
 	planIndex := slices.IndexFunc(t.pendingOrigins, func(origins []measurement.PeerIndex) bool { return slices.Equal(origins, plan.Origins) })
 	t.pendingOrigins = t.pendingOrigins[planIndex+1:]
