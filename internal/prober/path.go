@@ -3,7 +3,6 @@ package prober
 import (
 	"time"
 
-	"gossipmap/gossip"
 	"gossipmap/internal/control"
 	"gossipmap/internal/timing"
 )
@@ -33,14 +32,4 @@ func (w *write) getReleaseLead() time.Duration {
 		return peer.stream.getPathRoundTrip() / 2
 	}
 	return 0
-}
-
-// getCreditLead returns how long before its return a credit may be used on s. The earlier message arrived
-// one leg before its answer, and the next arrives one leg after it is sent. That adds up to a round trip on any path.
-// The required requests take over a flood window, so no credit of an earlier stream is affected.
-func (s *Stream) getCreditLead() time.Duration {
-	if s.requestCount < gossip.QueryFrameLimit {
-		return 0
-	}
-	return max(0, 2*s.getLeg()-timing.MinBurstSlack)
 }

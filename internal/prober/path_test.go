@@ -41,13 +41,14 @@ func TestReleaseIsSentHalfARoundTripBeforeItsTime(t *testing.T) {
 	require.Equal(t, time.Second-slowRoundTrip/2, s.measureSendDelay(grant))
 }
 
-func TestCreditIsReusedSoonerOnlyOnAMeasuredPath(t *testing.T) {
-	for queryCount, expected := range map[int]time.Duration{1: 1020 * time.Millisecond, gossip.QueryFrameLimit: 880 * time.Millisecond} {
+// A route change can shorten the round trip at any time.
+func TestCreditIsNotReusedSoonerOnAMeasuredPath(t *testing.T) {
+	for _, queryCount := range []int{1, gossip.QueryFrameLimit} {
 		s := newSlowScript(t, queryCount)
 		s.sendGrant(s.newGrant(stagingWrite))
 		s.advanceTime(3 * slowRoundTrip) // the delay can have been on the way to the peer
 		s.answerLatest()
-		require.Equal(t, expected, s.measureSendDelay(s.newGrant(stagingWrite)))
+		require.Equal(t, 1020*time.Millisecond, s.measureSendDelay(s.newGrant(stagingWrite)))
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 // then in one of witnessCheckPeriod checks.
 const witnessCheckPeriod = 8
 
-// recordWrite makes the check query a peer that w stages. So it does an origin until getCreditLead applies.
+// recordWrite makes the check query a peer that w stages. So it does an origin with few round trips, whose least gives getReleaseLead.
 func (b *batchRecorder) recordWrite(w *write, stream *Stream) {
 	if w.Layers != 0 || stream.requestCount < gossip.QueryFrameLimit {
 		b.getPeer(w.slot).needsQuery = true

@@ -75,7 +75,7 @@ func (w *write) trySend() bool {
 		w.reportFailure()
 		return true
 	}
-	freeCount := w.Allowance - slot.countCreditsInUse(now+peer.stream.getCreditLead())
+	freeCount := w.Allowance - slot.countCreditsInUse(now)
 	if w.batch != nil && freeCount > 0 { // shorter writes could otherwise take each credit that returns
 		count = min(count, freeCount)
 	}

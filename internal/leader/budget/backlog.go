@@ -58,13 +58,10 @@ func (g *Guard) countBacklog(peerCount int, excessProbability float64, startAt t
 	var fullest []Backlog
 	open := make(Backlog, peerCount+1)
 	for _, release := range g.predictReleases(startAt, queued) {
-		probability := g.Rates.estimateProbability(windowStart.Sub(release.GetReserveStart()) + g.Slack) // the rates include the jitter
-		if !release.IsTiming {                                                                           // in a timing batch, a known link delivers a marker to every sink
-			probability = max(probability, minHitProbability)
-		}
-		if probability == 0 || release.LayerCount == 0 || g.IsSettled(release, startAt) {
+		if release.LayerCount == 0 || g.IsSettled(release, startAt) {
 			continue
 		}
+		probability := max(minHitProbability, g.Rates.estimateProbability(windowStart.Sub(release.GetReserveStart())+g.Slack)) // the rates include the jitter
 		excessProbabilities = addEvent(excessProbabilities, probability)
 		if excessProbabilities[len(fullest)] > excessProbability {
 			fullest = append(fullest, make(Backlog, len(open)))

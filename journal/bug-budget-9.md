@@ -1,0 +1,33 @@
+# budget-9: the bounds rest on assumptions that bought speed (partly fixed)
+
+**Found by** earlier audits, by reasoning.
+
+| Assumption | Symptom | Outcome |
+|---|---|---|
+| A round trip does not fall | A prober reused a credit 880 ms after the answer. Six simulated sweeps in which round trips fell by 300 ms had no drop. | Removed: `TestCreditIsNotReusedSoonerOnAMeasuredPath` (prober) |
+| A timing batch meets no unknown slow link | The guard reserved nothing for its open roles. The [earlier drops](wave-and-slack.md) were not reproduced again. | Removed: `TestTimingBatchKeepsTheReserveForUnseenSlowLinks` (leader/budget) |
+| Jitter is steady | A rise from 2 to 200 ms caused 8 drops in one of six simulated sweeps. | Open, because no finite spacing covers every rise: `TestKnownBugRisingJitterCausesDrops` (lab/audittest) |
+| No keeper is undetected | Not reproduced: no drop in about the first two minutes of 44 simulated sweeps, on four networks with keepers | Open, without a test |
+| The clock test finds each asymmetry | Not reproduced on purpose: see below | Open, without a test |
+| The slowest known link bounds the wait after canaries | Not tried separately | Kept. With the longer wait, `TestClusteredNetworkWithChurnHasNoFalseLink` has a false link. |
+| Only sparse, slow networks need the path reserve | See [budget-4](bug-budget-4.md) | Kept. The reserve is slow, and does not bound three batches. |
+
+Both tests of removed assumptions fail without their change.
+
+## Cost of each change by itself
+
+Simulated seconds to a map, on one seed, without reused channels. `observatory` and `living` had 1,000 peers and 8,000 links. Recall of stable links was 100% unless stated.
+
+| Change | `demo` | `observatory` | `living` | `mix-2190086` |
+|---|---|---|---|---|
+| None | 77.7 | 76.0 | 99.9 | 184.8 (72%) |
+| No credit for the round trip (made) | 77.6 | 77.4 | 106.7 | 149.2 (81%) |
+| A reserve in timing batches (made) | 77.2 | 76.0 | 105.1 | 169.9 (93%) |
+| The longer wait after canaries | 77.7 | 76.0 | 99.9 | 146.2 (80%) |
+| A path reserve of 10 s on every network | 79.2 | 121.8 | 123.5 | 251.8 (71%) |
+
+## Unexplained
+
+In a discarded build that had the first three changes, and in which the first test frame always waited for the beacon, two "asymmetric to peers" schedules of `TestBudgetHoldsOnRandomFaultSchedules` failed.
+Schedule 15 had 30 drops once, and none in 24 repetitions. Schedule 18 repeatably left three peers out of all later batches. Neither was traced. That wait only shifts the timing, so both causes probably remain.
+The excess at cc6b0f4 was not examined.
