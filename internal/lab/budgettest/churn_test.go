@@ -19,15 +19,17 @@ func TestBudgetHoldsAtPeersThatJoinOrGainLinks(t *testing.T) {
 			delay: {slow_link_fraction: 0.3, slow_link_max: 6s}}`,
 	} {
 		for seed := range *seedCount / 4 {
-			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
-				t.Parallel()
-				config, err := scenario.Parse(fmt.Appendf(nil, "{seed: %d, mapper: {probers: 6, exclusive_channels: false}, network: %s}", seed, network), "")
-				require.NoError(t, err)
-				result, err := simulator.Run(t.Context(), config, simulator.Options{TimeLimit: 2 * time.Minute})
-				require.NoError(t, err)
-				require.Greater(t, result.Sweeps[0].BatchCount, 5)
-				require.Empty(t, score.ListBudgetViolations(result.Network))
-			})
+			for _, isExclusive := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s/%d/exclusive=%t", name, seed, isExclusive), func(t *testing.T) {
+					t.Parallel()
+					config, err := scenario.Parse(fmt.Appendf(nil, "{seed: %d, mapper: {probers: 6, exclusive_channels: %t}, network: %s}", seed, isExclusive, network), "")
+					require.NoError(t, err)
+					result, err := simulator.Run(t.Context(), config, simulator.Options{TimeLimit: 2 * time.Minute})
+					require.NoError(t, err)
+					require.Greater(t, result.Sweeps[0].BatchCount, 5)
+					require.Empty(t, score.ListBudgetViolations(result.Network))
+				})
+			}
 		}
 	}
 }

@@ -85,7 +85,7 @@ func (r *releaser) releaseIfDue(b *batch, now time.Time) {
 	}
 	r.excludeLaggingPeers(b)
 	load, guard := b.measureLoad(len(r.rules.bumps)), r.guard
-	if b.IsTruncationTest && r.followsOnlyBeacons() {
+	if b.IsTruncationTest && r.followsOnlyBeacons() && r.record.Tail.UnreachedCount == 0 { // otherwise hidden peers get the beacon late too
 		guard.PathReserve = 0
 	}
 	switch {

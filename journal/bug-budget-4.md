@@ -1,0 +1,24 @@
+# budget-4: drops among peers that all have the configured limit (partly fixed)
+
+**Found by** a model-run review.
+
+**Symptom.** Simulated for two minutes, 4 of the seeds 0 to 199 of `new-links.yaml` had one to three drops: 53, 64, 155 and 181.
+
+**Cause.** A hidden peer behind slow links gains a fast one, and relays old and new messages in one second. Traces of the frames showed two forms.
+
+1. The first test frame, which has the whole budget, skipped the path reserve after the beacon (seeds 53, 64 and 181).
+2. The path reserve lets two batches take half of the budget each. In seed 155, a replacement of a third shared their second.
+
+**Fix.** The frame now waits if the beacon's gossip left any peer unreached. The second form stays open, as do networks to which the reserve does not apply.
+
+| Attempt | Result | Why it was not kept |
+|---|---|---|
+| The frame always waits for the beacon | Small networks start about 11 s later. | Two tests of gap frames failed, and so did two [fault schedules](bug-budget-9.md#unexplained). |
+| `CountOverlap` adds up all batches within the reserve | No drop on the 200 seeds, nor on 60 of the expected-to-fail test | With reused channels, 3 of 4 sweeps of this case were refused, against 1. The two tests of gap frames failed. |
+
+**Tests.** `TestTruncationFrameSharesNoWindowWithALateBeacon` (lab/budgettest) fails on 4 of its 6 seeds without the fix. `TestBudgetHoldsAtPeersThatJoinOrGainLinks` runs with exclusive channels again.
+`TestKnownBugNewLinkOfHiddenPeerCausesDrops` (lab/audittest) shows what remains.
+
+**Rerun.** One of the 200 seeds, 13, has one drop, after 67 s.
+
+**Cost.** Up to about 11 s at the start of a sweep on a sparse network with slow links or silent peers. Together with the changes of [budget-9](bug-budget-9.md), the median time to a map on 30 seeds of this case rose from 159 to 173 s.
