@@ -64,12 +64,12 @@ func (e *Estimator) EstimateLinks(links [][]Transit, instant time.Time) (*Result
 	if err != nil {
 		return nil, fmt.Errorf("fit the backlog: %w", err)
 	}
-	result := &Result{Links: make([]Link, len(links))}
+	result, minRouteChange := &Result{Links: make([]Link, len(links))}, computeMinRouteChange(fit.jitter, e.roundTripChanges)
 	parallel.ProcessRanges(len(links), linksPerTask, func(start, end int) {
 		for index := start; index < end; index++ {
 			if link := &result.Links[index]; len(fit.links[index].samples) > 0 {
 				link.Delay, link.Status = estimateLink(index)
-				link.Delay = fit.coverRouteChanges(&fit.links[index], link.Delay)
+				link.Delay = fit.coverRouteChanges(&fit.links[index], link.Delay, minRouteChange)
 			}
 		}
 	})

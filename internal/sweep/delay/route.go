@@ -31,13 +31,22 @@ func (p *plateauTracker) addRoundTrip(roundTrip float64) {
 	}
 }
 
+// computeMinRouteChange returns the most by which jitter, or the queues of a typical batch, change a round trip.
+func computeMinRouteChange(jitter float64, roundTripChanges []changeSummary) float64 {
+	tails := make([]float64, len(roundTripChanges))
+	for index, changes := range roundTripChanges {
+		tails[index] = changes.tail
+	}
+	return max(minRouteChangePerJitter*max(jitter, minAccuracy), computeQuantile(tails, 0.5))
+}
+
 // coverRouteChanges widens the bounds of a link by the largest lasting change of the round trip to either
 // of its peers. The fit has one leg for each connection, which is then wrong by up to that change.
-func (f *offsetFit) coverRouteChanges(link *linkSamples, delay snapshot.Delay) snapshot.Delay {
+func (f *offsetFit) coverRouteChanges(link *linkSamples, delay snapshot.Delay, minChange float64) snapshot.Delay {
 	registry, change := f.model.registry, 0.0
 	for _, peer := range link.peers {
 		for _, index := range registry.peerConnections[peer] {
-			if entry := &registry.connections[index]; entry.plateau.discountedLevel-entry.minRoundTrip > minRouteChangePerJitter*max(f.jitter, minAccuracy) {
+			if entry := &registry.connections[index]; entry.plateau.discountedLevel-entry.minRoundTrip > minChange {
 				change = max(change, entry.plateau.level-entry.minRoundTrip)
 			}
 		}
