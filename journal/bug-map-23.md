@@ -8,7 +8,7 @@
 
 **Fix.** It rejects a map whose events have a receipt layer or an exclusive channel that its settings deny. Reused channels already follow from the alarm in the events.
 
-**Not covered.** The events state neither `strict_proofs` nor the rules' version, which `verify` prints. Only `--digest` detects a change of those.
+**Not covered.** The events do not state `strict_proofs`, `estimated_hidden_relays` or the rules' version, which `verify` prints. Only `--digest` detects a change of those.
 
 **Cost.** None: the archives of earlier releases still verify.
 

@@ -26,3 +26,8 @@ A peer that leaves before its second absences is undecided by default. The secon
 
 **Tests.** `TestLinksThatOpenJustBeforeTheInstantAreNotAbsent` in `internal/sweep` showed the bug before the fix.
 `TestAbsentPairNeedsAnAbsenceOnEachSideOfTheInstant` in `internal/verify` and `TestEachDefectFailsOnlyItsCondition` in `internal/lab/score` check the rules.
+
+**Reruns.** `absent_at_instant.py` gave the counts above. `outage_stale_absences.py` passes on real processes, with 1 of 2,400 links stated absent. It also counts
+links that opened and closed inside the window, and whether that one did was not checked. Another 205 links of the instant are undecided in that `good` map.
+
+The first sweep of `TestRefusalLeavesLatestSnapshotReadable` now takes 88 s of its `--max-window` of 90 s.
