@@ -27,7 +27,8 @@ func (r *sweepRun) superviseExclusion(now time.Time) bool {
 func (r *sweepRun) superviseReuse(supervisor *sweep.Supervisor, now time.Time) bool {
 	wait := channel.PreparationTime
 	if count := supervisor.GetBaselineCount(); count > 0 {
-		r.executor.StartFills(count, supervisor.CountBaselineLinks(), now)
+		linkCount, passLayerCount := supervisor.EstimateProofPass()
+		r.executor.StartFills(count, linkCount, passLayerCount, now)
 		wait = r.executor.GetPreparationTime(now)
 	}
 	if duration, maxWindow := r.readClusterTime(now).Sub(r.record.StartedAt)+wait, r.record.Settings.MaxWindow; wait > 0 && duration > maxWindow {

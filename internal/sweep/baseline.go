@@ -65,7 +65,8 @@ type baseline struct {
 	table    *pairs.Table
 	timing   plan.Timing
 	// delays holds the estimates of the links with two proofs, which are more precise than timing.
-	delays map[measurement.Probe]float64
+	delays         map[measurement.Probe]float64
+	passLayerCount int
 	// peers holds those with mostly decided pairs.
 	peers pairs.Set
 	// falseLinkCount caches estimateFalseLinks after estimatedBatchCount later batches.
@@ -90,6 +91,7 @@ func newBaseline(e *Engine, previous *baseline) *baseline {
 			b.table.SetState(history.A, history.B, pairs.Absent)
 		}
 	}
+	b.passLayerCount = int(estimatePassLayerCount(b.table))
 	return b
 }
 
@@ -109,8 +111,10 @@ func (b *baseline) getCount() int {
 	return 1 + b.previous.getCount()
 }
 
-// CountBaselineLinks returns the candidate links of the latest baseline, which must exist.
-func (s *Supervisor) CountBaselineLinks() int { return s.baseline.table.GetCandidateCount() }
+// EstimateProofPass returns the candidate links of the latest baseline, which must exist, and the layers that prove each once.
+func (s *Supervisor) EstimateProofPass() (linkCount, layerCount int) {
+	return s.baseline.table.GetCandidateCount(), s.baseline.passLayerCount
+}
 
 func (b *baseline) allowsPair(first, second measurement.PeerIndex) bool {
 	return b == nil || b.peers.Contains(first) && b.peers.Contains(second) && b.table.GetState(first, second) != pairs.Absent && b.previous.allowsPair(first, second)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/pairs"
 )
 
 const (
@@ -77,11 +78,16 @@ func (p *pace) getLatest() workSample { return p.recent[len(p.recent)-1] }
 
 // estimatePassTime returns the time that one proof of every link takes.
 func (s *sequencer) estimatePassTime() time.Duration {
-	table, squareSum := s.state.GetTable(), 0
+	return time.Duration(estimatePassLayerCount(s.state.GetTable()) * float64(s.pace.layerTime))
+}
+
+// estimatePassLayerCount returns the layers that one proof of each candidate link in table takes.
+func estimatePassLayerCount(table *pairs.Table) float64 {
+	squareSum := 0
 	for peer := range measurement.PeerIndex(table.GetPeerCount()) {
 		squareSum += len(table.GetNeighbors(peer)) * len(table.GetNeighbors(peer))
 	}
-	return time.Duration(passLayersPerDegree * float64(squareSum) / float64(max(1, 2*table.GetCandidateCount())) * float64(s.pace.layerTime))
+	return passLayersPerDegree * float64(squareSum) / float64(max(1, 2*table.GetCandidateCount()))
 }
 
 // estimateMissedLinks estimates the links among the undecided pairs, from their share among the

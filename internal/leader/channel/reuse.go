@@ -77,13 +77,23 @@ func (s *Supply) saveRecord(now time.Time) {
 	s.Pool.saveClock(now)
 }
 
+// ChooseBufferSize returns the number of seeded channels for which the engine waits. It is 0 unless they
+// have room for two passes of passLayerCount layers, because a buffer that runs out only delays the later seeds.
+func ChooseBufferSize(linkCount, passLayerCount, budget int) int {
+	const releaseCount = 2 // of the second seed, and of the batch
+	size := min(linkCount/linksPerBufferedChannel, maxSeededCount)
+	if size <= minChannelCount || size*(budget-releaseCount) < 2*passLayerCount {
+		return 0
+	}
+	return size
+}
+
 // StartFills discards the channels from before the latest baseline. It returns false if that is not new.
-// linkCount is the number of that baseline's candidate links, or 0 for no buffer.
-func (s *Supply) StartFills(baselineCount, linkCount int, now time.Time) bool {
+func (s *Supply) StartFills(baselineCount, bufferSize int, now time.Time) bool {
 	if s.record.BaselineCount == baselineCount {
 		return false
 	}
-	s.record = supplyRecord{BaselineCount: baselineCount, BufferSize: min(linkCount/linksPerBufferedChannel, maxSeededCount)}
+	s.record = supplyRecord{BaselineCount: baselineCount, BufferSize: bufferSize}
 	s.Pool.RemoveAllChannels(now)
 	s.saveRecord(now)
 	return true
@@ -114,7 +124,7 @@ func (s *Supply) GetPreparationTime(now time.Time) time.Duration {
 
 // IsBufferHalfFull reports whether the sweep buffers channels, and the pool has over half of them.
 func (s *Supply) IsBufferHalfFull() bool {
-	return s.record.BufferSize > minChannelCount && 2*len(s.Pool.channels) > s.record.BufferSize
+	return s.record.BufferSize > 0 && 2*len(s.Pool.channels) > s.record.BufferSize
 }
 
 // isFilling reports whether no channel will be exclusive for so long that other batches should wait.
@@ -193,7 +203,7 @@ func (s *Supply) RecordRelease(slot measurement.Slot, plan *measurement.Plan, no
 		s.record.IsBuffering = s.record.IsBuffering && len(s.Pool.channels) < s.record.BufferSize
 		s.removeChannel(slot.Channel, now)
 	} else if plan.IsFill {
-		s.record.IsBuffering = s.record.BufferSize > minChannelCount
+		s.record.IsBuffering = s.record.BufferSize > 0
 		fill := measurement.Fill{SequenceCount: 1 + uint32(len(plan.Layers)), ReleasedAt: s.Pool.Anchor.Convert(now)}
 		s.record.Channels = append(s.record.Channels, &filledChannel{Fill: fill, ID: slot.Channel, RelayedUntil: s.Pool.readClock(now), GossipedCount: s.record.GossipedCount})
 	}

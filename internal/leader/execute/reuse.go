@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/leader/pacing"
 	"gossipmap/internal/measurement"
 )
@@ -38,11 +39,12 @@ func (e *Executor) discardBatchesBeforeAlarm(now time.Time) {
 
 // StartFills starts the preparation of reused channels, once for each baseline.
 // It ends the batches of the baseline that await their horizon.
-func (e *Executor) StartFills(baselineCount, linkCount int, now time.Time) {
-	if e.sweep.Settings.MaxWindow < minBufferingWindow {
-		linkCount = 0
+func (e *Executor) StartFills(baselineCount, linkCount, passLayerCount int, now time.Time) {
+	bufferSize := 0
+	if e.sweep.Settings.MaxWindow >= minBufferingWindow {
+		bufferSize = channel.ChooseBufferSize(linkCount, passLayerCount, e.rules.budget)
 	}
-	if e.pool.Supply.StartFills(baselineCount, linkCount, now) {
+	if e.pool.Supply.StartFills(baselineCount, bufferSize, now) {
 		e.RecordAlarm(e.anchor.Convert(now), now)
 	}
 }
