@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests**, failing without the fix: `TestDrainedProberIsForgottenDespiteSlowCommit`.
+
+**On real processes.** The tester's case passes.
