@@ -40,6 +40,8 @@ and `supernodes` takes 2,654 s with all stable links. These figures precede the 
 - `living` is `degraded` by its second baseline, and `observatory` misses 99.5% of the instant's links.
 - `supernodes` uses up its supply and waits again between proofs.
 - At extreme peer churn no peer of the baseline is left, and the refusal comes only after two hours (`exclusion-failed.yaml`).
+- Faults around the second seeds can cost stable links, which is not traced. Of 199 further simulated sweeps with random faults, none had a false link, but one published
+  21 of 29 links, as `degraded`. Its probers' requests stalled from 696 to 748 s, with a partition and a leader change at 730 s.
 - The default must be off on go-ethereum and with `--exclusive-channels=false`. A map made with `--reused-channels=false` must state its assumption.
 - Existing fault tests and `make demo` must name the former setting, and each kind of fault needs a test under the new one.
 - Timeouts, alerts, progress and the schedule's lead of 680 s must allow for sweeps of 15 to 60 minutes.
