@@ -100,12 +100,12 @@ func TestRefusalLeavesLatestSnapshotReadable(t *testing.T) {
 			c.applyFault()
 			return c.startSweep(status.SweepRequest{})
 		},
-		"exceeded max_window": func(c *testCluster) measurement.SweepID {
+		"would exceed max_window": func(c *testCluster) measurement.SweepID {
 			return c.startSweep(status.SweepRequest{Planner: plan.NameSinglePair, Budget: 3, ColdStart: true})
 		},
 	} {
 		t.Run(reason, func(t *testing.T) {
-			c := startTestCluster(t, tinyScenario+"faults: [{at: 0s, action: kill, target: prober, count: 2}]", "--max-window", "90s")
+			c := startTestCluster(t, tinyScenario+"faults: [{at: 0s, action: kill, target: prober, count: 2}]", "--max-window", "150s")
 			published := c.requireOutcome(c.startSweep(status.SweepRequest{}), measurement.OutcomePublished)
 			expected, err := c.api.DownloadSnapshot(c.ctx, published.Snapshot)
 			require.NoError(t, err)
