@@ -1,4 +1,4 @@
-# Review of three test changes
+# Reviews of test changes
 
 A model-run review, by a model that wrote none of the changes. Runs were on a shared 8-core machine.
 
@@ -44,3 +44,17 @@ value and leaves less time before an election. At 50 ms the package passes too (
 What the commit did change, without a recorded reason, is that the other in-memory clusters went from 20 ms to the
 production default of 50 ms, and that one attempt to confirm a leader may take 500 ms instead of 200 ms. It changed no
 existing assertion, and confirmation is still retried for one minute.
+
+## The changes from `6429855` to `f922bf2`
+
+Judged from the diff. Tests that were both added and changed in this range were not reviewed.
+
+| Change | Verdict |
+|---|---|
+| `TestRedialedLinksAreEstimatedAndWithheld` | The refusal is right (map-15), but dropping `checkMap` was **weaker**. It is restored, except for published links that were closed at the instant, which the raised limit permits. |
+| The scorer's false absences, and its tests | Stricter (map-7). Recall counts the same links. |
+| `TestBudgetHoldsAtPeersThatJoinOrGainLinks`, go-ethereum deployments | Stricter: exclusive channels too, and a budget assertion. |
+| `TestStoresOfEarlierReleasesOpenWhole`, `TestCreditIsNotReusedSoonerOnAMeasuredPath`, `TestUnmeasuredPeersAreNotIsolated`, `TestEverySignOfMissingLinksGivesBounds`, `TestComparisonAndTrends` | The old expectation was the bug (map-5, budget-9, client-2, client-10). The new one is as exact. |
+| The replica search | As strict. The old searches keep their bounds, and the new exemptions need a move or a restore. |
+| Fixtures of the wallet, executor, calibrator, gauges and budget tests | No assertion changed. |
+| Simulator and `geth/testnet` | Only optional faults and a meter were added. |

@@ -3,6 +3,7 @@ package sweep_test
 import (
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -150,6 +151,16 @@ func TestRedialedLinksAreEstimatedAndWithheld(t *testing.T) {
 	require.NotEmpty(t, result.UncertainLinks)
 	assert.InDelta(t, 0.99, result.Coverage.ExpectedFalseLinks/record.Settings.MaxFalseLinks, 0.01, "the limit, less at most the risk of one link")
 	assert.Contains(t, strings.Join(result.Quality.Reasons, "\n"), "closed and reopened around the instant")
+
+	// This limit permits published links that were closed at the instant. All other checks of checkMap apply.
+	for _, published := range result.Links {
+		for index, link := range network.Links {
+			if sortPair(strconv.Itoa(link.A), strconv.Itoa(link.B)) == sortPair(published.A, published.B) {
+				network.Links[index].Closed = sweeptest.Interval{}
+			}
+		}
+	}
+	assert.Positive(t, checkMap(t, network, result))
 }
 
 func TestRiskiestLinksAreWithheldAboveTheLimit(t *testing.T) {

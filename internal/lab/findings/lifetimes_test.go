@@ -69,7 +69,7 @@ func TestLifetimesEqualTruth(t *testing.T) {
 	trend, expectedHours := simulateTrend(t, 15*time.Minute)
 	t.Logf("mean lifetime: truth %.3f h, trend %.3f h (%.3f to %.3f)", expectedHours, *trend.MeanLifetimeHours, *trend.MinMeanLifetimeHours, *trend.MaxMeanLifetimeHours)
 	assert.InEpsilon(t, expectedHours, *trend.MinMeanLifetimeHours, 0.07)
-	assert.InEpsilon(t, expectedHours, *trend.MeanLifetimeHours, 0.15, "sweeps take 8% of the time, and a link that ends during one can be undecided")
+	assert.InEpsilon(t, expectedHours, *trend.MeanLifetimeHours, 0.1)
 	assert.Greater(t, *trend.MaxMeanLifetimeHours, 1.4*expectedHours)
 	require.Len(t, trend.Lifetimes, 3)
 	for _, row := range trend.Lifetimes {

@@ -1,0 +1,22 @@
+# test-1: tests that were weakened, or pass by timing
+
+Found by a model-run review of the history. Partly fixed.
+
+## Done
+
+- `TestBudgetHoldsAtPeersThatJoinOrGainLinks` runs with exclusive channels again.
+- `TestLifetimesEqualTruth` has a tolerance of 10% again. The estimate is 1.181 h, and the truth 1.084 h.
+- Of the two cases that `6614ff4` removed, the expiry of 63.5 s passes: `TestKeepersThatExpireBeforeAPauseLeaveNoFalseLink`.
+- The changes since `6429855` are [reviewed](test-change-review.md).
+- The 17 `TestKnownBug` tests of `internal/lab`, `internal/leader` and `internal/sweep` logged the same symptoms in two runs.
+
+## Open
+
+- The expiry of 68 s fails: the map has no false link, but only 117 of 118 stable links. It was reported to pass in `6429855`,
+  so this is probably a regression. It was not traced. `TestKnownBugKeepersThatExpireDuringAPauseLowerRecall` shows it.
+- The assertions that `aba4bc4` dropped and the refusal that `5910c88` replaced (map-16) were not restored.
+- `8327fcf`, `9539e1b`, `a9c4e12`, `9a26ee9`, `bb8ff74` and `8d02d39` were not reviewed.
+- `TestBudgetHoldsOnRandomFaultSchedules` is not deterministic. Schedule "18 asymmetric to peers" plans batch 69 at either of two
+  times, 150 ms apart, also with `GOMAXPROCS=1` and no asynchronous preemption. All variants of schedules 15 and 18 passed four runs.
+  The probable cause: every path, prober and session is a goroutine, and `testing/synctest` does not order those that wake at the same
+  virtual time. A fix would run them on one event queue, as the simulator does.
