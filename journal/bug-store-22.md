@@ -12,5 +12,10 @@ differ between members, so the view does not show whether an override is a new p
 
 **Fix.** None.
 
+**Failed attempts.** Each brings back store-18: `TestOutdatedConfigurationOfOneMemberLeavesTheOthersAvailable` fails.
+
+- A process applies the restart rule after a new override of its name. Neither variant gave the stale read within 60 s.
+- A member whose configured address is no override dials an override. The variant with A in `--members` remained.
+
 **Test.** `TestKnownBugProcessReplacedByConfigurationElectsASecondLeader` shows, in both variants, a linearizable read that misses an
 acknowledged write. The case is `store3-override-splits-cluster.py`.

@@ -10,5 +10,8 @@ its original `--members`, and passes the restore to the other replaced processes
 
 **Fix.** None.
 
+**Failed attempt.** A restore keeps the moves in the view. The read then returns the write, but [store-20](bug-store-20.md) comes back:
+`TestReplacedProcessDoesNotRedirectARestoredCluster` fails.
+
 **Test.** `TestKnownBugReplacedProcessesFormAMajorityAfterARestore` constructs that sequence, and shows a linearizable read that misses an
 acknowledged write. The case is `store3-replaced-processes-revive.py 1 3 150`.
