@@ -57,6 +57,7 @@ func (b *listingBuilder) addCSV(text []byte) error {
 	reader, header, paths, err := b.readHeader(text)
 	keyPaths := []string{b.mapping.pathsByName[nameID], b.mapping.pathsByName[nameAddress]}
 	ambiguities := findAmbiguousRows(text, reader.Comma, header, keyPaths)
+	b.entryCount += len(ambiguities)
 	for _, line := range slices.Sorted(maps.Keys(ambiguities)) {
 		b.skipEntry("line", line, ambiguities[line])
 	}
@@ -145,6 +146,7 @@ func findHeader(text []byte, column string) (*csv.Reader, []string) {
 
 func (b *listingBuilder) addRow(line int, paths, row []string) error {
 	if len(row) > len(paths) {
+		b.entryCount++
 		b.skipEntry("line", line, fmt.Errorf("has %d fields, expected at most %d", len(row), len(paths)))
 		return nil
 	}

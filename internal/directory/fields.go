@@ -35,6 +35,22 @@ type field struct {
 	path, value string
 	// indexes has the index in each enclosing array, the outermost first, each followed by a slash.
 	indexes string
+	// array is the innermost enclosing array, or nil.
+	array *jsonArray
+}
+
+// jsonArray is an array within an entry. Its path and indexes are as in field.
+type jsonArray struct {
+	path, indexes string
+	length        int
+}
+
+// isPortOfHost pairs by index, except in sibling arrays of different lengths, where each host has every port.
+func isPortOfHost(port, host field) bool {
+	if host.array != nil && port.array != nil && host.array.indexes == port.array.indexes && host.array.path != port.array.path && host.array.length != port.array.length {
+		return true
+	}
+	return strings.HasPrefix(host.indexes, port.indexes) || strings.HasPrefix(port.indexes, host.indexes)
 }
 
 // record is one entry of the document, before validation.
@@ -116,7 +132,7 @@ func (m fieldMapping) buildRecord(fields []field) (r record, err error) {
 	return r, err
 }
 
-// joinPort gives each host the ports of its own array element, or of an enclosing or enclosed one.
+// joinPort gives each host the ports that isPortOfHost selects.
 func (m fieldMapping) joinPort(hosts, ports []field) (addresses []string, _ error) {
 	path := m.pathsByName[namePort]
 	if len(ports) > maxPortCount {
@@ -127,9 +143,12 @@ func (m fieldMapping) joinPort(hosts, ports []field) (addresses []string, _ erro
 			addresses = append(addresses, host.value)
 			continue
 		}
+		if len(addresses) > maxAddressCount*maxPortCount {
+			return nil, fmt.Errorf("has over %d pairs of host and port", maxAddressCount*maxPortCount)
+		}
 		var previous field
 		for _, port := range ports {
-			if !strings.HasPrefix(host.indexes, port.indexes) && !strings.HasPrefix(port.indexes, host.indexes) {
+			if !isPortOfHost(port, host) {
 				continue
 			}
 			if previous.value != "" && previous.indexes == port.indexes && previous.value != port.value {

@@ -135,12 +135,12 @@ func (p *jsonParser) readEntry(key string) {
 	}
 	position := 0
 	readElement := func(string) {
-		p.readFields(strconv.Itoa(position), "")
+		p.readFields(strconv.Itoa(position), "", nil)
 		position++
 	}
 	switch p.decoder.PeekKind() {
 	case '{':
-		p.readFields("", "")
+		p.readFields("", "", nil)
 	case '[':
 		p.readMembers(readElement)
 	default:
@@ -151,19 +151,19 @@ func (p *jsonParser) readEntry(key string) {
 	}
 }
 
-func (p *jsonParser) readFields(path, indexes string) {
+func (p *jsonParser) readFields(path, indexes string, array *jsonArray) {
 	switch p.decoder.PeekKind() {
 	case '{':
-		p.readMembers(func(name string) { p.readFields(p.joinPath(path, name), indexes) })
+		p.readMembers(func(name string) { p.readFields(p.joinPath(path, name), indexes, array) })
 	case '[':
-		index := 0
+		inner := &jsonArray{path: path, indexes: indexes}
 		p.readMembers(func(string) {
-			p.readFields(path, indexes[:min(len(indexes), maxFieldSize)]+strconv.Itoa(index)+"/")
-			index++
+			p.readFields(path, indexes[:min(len(indexes), maxFieldSize)]+strconv.Itoa(inner.length)+"/", inner)
+			inner.length++
 		})
 	default:
 		if value := p.readText(); value != "" && path != "" {
-			p.fields = append(p.fields, field{path, value, indexes})
+			p.fields = append(p.fields, field{path, value, indexes, array})
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -25,6 +26,16 @@ var (
 	// partialIPPattern matches a host that is meant as one or more IP addresses.
 	partialIPPattern = regexp.MustCompile(`^\W*\d{1,3}\.\d{1,3}\.(\d{1,3}|x+)([^\da-z][^a-wyz]*)?$|^\[?[\da-f:]*::`)
 	rangePattern     = regexp.MustCompile(`(\.\d+\.\d+|::[\da-fA-F:]*)\s+(\p{Pd}|to|\.\.+)\s*(\d+\.\d+\.\d+\.\d|[\da-fA-F:]*::)`)
+	// spacedSuffixPattern matches a prefix length, a last octet or a last port that spaces separate from its address.
+	spacedSuffixPattern = regexp.MustCompile(`(?i)((\.\d+){3}|::[\da-f:]*|(:[\da-f]+){7})\s+/\s*\d{1,3}([\s,;|"']|$)|` +
+		`((\.\d+){3}\s+(\p{Pd}|to|\.\.+)\s*\d{1,3}|(\.\w+|\]):\d+\s+(\p{Pd}|to)\s*\d{1,5})\s*([\t,;|"']|$)`)
+	fullIPv6RangePattern = regexp.MustCompile(`(?i)(:[\da-f]+){7}\s*(\p{Pd}|to|\.\.+)\s*[\da-f]{1,4}(::|(:[\da-f]*){3}|\s*$)`)
+	// shortNetworkPattern matches a network with two octets, or with too few groups.
+	shortNetworkPattern = regexp.MustCompile(`(?i)^\d{1,3}\.\d{1,3}(\.|\.?/\d{1,2})$|^[\da-f]{4}(:[\da-f]{0,4})+/\d+$`)
+	// dateOrVersionPattern overlaps with partialIPPattern and shortNetworkPattern.
+	dateOrVersionPattern = regexp.MustCompile(`^\d{1,2}\.\d{1,2}\.(\d{1,3}(\.|[+-]\d+)?)?$`)
+	// hostSuffixPattern matches a host name or an endpoint that ends in a slash or a transport.
+	hostSuffixPattern = regexp.MustCompile(`(?i)^([^/]*[.:][^/]*)/(tcp|udp)?$`)
 )
 
 // optOutList names the peers that are never dialed. The zero value is empty.
@@ -109,13 +120,42 @@ func isOptOutSeparator(r rune) bool { return unicode.IsSpace(r) || strings.Conta
 // checkOptOutLine refuses a line that is meant as hosts, but would match only an id with that text.
 func checkOptOutLine(line string) error {
 	content, _, _ := strings.Cut(line, "#")
-	if rangePattern.MatchString(content) || slices.ContainsFunc(listBareNames(content), func(name string) bool {
-		parsed := parseAddress(name)
-		return unsupportedNamePattern.MatchString(name) || !isNetwork(name) && !parsed.ip.IsValid() && partialIPPattern.MatchString(parsed.host)
-	}) {
+	names := listBareNames(content)
+	if slices.ContainsFunc(names, canNamePeer) {
+		names = slices.DeleteFunc(names, dateOrVersionPattern.MatchString)
+	}
+	if rangePattern.MatchString(content) || spacedSuffixPattern.MatchString(content) || fullIPv6RangePattern.MatchString(content) ||
+		slices.ContainsFunc(names, isUnsupportedName) {
 		return errors.New("it has a range, a wildcard or an incomplete address, expected an id, an address, a host or a network in CIDR notation")
 	}
 	return nil
+}
+
+// canNamePeer is false for punctuation, a date and a version.
+func canNamePeer(name string) bool {
+	return !dateOrVersionPattern.MatchString(name) && strings.ContainsFunc(name, func(r rune) bool { return unicode.In(r, unicode.Letter, unicode.Digit) })
+}
+
+func isUnsupportedName(name string) bool {
+	host := parseAddress(name).host // it has no trailing dot
+	return unsupportedNamePattern.MatchString(name) ||
+		!isNetwork(name) && !parseAddress(host).ip.IsValid() && (partialIPPattern.MatchString(host) || shortNetworkPattern.MatchString(name))
+}
+
+// listImpliedNames returns HOST for "HOST/", HOST:1 for "HOST:1/tcp", and HOST:2 for the names of "HOST:1,2".
+func listImpliedNames(names []string) (implied []string) {
+	var previous parsedAddress
+	for _, name := range names {
+		if _, err := strconv.ParseUint(name, 10, 16); err == nil && previous.endpoint != previous.host {
+			implied = append(implied, net.JoinHostPort(previous.host, name))
+			continue
+		}
+		if match := hostSuffixPattern.FindStringSubmatch(name); match != nil {
+			name, implied = match[1], append(implied, match[1])
+		}
+		previous = parseAddress(name)
+	}
+	return implied
 }
 
 // listBareNames returns the fields of line before any #, without enclosing punctuation.
@@ -135,7 +175,8 @@ func splitOptOutLine(line string) []string {
 	if whole, _, _ := strings.Cut(line, " #"); len(names) > 1 && !isNetwork(names[0]) {
 		names = append(names, strings.Trim(whole, "\" \t"))
 	}
-	return append(slices.DeleteFunc(names, isNetwork), listBareNames(line)...)
+	bareNames := listBareNames(line)
+	return slices.Concat(slices.DeleteFunc(names, isNetwork), bareNames, listImpliedNames(bareNames))
 }
 
 func isNetwork(name string) bool {

@@ -18,11 +18,13 @@ var (
 	nextURLPattern      = regexp.MustCompile(`(^|\.)next(_?page)?(_?url|_?link|\.href)?$`)
 	continuationPattern = regexp.MustCompile(`(^|\.)(next([_-]?page)?([_-]?(ur[il]|link|token|cursor|key|offset|marker|id))?(\..*)?|(is_?)?truncated)$`)
 	hasMorePattern      = regexp.MustCompile(`(^|\.)(more|has[_-]?(more|next([_-]?page)?))$`)
-	// A last page can have a cursor too, if it also matches hasMorePattern.
+	// A last page can have a cursor too, if it also shows that no page follows.
 	cursorPattern    = regexp.MustCompile(`(cursor|continu(e|ation)|(continuation|page|pagination)[_-]?token|scroll_?id|evaluatedkey|(^|\.)(marker|bookmark)|(paging|cursors)\.after)$`)
 	pageCountPattern = regexp.MustCompile(`(^|\.)((total|num)?[_-]?pages|last[_-]?page|page[_-]?count)$`)
 	pagePattern      = regexp.MustCompile(`(^|\.)(page|per_?page|page_?size|offset|limit)$`)
 	totalPattern     = regexp.MustCompile(`(^|\.)(count|total([_-]?(count|items|results|elements|entries|records|peers|nodes))?)$`)
+	// backwardCursorPattern matches a cursor of an earlier page.
+	backwardCursorPattern = regexp.MustCompile(`(^|[._-])(prev|before)`)
 	// listFieldPattern matches a path that describes the entries even without a page number.
 	listFieldPattern = regexp.MustCompile(`^((meta(data)?|pagination|paging|page_?info)\.)*[^.]*$`)
 )
@@ -44,22 +46,28 @@ func isNextURL(current *url.URL, f field) bool {
 
 // checkLastPage fails if last has a sign of further pages other than a URL. Both counts include the earlier pages.
 func checkLastPage(last *page, envelope []field, pageCount, entryCount int) error {
+	next, _ := findNextPage(last.location, last.header, envelope) // the caller has reported any error
+	deniesMore := pageCount > 1 && next == nil || slices.ContainsFunc(envelope, deniesNextPage)
 	for _, name := range []string{"total", "total-count", "total-pages", "next-page", "next-cursor"} {
 		envelope = append(envelope, field{path: name, value: last.header.Get("X-" + name)})
 	}
 	isPage := slices.ContainsFunc(envelope, func(f field) bool { return pagePattern.MatchString(f.path) })
-	deniesMore := slices.ContainsFunc(envelope, func(f field) bool { return f.value == "false" && hasMorePattern.MatchString(f.path) })
 	for _, f := range envelope {
 		number, _ := strconv.Atoi(f.value) // 0 unless it is a number
 		switch {
 		case f.value == "" || f.value == "false" || f.value == "0" || isNextURL(last.location, f):
-		case continuationPattern.MatchString(f.path), hasMorePattern.MatchString(f.path), !deniesMore && cursorPattern.MatchString(f.path),
+		case continuationPattern.MatchString(f.path), hasMorePattern.MatchString(f.path),
+			!deniesMore && cursorPattern.MatchString(f.path) && !backwardCursorPattern.MatchString(f.path),
 			number > pageCount && pageCountPattern.MatchString(f.path),
 			number > entryCount && totalPattern.MatchString(f.path) && (isPage || listFieldPattern.MatchString(f.path)):
 			return fmt.Errorf("the field %q shows that entries follow the first %d, without a URL that can be read: join all pages in one document without that field", f.path, entryCount)
 		}
 	}
 	return nil
+}
+
+func deniesNextPage(f field) bool {
+	return f.value == "false" && hasMorePattern.MatchString(f.path) || (f.value == "" || f.value == "false") && continuationPattern.MatchString(f.path)
 }
 
 // resolvePage stays on the server of current, so that no other gets its credentials.

@@ -40,12 +40,18 @@ type Reader struct {
 	nextReadAt time.Time
 }
 
-// Validate checks the syntax of Location and Fields, and the content of the opt-out list.
+// Validate checks the syntax of Location and Fields, and that OptOutPath is readable.
+// An invalid line of that file fails only ReadListing, so that it keeps no coordinator from starting.
 func (r *Reader) Validate() error {
 	if _, err := parseLocation(r.Location); err != nil {
 		return err
 	}
-	_, err := r.newListingBuilder()
+	if r.OptOutPath != "" {
+		if _, err := readFile(r.OptOutPath); err != nil {
+			return fmt.Errorf("opt-out list: %w", err)
+		}
+	}
+	_, err := newFieldMapping(r.Fields)
 	return err
 }
 
