@@ -1,0 +1,7 @@
+# geth-18: old batches are settled again after a chain reset
+
+- **Found by** a model-run tester of the go-ethereum connector.
+- **Symptom.** The next sweep first mined 567,000 and 546,000 gas in two runs, under `--max-gas 1`.
+- **Cause.** `getEndNonce` detects a reset by `nonce < First`, which is never true for `First` 0. It came with the fix of geth-5.
+- **Fix.** None was attempted: the bug is open.
+- **Test.** `TestKnownBugChainResetLeavesOldBatchUnsettled` shows the undetected reset, without a node.
