@@ -69,6 +69,8 @@ func (f *offsetFit) findEpisodes(class sampleClass) {
 	tolerance := float32(waveLevelTolerance)
 	if class == deferredClass {
 		tolerance = 1
+		// The fit absorbs much of the noise of deferred pairs if they are few, because it discounts waves.
+		quietNoise /= math.Sqrt(1 - f.computeLeverage(selectEvenly(pairs)))
 		f.jitter = max(min(f.jitter, quietNoise/quietNoisePerJitter), minJitter)
 	}
 	parallel.ProcessIndexes(len(f.batchSamples), func(batch int) {

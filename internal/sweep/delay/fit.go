@@ -18,6 +18,8 @@ const (
 	// divided by the link count, within these limits. A draw costs one solution of the system.
 	minErrorDrawCount, maxErrorDrawCount = 8, 128
 	errorDrawBudget                      = 100_000
+	// leverageDrawCount draws suffice for computeLeverage, which averages over hundreds of pairs in findEpisodes.
+	leverageDrawCount = 2
 	// minJitter, in ms, keeps weights finite on input without noise.
 	minJitter = 0.01
 	// An answer follows its marker in a frame of its own, whose jitter delays the earlier of a deferred
@@ -58,6 +60,9 @@ func (e *Estimator) fitOffsets(links []linkSamples) (*offsetFit, error) {
 	fit.alignSamples()
 	for round := range fitRoundCount {
 		if round == fitRoundCount-1 {
+			if err := fit.drawErrors(leverageDrawCount); err != nil {
+				return nil, err
+			}
 			fit.findEpisodes(waveClass)
 			fit.findEpisodes(deferredClass)
 		}
@@ -65,10 +70,15 @@ func (e *Estimator) fitOffsets(links []linkSamples) (*offsetFit, error) {
 			return nil, err
 		}
 	}
-	fit.errorDraws = make([][]float64, min(max(errorDrawBudget/max(1, len(links)), minErrorDrawCount), maxErrorDrawCount))
-	failures := make([]error, len(fit.errorDraws))
-	parallel.ProcessIndexes(len(fit.errorDraws), func(index int) { fit.errorDraws[index], failures[index] = fit.system.solveNoise(uint64(index)) })
-	return fit, cmp.Or(failures...)
+	return fit, fit.drawErrors(min(max(errorDrawBudget/max(1, len(links)), minErrorDrawCount), maxErrorDrawCount))
+}
+
+// drawErrors sets errorDraws to drawCount draws for the latest round of the fit.
+func (f *offsetFit) drawErrors(drawCount int) error {
+	f.errorDraws = make([][]float64, drawCount)
+	failures := make([]error, drawCount)
+	parallel.ProcessIndexes(drawCount, func(index int) { f.errorDraws[index], failures[index] = f.system.solveNoise(uint64(index)) })
+	return cmp.Or(failures...)
 }
 
 // refineOffsets runs one round of the fit.
