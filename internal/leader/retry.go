@@ -41,6 +41,11 @@ func removeMisdatedRefusals(history []measurement.Sweep, now time.Time) (kept []
 	return kept
 }
 
+// removeFutureSweeps omits the records that start after now. They ran under fast clocks, and so before their slots.
+func removeFutureSweeps(history []measurement.Sweep, now time.Time) []measurement.Sweep {
+	return slices.DeleteFunc(history, func(s measurement.Sweep) bool { return s.StartedAt.After(now.Add(firstRetryDelay)) })
+}
+
 // removeRepeatedShortages omits the refusals for too few probers, except as the latest scheduled record. They then lengthen no retry delay.
 func removeRepeatedShortages(history []measurement.Sweep) []measurement.Sweep {
 	var lastScheduled measurement.SweepID

@@ -108,3 +108,24 @@ func TestRetryAfterACircuitBreakerTripOutlastsBans(t *testing.T) {
 	s.advanceTime(3 * time.Second)
 	require.Equal(t, measurement.OutcomeRunning, s.getLatestSweep().Outcome)
 }
+
+func TestSweepUnderFastClocksServesNoLaterSlot(t *testing.T) {
+	const interval = 6 * time.Hour
+	slot := time.Date(2027, 1, 2, 0, 0, 0, 0, time.UTC)
+	for _, startedAt := range []time.Time{slot.Add(2 * time.Hour), slot.Add(8 * time.Hour)} {
+		var history []measurement.Sweep
+		addSweep := func(at time.Time) {
+			history = append(history, measurement.Sweep{
+				ID: measurement.SweepID(len(history) + 1), ScheduledFor: at.Truncate(interval),
+				StartedAt: at, EndedAt: at.Add(time.Minute), Outcome: measurement.OutcomePublished,
+			})
+		}
+		addSweep(slot.Add(-interval))
+		addSweep(startedAt)
+		for now := slot; now.Before(slot.Add(3 * interval)); now = now.Add(interval) {
+			require.Equal(t, scheduleDecision{slot: now, startAt: now}, decidePreparedSchedule(history, &Config{SweepInterval: interval}, now))
+			addSweep(now)
+			require.Equal(t, now.Add(interval), decidePreparedSchedule(history, &Config{SweepInterval: interval}, now).startAt, "a step back to its start repeats no sweep")
+		}
+	}
+}

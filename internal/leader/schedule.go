@@ -56,7 +56,7 @@ func decidePreparedSchedule(history []measurement.Sweep, config *Config, now tim
 		settings.ExclusiveChannels && slices.ContainsFunc(history, func(s measurement.Sweep) bool { return hasRecentAlarm(&s, settings, now) }) {
 		lead = min(channel.PreparationTime, config.SweepInterval/2)
 	}
-	decision := decideSchedule(removeMisdatedRefusals(history, now), config.SweepInterval, now.Add(lead))
+	decision := decideSchedule(removeFutureSweeps(removeMisdatedRefusals(history, now), now), config.SweepInterval, now.Add(lead))
 	if decision.startAt.Equal(decision.slot) { // otherwise it is a retry
 		decision.startAt = decision.slot.Add(-lead)
 	} else if nextSlot := decision.slot.Truncate(config.SweepInterval).Add(config.SweepInterval); decision.startAt.After(nextSlot.Add(-lead)) {

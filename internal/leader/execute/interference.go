@@ -67,16 +67,25 @@ func (e *Executor) SetUnlistedPeers(peers []measurement.PeerIndex) {
 }
 
 // countClosedPeers counts the tested peers that are listed and reject working probers.
-func (e *Executor) countClosedPeers(now time.Time) (count int) {
-	if e.placement.MayHaveOccupiedSlots(now) {
-		return 0
-	}
-	for peer := range e.rules.tested.Difference(&e.placement.Available).Difference(&e.unlisted).EachSet() {
-		if e.placement.Roster.Listed[peer] && e.placement.IsLost(measurement.PeerIndex(peer), now) {
-			count++
+func (e *Executor) countClosedPeers(now time.Time) int {
+	var unavailableCount, lostCount int
+	for index := range e.rules.tested.Difference(&e.placement.Available).Difference(&e.unlisted).EachSet() {
+		if peer := measurement.PeerIndex(index); e.placement.Roster.Listed[peer] && !e.placement.IsDisconnected(peer) {
+			if unavailableCount++; e.placement.IsLost(peer, now) {
+				lostCount++
+			}
 		}
 	}
-	return count
+	if e.placement.Available.None() { // no prober is known to work
+		unavailableCount = 0
+	}
+	switch {
+	case e.breaker.TrackUnavailablePeers(int(e.rules.tested.Count()), unavailableCount, now):
+		return unavailableCount
+	case e.placement.MayHaveOccupiedSlots(now):
+		return 0
+	}
+	return lostCount
 }
 
 func (e *Executor) handleForeignEcho(hasLayers bool, now time.Time) {

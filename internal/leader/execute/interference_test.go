@@ -39,3 +39,22 @@ func TestShortOutageOfManyPeersDoesNotTripTheCircuitBreaker(t *testing.T) {
 	s.advanceTime(10 * time.Second)
 	require.Equal(t, calibrate.RefusalCircuitBreaker, s.GetRefusal().Code)
 }
+
+func TestRestartingProberDoesNotDisableTheCircuitBreaker(t *testing.T) {
+	for interval, timeout := range map[time.Duration]time.Duration{time.Minute: 75 * time.Second, 20 * time.Second: 2 * time.Minute, 5 * time.Second: 2 * time.Minute} {
+		t.Run(interval.String(), func(t *testing.T) {
+			s := newScript(t)
+			s.disconnected.FlipRange(0, peerCount-2)
+			for elapsed := time.Duration(0); elapsed < timeout; elapsed += time.Second {
+				if elapsed%interval == 0 {
+					require.NoError(t, s.fleet.OpenSession(control.Hello{Name: "p1", Incarnation: 2}, s.now))
+				}
+				if s.advanceTime(time.Second); elapsed < time.Minute {
+					require.Nil(t, s.GetRefusal(), "the change among the probers can explain the loss")
+				}
+			}
+			require.NotNil(t, s.GetRefusal())
+			require.ErrorContains(t, s.GetRefusal(), "no longer accept probers")
+		})
+	}
+}

@@ -37,8 +37,10 @@ type Placement struct {
 	placements                    []shard.Placement
 	// live holds the entries that have been available. The others get no ranks, and are dialed slowly.
 	live bitset.BitSet
-	// disconnected holds the peers that DisconnectPeer has named.
-	disconnected bitset.BitSet
+	// disconnected holds the peers that DisconnectPeer has named, until reconnectPeers moves them to reconnected.
+	disconnected, reconnected bitset.BitSet
+	// reconnectAt is when reconnectPeers runs next, or zero.
+	reconnectAt time.Time
 	// The first dialedCount entries have had their first dial.
 	dialedCount int
 	// senders holds the probers that can write to each peer now, the preferred one first.
@@ -104,6 +106,7 @@ func (p *Placement) ExcludePeer(peer measurement.PeerIndex) {
 // DisconnectPeer makes peer unavailable to this leader, and closes its connections. It stays listed.
 func (p *Placement) DisconnectPeer(peer measurement.PeerIndex, now time.Time) {
 	p.disconnected.Set(uint(peer))
+	p.scheduleReconnection(now)
 	p.senders[peer], p.hasRosterChanged = nil, true
 	p.updateAvailability(peer, p.connectDeadline, now)
 }
@@ -164,6 +167,7 @@ func (p *Placement) CountWitnessCredits(peer measurement.PeerIndex) int {
 // Update applies the probers' health and connections, and queues the shards that change.
 func (p *Placement) Update(now time.Time) {
 	p.fleet.updateHealth(now)
+	p.reconnectPeers(now)
 	p.assignShards(now)
 	p.sendNewAddresses()
 	for _, prober := range p.fleet.Probers {

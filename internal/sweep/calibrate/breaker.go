@@ -3,7 +3,9 @@ package calibrate
 import (
 	"time"
 
+	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/timing"
 )
 
 const (
@@ -16,6 +18,8 @@ const (
 	minLossCount = 5
 	// maxLossDuration is how long more may be lost, as in an outage of their hosts.
 	maxLossDuration = 30 * time.Second
+	// maxProberRecoveryTime is twice the time for which a change among the probers can keep peers unavailable.
+	maxProberRecoveryTime = 2 * (gossip.IdleTimeout + timing.ReconnectTimeout)
 )
 
 // Breaker is the circuit breaker. It detects harm that the tests did not predict, because
@@ -26,10 +30,25 @@ type Breaker struct {
 	periodStart          time.Time
 	// excessLossSince is when too many peers were first lost, or zero.
 	excessLossSince time.Time
+	// unavailableSince is when too many peers became unavailable for any reason, or zero.
+	unavailableSince time.Time
 }
 
 func isExcessLoss(testedCount, closedCount int) bool {
 	return closedCount > minLossCount+testedCount/lossInverse
+}
+
+// TrackUnavailablePeers reports whether unavailableCount is too high, and no recent change among the probers
+// explains that: the loss was counted before the change, or has lasted for maxProberRecoveryTime.
+func (b *Breaker) TrackUnavailablePeers(testedCount, unavailableCount int, now time.Time) bool {
+	if !isExcessLoss(testedCount, unavailableCount) {
+		b.unavailableSince = time.Time{}
+		return false
+	}
+	if b.unavailableSince.IsZero() {
+		b.unavailableSince = now
+	}
+	return b.HasExcessLoss() || now.Sub(b.unavailableSince) > maxProberRecoveryTime
 }
 
 // ConfirmClosedPeers returns closedCount once it has been too high for maxLossDuration, and otherwise 0.

@@ -37,7 +37,7 @@ func listRungIndexes(frameLength int) []int { return []int{0, 1, 3, frameLength 
 
 func (c *Calibrator) getFloodFrame(e *entry, layout frameLayout) []gossip.Message {
 	if c.flood.frames[layout] == nil {
-		frame := c.newFloodFrame()
+		frame := c.newFloodFrame(layout.length)
 		if layout.guess != 0 {
 			ladder := c.newLadder(e, layout.guess)
 			for rung, index := range listRungIndexes(len(frame)) {
@@ -70,8 +70,8 @@ func (c *Calibrator) stepFlood(e *entry) {
 }
 
 // newFloodFrame returns messages of distinct keys.
-func (c *Calibrator) newFloodFrame() []gossip.Message {
-	frame := make([]gossip.Message, c.GetBudget())
+func (c *Calibrator) newFloodFrame(length int) []gossip.Message {
+	frame := make([]gossip.Message, length)
 	for index := range frame {
 		frame[index] = c.newMessage(floodChannel, index, 0)
 	}

@@ -29,8 +29,9 @@ const (
 )
 
 type presenceTest struct {
-	// storedPeriods is parallel to entries.
+	// entries is sorted by id. The test uses the block of presencePeerCount from blockStart, to which storedPeriods is parallel.
 	entries       []*entry
+	blockStart    int
 	storedPeriods [presencePeerCount]int64
 	vacancyCount  int
 	// hasPassed is true once the sweep may send marked messages.
@@ -50,10 +51,20 @@ func newPresenceMessage(period int64) gossip.Message {
 	return gossip.Message{Channel: uint64(uint32(period)), Sequence: firstSequence, Rank: baseRank}
 }
 
-// selectPresenceEntries runs once, with the first roster.
-func (c *Calibrator) selectPresenceEntries() {
-	entries := slices.SortedStableFunc(slices.Values(c.entries), func(a, b *entry) int { return cmp.Compare(c.getID(a.Peer), c.getID(b.Peer)) })
-	c.presence.entries = slices.Clone(entries[:min(len(entries), presencePeerCount)])
+// selectPresenceEntries returns the first block of the first roster that has an available entry. With fixed
+// blocks, clusters agree although they reach different peers. A later block waits for the dials of the earlier ones.
+func (c *Calibrator) selectPresenceEntries() []*entry {
+	test := &c.presence
+	if len(test.entries) == 0 {
+		test.entries = slices.SortedStableFunc(slices.Values(c.entries), func(a, b *entry) int { return cmp.Compare(c.getID(a.Peer), c.getID(b.Peer)) })
+	}
+	index := slices.IndexFunc(test.entries, func(e *entry) bool { return c.host.IsAvailable(e.Peer) })
+	start, hasWaited := index-index%presencePeerCount, c.now > test.reconnectDeadline && !c.host.IsConnecting()
+	if index >= 0 && (start < test.blockStart || start > test.blockStart && hasWaited) {
+		test.blockStart = start
+		clear(test.storedPeriods[:])
+	}
+	return test.entries[test.blockStart:min(test.blockStart+presencePeerCount, len(test.entries))]
 }
 
 // RepeatPresenceTest makes the sweep look for another cluster again before its next beacon.
@@ -82,11 +93,8 @@ func (c *Calibrator) stepPresence() {
 		c.presence.hasPassed = !c.IsNetworkOccupied()
 		return
 	}
-	if len(c.presence.entries) == 0 {
-		c.selectPresenceEntries()
-	}
 	test, period, availableCount := &c.presence, getPresencePeriod(c.getTime()), 0
-	for index, e := range test.entries {
+	for index, e := range c.selectPresenceEntries() {
 		if !c.host.IsAvailable(e.Peer) {
 			continue
 		}

@@ -33,16 +33,18 @@ func (c *Calibrator) restoreOpenFrames() {
 }
 
 // recoverFloodFrame learns the result of a frame without a second one. The budget only falls, so
-// the frame had at least the length of the query. A frame cannot expire before the claim that preceded it.
+// the frame had at least the length of the budget. A frame cannot expire before the claim that preceded it.
 func (c *Calibrator) recoverFloodFrame(e *entry) {
 	if !c.canSend(e) {
 		return
 	}
 	frameLength, canStillArrive, queriedAt := c.GetBudget(), c.host.CountUsedCredits(e.Peer) >= c.GetBudget(), c.now
-	query := append(c.newFloodFrame(), c.newGenerationMessage(e.floodGeneration, claimKey, int(e.Peer)))
+	// A longer combined frame can have a rung or its bucket at frameLength-1. The query includes its next plain message.
+	claimIndex := max(frameLength+1, minCombinedLength)
+	query := append(c.newFloodFrame(claimIndex), c.newGenerationMessage(e.floodGeneration, claimKey, int(e.Peer)))
 	c.sendExchange(e, nil, query, func(answer Answer) {
-		held := answer.Held &^ (1 << frameLength)
-		isAbsent := answer.isHeld(frameLength) || c.now-e.frameAbsentAt < max(minExpiry, c.state.SurvivedAge)
+		held := answer.Held &^ (1 << claimIndex)
+		isAbsent := answer.isHeld(claimIndex) || c.now-e.frameAbsentAt < max(minExpiry, c.state.SurvivedAge)
 		switch e.nextRecoveryAt = c.now + gossip.FloodWindow; {
 		case held != 0:
 			c.recordFloodResult(e, held, frameLength)

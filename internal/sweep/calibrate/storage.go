@@ -48,7 +48,7 @@ func (c *Calibrator) stepStorage(e *entry) {
 			test.isSuspect, test.failureCount = false, 0
 		} else if answer.IsAnswered {
 			if test.failureCount++; test.failureCount == maxStorageFailureCount {
-				c.nonStoringPeers = append(c.nonStoringPeers, e.Peer)
+				c.nonStoringPeers, test.failureCount = append(c.nonStoringPeers, e.Peer), 0
 			}
 		}
 	})
