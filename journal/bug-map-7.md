@@ -31,3 +31,6 @@ A peer that leaves before its second absences is undecided by default. The secon
 links that opened and closed inside the window, and whether that one did was not checked. Another 205 links of the instant are undecided in that `good` map.
 
 The first sweep of `TestRefusalLeavesLatestSnapshotReadable` now takes 88 s of its `--max-window` of 90 s.
+
+The first sweep of `TestRefusalLeavesLatestSnapshotReadable` now takes 88-92 s, so that test's window is 150 s instead of 90 s, and its second sweep is refused by projection.
+A model-run review found its assertions on the latest snapshot as strict as before. Only `TestCheckWindow` now covers the hard limit.
