@@ -58,6 +58,10 @@ type Settings struct {
 	StrictProofs bool `json:"strict_proofs,omitempty"`
 	// Receipts requires each link to pass the peer protocol's receipt test.
 	Receipts bool `json:"receipts,omitempty"`
+	// MinReceiptLayers is the least number of receipt layers of any link. Earlier releases have 0, which counts as 16.
+	MinReceiptLayers int `json:"min_receipt_layers,omitempty"`
+	// MaxLinkStall is the longest stall of a link that the spacing of batches covers in a sweep with Receipts.
+	MaxLinkStall time.Duration `json:"max_link_stall_ns,omitempty"`
 }
 
 // Provenance states what measured which network.

@@ -15,6 +15,7 @@ import (
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep"
 	"gossipmap/internal/sweep/delay"
+	"gossipmap/internal/sweep/receipt"
 	"gossipmap/internal/timing"
 	"gossipmap/protocol"
 )
@@ -41,6 +42,12 @@ func (b *binder) defineAll(s *measurement.Settings, capabilities protocol.Capabi
 	defineNumber(b, f.DurationVar, &s.MaxWindow, "max-window", 6*time.Hour, 1, math.MaxInt64, "refuse a sweep that takes longer")
 	defineNumber(b, f.DurationVar, &s.AlarmRetention, "alarm-retention", 30*24*time.Hour, 0, math.MaxInt64,
 		"how long sweeps reuse channels after one has found a peer that keeps them")
+	if capabilities.Receipts {
+		defineNumber(b, f.IntVar, &s.MinReceiptLayers, "min-receipt-layers", receipt.DefaultLayerCount, 0, receipt.DefaultLayerCount,
+			"receipt layers that every link must pass; values below 16 count as 16, and values below the default can admit slow hidden paths")
+		defineNumber(b, f.DurationVar, &s.MaxLinkStall, "max-link-stall", timing.MaxLinkStall, 0, timing.MaxLinkStall,
+			"longest stall after which a link stays within the budget; each batch takes this much longer")
+	}
 	if f == nil {
 		return
 	}
@@ -78,7 +85,7 @@ func Resolve(s *measurement.Settings) error {
 		return errors.New("reused_channels is true, but exclusive_channels is false")
 	}
 	var b binder
-	if b.defineAll(s, protocol.Capabilities{}); b.err != nil {
+	if b.defineAll(s, protocol.Capabilities{Receipts: s.Receipts}); b.err != nil {
 		return b.err
 	}
 	return sweep.ValidateSettings(*s)

@@ -11,6 +11,9 @@ const FetchHorizon = 20 * time.Second
 // up to 2.5 s: a request wait of 0.6 s, the round trip of an earlier request, and its own.
 const MaxFetchDelay = 10600 * time.Millisecond
 
-// ReceiptHorizon is the time from the last echo of a receipt layer to its check. It covers a fetch, and the
-// 30 s for which a link can stall before go-ethereum closes it, because one missing receipt rejects a pair.
+// MaxLinkStall is the silence after which go-ethereum closes a link.
+const MaxLinkStall = 30 * time.Second
+
+// ReceiptHorizon is the time from the last echo of a receipt layer to its check. It covers a fetch and
+// MaxLinkStall, because one missing receipt rejects a pair.
 const ReceiptHorizon = 45 * time.Second

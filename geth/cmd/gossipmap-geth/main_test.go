@@ -120,8 +120,8 @@ func newUnmeteredDeployment(t *testing.T, config *scenario.Scenario, genesisPath
 }
 
 // fundAccounts funds the mapper's accounts from those of userSecret, which the genesis must
-// fund, and gives them different nonces. It returns the flags with which a coordinator uses them.
-func (d *deployment) fundAccounts(t *testing.T, accountCount int) []string {
+// fund, and gives them different nonces.
+func (d *deployment) fundAccounts(t *testing.T, accountCount int) {
 	t.Helper()
 	users, mapper, node := newKeyring(t, userSecret), newKeyring(t, testSecret), d.network.ListNodes()[*smallPoolCount]
 	for index := range uint32(accountCount) {
@@ -137,9 +137,6 @@ func (d *deployment) fundAccounts(t *testing.T, accountCount int) []string {
 	for range 1 + *emptyBlockCount {
 		require.NoError(t, d.network.ProduceBlock(t.Context(), *smallPoolCount))
 	}
-	endpoint := httptest.NewServer(node)
-	t.Cleanup(endpoint.Close)
-	return []string{"--rpc-url", endpoint.URL}
 }
 
 func newKeyring(t *testing.T, secret string) *chain.Keyring {
@@ -171,11 +168,17 @@ func (d *deployment) startCluster(t *testing.T, secret string, coordinatorFlags 
 	t.Helper()
 	directory := httptest.NewServer(d.network)
 	t.Cleanup(directory.Close)
+	endpoint := httptest.NewServer(d.network.ListNodes()[*smallPoolCount])
+	t.Cleanup(endpoint.Close)
+	flags := []string{"--directory-url", directory.URL, "--rpc-url", endpoint.URL}
+	if !*usesDefaultSettings {
+		flags = append(flags, "--max-link-stall=0", "--min-receipt-layers=16")
+	}
 	processes, ctx, err := cluster.New(t.Context(), cluster.Config{
 		Scenario: d.config, LogDirectory: t.ArtifactDir(), StateDirectory: t.TempDir(),
 		Launch: cluster.Launch{
 			Programs:         cluster.Programs{Mapper: writeProgram(t, d.genesisPath, secret)},
-			CoordinatorFlags: append(coordinatorFlags, "--directory-url", directory.URL),
+			CoordinatorFlags: append(flags, coordinatorFlags...),
 		},
 	})
 	require.NoError(t, err)

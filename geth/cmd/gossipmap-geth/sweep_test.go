@@ -42,6 +42,8 @@ var (
 	relayDelay      = flag.Duration("relay-delay", 700*time.Millisecond, "delay of the slow links of all such pairs but the first")
 	smallPoolCount  = flag.Int("small-pools", 0, "nodes whose pools hold 200 transactions, and so overflow during the sweep")
 	emptyBlockCount = flag.Int("empty-blocks", 60, "blocks before the sweep, each of which lowers the base fee by 12.5%")
+
+	usesDefaultSettings = flag.Bool("default-settings", false, "keep the defaults of --max-link-stall and --min-receipt-layers, with which a map takes over an hour")
 )
 
 // loadScenario adds the hidden nodes at the scenario's mean degree.
@@ -75,7 +77,8 @@ func TestSweepMapsNetwork(t *testing.T) {
 	}
 	options := slices.Repeat([]testnet.Option{shrinkPool}, *smallPoolCount)
 	d := newDeployment(t, loadScenario(t), writeGenesis(t, userSecret, userCount), listRelayGroups(), options...)
-	d.startMapper(t, d.fundAccounts(t, fundedAccountCount)...)
+	d.fundAccounts(t, fundedAccountCount)
+	d.startMapper(t)
 	d.startTraffic(t)
 
 	result, err := d.runSweep()
@@ -124,7 +127,8 @@ func TestSweepWithGenesisAccountsAndInboundLimit(t *testing.T) {
 func TestSweepStopsAtGasLimit(t *testing.T) {
 	const maxGas = 20 * chain.GasPerKey
 	d := newDeployment(t, loadTinyScenario(t), writeGenesis(t, userSecret, userCount), nil)
-	d.startMapper(t, append(d.fundAccounts(t, 20), "--max-gas", fmt.Sprint(maxGas))...)
+	d.fundAccounts(t, 20)
+	d.startMapper(t, "--max-gas", fmt.Sprint(maxGas))
 	result, err := d.runSweep()
 	require.NoError(t, err)
 	require.Equal(t, measurement.OutcomeRefused, result.Record.Outcome)

@@ -41,7 +41,7 @@ func (b *batch) getReceiptSpreadTime() time.Duration {
 // with receipt tests the echo is an announcement, and the message crosses a link when the neighbor fetches it.
 func getFetchDelay(settings *measurement.Settings) time.Duration {
 	if settings.Receipts {
-		return timing.MaxFetchDelay
+		return timing.MaxFetchDelay + settings.MaxLinkStall
 	}
 	return 0
 }

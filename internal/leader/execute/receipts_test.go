@@ -51,3 +51,16 @@ func TestReceiptCheckOutlastsLinkStall(t *testing.T) {
 	require.Contains(t, s.checks, b.Batch.ID)
 	require.Greater(t, b.Batch.CheckedAt.Sub(b.release.LastEchoAt), longestLinkStall+requestWait+5*slowestLinkDelay)
 }
+
+func TestReleaseWaitsForBurstOnStalledLink(t *testing.T) {
+	s := newReceiptScript(t)
+	s.config.Sweep.Settings.MaxLinkStall = timing.MaxLinkStall
+	s.changeLeader()
+	s.advanceTime(2 * time.Second)
+	first := s.addBatch(7)
+	s.advanceTime(25 * time.Second)
+	second := s.addBatch(6)
+	s.advanceTime(30 * time.Second)
+	require.NotNil(t, second.release)
+	require.Greater(t, second.release.StartAt.Sub(first.release.LastEchoAt), longestLinkStall+requestWait+4*slowestLinkDelay+gossip.FloodWindow)
+}

@@ -168,7 +168,7 @@ func (e *Executor) restoreRecords(config Config, now time.Time) error {
 // that entry's messages can no longer count.
 func (e *Executor) restoreEntry(key string, config Config, now time.Time) error {
 	discardAfter := func(duration time.Duration, keys ...string) {
-		settledAt := config.PredecessorStoppedAt.Add(duration + e.sweep.Settings.AbsenceHorizon + gossip.FloodWindow)
+		settledAt := config.PredecessorStoppedAt.Add(duration + e.sweep.Settings.AbsenceHorizon + e.sweep.Settings.MaxLinkStall + gossip.FloodWindow)
 		e.obsoleteKeys, e.quietUntil = append(e.obsoleteKeys, keys...), clock.GetLater(e.quietUntil, settledAt)
 	}
 	switch {

@@ -511,6 +511,8 @@ components:
         alarm_retention_ns: {type: integer, format: int64}
         strict_proofs: {type: boolean}
         receipts: {type: boolean, description: Each link has passed the peer protocol's receipt test.}
+        min_receipt_layers: {type: integer}
+        max_link_stall_ns: {type: integer, format: int64}
     Provenance:
       type: object
       properties:

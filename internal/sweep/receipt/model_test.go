@@ -22,6 +22,8 @@ const listedCount = 60
 type model struct {
 	random *rand.Rand
 	links  [][]modelLink
+	// minReceiptLayers is that of measurement.Settings.
+	minReceiptLayers int
 }
 
 type modelLink struct {
@@ -156,7 +158,7 @@ func (m *model) probePair(source, sink measurement.PeerIndex, sinkLagMs float64)
 
 // runLayers returns the tracker once no candidate is pending, and the number of layers.
 func (m *model) runLayers(candidates []Pair) (tracker *Tracker, layerCount int) {
-	tracker = newTestTracker()
+	tracker = NewTracker(measurement.Settings{Receipts: true, MaxFalseLinks: 0.05, MinReceiptLayers: m.minReceiptLayers})
 	for _, pair := range candidates { // its discovery and two proofs
 		for index := range 3 {
 			tracker.AddResult(m.probePair(pair[index%2], pair[1-index%2], 0))
@@ -244,4 +246,26 @@ func TestHiddenPathsAreNotConfirmed(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A third, fast path makes the pair look fast. Ends with many neighbors rarely push over a slow link.
+func TestSlowParallelPathsBesideFastPathAreNotConfirmed(t *testing.T) {
+	const leafCount = 40
+	networkCount, falseCount := max(60, *seedCount), 0
+	for seed := range uint64(networkCount) {
+		m := newModel(seed, 0)
+		m.minReceiptLayers = DefaultLayerCount
+		m.addRelays([2]float64{5, 2500}, [2]float64{2500, 5}, [2]float64{5, 5})
+		ends := m.links[listedCount]
+		for index := range 2 * leafCount {
+			m.links = append(m.links, nil)
+			m.addLink(ends[index%2].neighbor, len(m.links)-1, 50)
+		}
+		tracker, _ := m.runLayers(m.listCandidates())
+		isPublished := tracker.EstimateFalseLinks() <= tracker.maxFalseLinks
+		if isPublished && tracker.IsConfirmed(measurement.PeerIndex(ends[0].neighbor), measurement.PeerIndex(ends[1].neighbor)) {
+			falseCount++
+		}
+	}
+	require.Zero(t, falseCount, "false links in %d maps", networkCount)
 }

@@ -34,7 +34,7 @@ func (t *Tracker) EstimateFalseLinks() float64 {
 // chooseLayerCount returns the least number of layers that keeps the expected race winners
 // within half of the permitted false links.
 func (t *Tracker) chooseLayerCount() int {
-	runs, layerCount := t.listFailedRuns(), minLayerCount
+	runs, layerCount := t.listFailedRuns(), t.configuredLayerCount
 	for layerCount < maxLayerCount && estimateRaceWinners(runs, layerCount) > t.maxFalseLinks/2 {
 		layerCount++
 	}

@@ -78,6 +78,8 @@ type Tracker struct {
 	requiredLayerCount int
 	progress           int
 	startedAt          time.Time
+	// configuredLayerCount is the lower bound of requiredLayerCount.
+	configuredLayerCount int
 	// instant is zero until the first is committed.
 	instant time.Time
 	// pendingOrigins holds the origins of the plans since then that have no result. It only guides planning.
@@ -89,8 +91,9 @@ func NewTracker(settings measurement.Settings) *Tracker {
 	if !settings.Receipts {
 		return nil
 	}
+	layerCount := max(minLayerCount, settings.MinReceiptLayers)
 	return &Tracker{
-		maxFalseLinks: settings.MaxFalseLinks, requiredLayerCount: minLayerCount,
+		maxFalseLinks: settings.MaxFalseLinks, configuredLayerCount: layerCount, requiredLayerCount: layerCount,
 		histories: map[Pair]history{}, peers: map[measurement.PeerIndex]peerState{}, fastPairs: map[Pair]bool{},
 	}
 }

@@ -13,6 +13,9 @@ const (
 	// slowLayerCount replaces minLayerCount until a marker has shown that the pair's path is fast.
 	// Slower hidden paths fail a layer only if the leading end pushes its version.
 	slowLayerCount = 64
+	// DefaultLayerCount is the default of Settings.MinReceiptLayers. It treats every pair as slow,
+	// because a fast marker can have taken a third hidden path.
+	DefaultLayerCount = slowLayerCount
 )
 
 // recordFastPairs adds to t.fastPairs the pairs that a marker of result crossed within maxFastTransit.
@@ -29,5 +32,5 @@ func (t *Tracker) recordFastPairs(result *measurement.Result, echoTimes measurem
 
 // MayBeSlow reports whether a fast marker would lower the number of layers that the pair needs.
 func (t *Tracker) MayBeSlow(a, b measurement.PeerIndex) bool {
-	return t != nil && !t.fastPairs[newPair(a, b)]
+	return t != nil && t.configuredLayerCount < slowLayerCount && !t.fastPairs[newPair(a, b)]
 }
