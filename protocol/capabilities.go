@@ -14,4 +14,7 @@ type Capabilities struct {
 	// ResolveAddress, unless nil, converts an address of the directory to the one that is dialed and
 	// compared with the opt-out list. Its error is public, so it must not contain the address.
 	ResolveAddress func(address string) (string, error)
+	// GetPeerKey, unless nil, returns the key that the peer at a resolved address must prove. During a
+	// sweep, an entry keeps only the addresses with the key of its first one.
+	GetPeerKey func(address string) string
 }

@@ -9,7 +9,7 @@ type Preparer interface {
 	// ctx ends with the sweep.
 	PrepareSweep(ctx context.Context) (Preparation, error)
 	// FinishSweep follows the end of a prepared sweep, whatever its outcome. A change of
-	// leader can omit the call.
+	// leader can omit the call. A result of nil means that no sweep so far needs a further clean-up.
 	FinishSweep(ctx context.Context) error
 }
 
@@ -35,8 +35,18 @@ type Preparation struct {
 type UsageRecorder interface {
 	// RecordUsage describes the latest prepared sweep, if any, before each PrepareSweep and FinishSweep, also
 	// after a change of leader. keyCounts maps each channel to its releases and layers, including those of
-	// batches that were staged and never released. It must not block. An error is only logged.
+	// batches that were staged and never released. keyCounts and preparation.State are nil once
+	// FinishSweep has succeeded. It must not block. An error is only logged.
 	RecordUsage(preparation Preparation, keyCounts map[uint64]int) error
+}
+
+// SweepGuard is implemented by a Preparer whose limits or preconditions can change during a sweep.
+// An error of either method is the public reason of a refusal.
+type SweepGuard interface {
+	// ResumeSweep applies this coordinator's limits to the preparation of a running sweep. It must not block.
+	ResumeSweep(saved Preparation) (Preparation, error)
+	// CheckSweep is called every few seconds while the sweep runs.
+	CheckSweep(ctx context.Context) error
 }
 
 // SweepConfigurer is implemented by a Dialer that needs Preparation.Parameters.

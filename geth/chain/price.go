@@ -3,6 +3,7 @@ package chain
 import (
 	"math/big"
 
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 )
 
@@ -30,6 +31,14 @@ type Prices struct {
 // getFeeCaps returns caps that are proportional to rank. From minRank up they suffice for a block.
 func (p Prices) getFeeCaps(rank uint32) (tipCap, feeCap *big.Int) {
 	return scalePrice(p.MinTip, rank), scalePrice(new(big.Int).Add(p.MinTip, p.BaseFee), rank)
+}
+
+// MayBeVersion reports whether transaction has the gas and the prices of a version behind a release that offers minTip.
+func MayBeVersion(transaction *types.Transaction, minTip *big.Int) bool {
+	isScaled := func(price *big.Int) bool {
+		return price.Cmp(scalePrice(minTip, minRank)) >= 0 && new(big.Int).Mod(price, big.NewInt(weiPerRank)).Sign() == 0
+	}
+	return transaction.Gas() == GasPerKey && isScaled(transaction.GasTipCap()) && isScaled(transaction.GasFeeCap())
 }
 
 // GetSettlementCaps returns caps that replace any version of a batch at these prices, and leave a miner

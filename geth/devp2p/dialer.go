@@ -119,6 +119,15 @@ func ResolveAddress(address string) (string, error) {
 	return node.URLv4(), nil
 }
 
+// GetPeerKey returns the node ID in enodeURL, or the empty string if that is invalid.
+func GetPeerKey(enodeURL string) string {
+	node, err := enode.ParseV4(enodeURL)
+	if err != nil {
+		return ""
+	}
+	return node.ID().String()
+}
+
 func openTransport(ctx context.Context, enodeURL string) (*transport, error) {
 	node, err := enode.ParseV4(enodeURL)
 	if err != nil {

@@ -3,7 +3,6 @@ package devp2p
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/eth/ethconfig"
@@ -64,51 +63,4 @@ func TestKnownBugEvictingHiddenNodeCarriesBothReceipts(t *testing.T) {
 
 	relayed := receiveValue(t, ends[0].echoes)
 	knownbug.RequireSymptom(t, "geth-9", slices.Equal(versions[1:], relayed), "the node has relayed %d versions of the layer in the other direction too", len(relayed))
-}
-
-func TestKnownBugRestoredClusterRepeatsAccounts(t *testing.T) {
-	node := startNode(t)
-	stageFirstBatch := func(clusterID uint64) []bool {
-		slot := measurement.Slot{Channel: clusterID<<32 | 1}
-		batch := []gossip.Message{slot.NewRankedVersion(0, 0, measurement.BlockerRank), slot.NewRelease()}
-		return connectClient(t, node, newDialer(t, "a")).sendRequest(t, batch, batch...)
-	}
-	require.Equal(t, []bool{true, true}, stageFirstBatch(1))
-	held := stageFirstBatch(2)
-	knownbug.RequireSymptom(t, "geth-9", !slices.Contains(held, true), "the node shows the first batch of the second cluster as %v", held)
-}
-
-func TestKnownBugReorganizationRelaysSettledBatches(t *testing.T) {
-	const budget, batchCount, layerCount = 10, 4, 7
-	node, neighbor, rival := startNode(t), startNode(t), startNode(t)
-	prober := connectClient(t, node, newDialer(t, "a"))
-	for number := range uint32(batchCount) {
-		for layer := range layerCount {
-			prober.sendRequest(t, []gossip.Message{measurement.Slot{Channel: uint64(1 + number)}.NewRankedVersion(layer, 0, measurement.BlockerRank)})
-		}
-		require.NoError(t, node.Transfer(prober.dialer.chain.Keyring.GetKey(1+number), common.Address{}, 1))
-	}
-	for range 30 { // the base fee falls below the price of the versions
-		require.NoError(t, node.ProduceBlock(t.Context(), neighbor))
-	}
-	route, err := neighbor.ConnectTo(t.Context(), node, time.Millisecond)
-	require.NoError(t, err)
-	defer route.Close()
-	pendingCount, _ := node.Pool.Stats()
-	require.Zero(t, pendingCount)
-
-	require.NoError(t, rival.ProduceBlock(t.Context(), node))
-	for deadline := time.Now().Add(30 * time.Second); neighbor.GetPeakMarkedCount() <= budget && time.Now().Before(deadline); {
-		time.Sleep(10 * time.Millisecond)
-	}
-	peakCount := neighbor.GetPeakMarkedCount()
-	knownbug.RequireSymptom(t, "geth-11", peakCount > budget, "the link has carried %d marked transactions in one second", peakCount)
-}
-
-func TestKnownBugRestartedProberAcceptsAnotherNodeForEntry(t *testing.T) {
-	connectClient(t, startNode(t), newDialer(t, "a"))
-	entry := gossip.DirectoryEntry{ID: "n", Address: startNode(t).GetURL()}
-	connection, err := newDialer(t, "a").Dial(t.Context(), entry, &client{closed: make(chan error, 1)})
-	knownbug.RequireSymptom(t, "geth-14", err == nil, "the dial of a second node under one ID returned %v", err)
-	require.NoError(t, connection.Close())
 }

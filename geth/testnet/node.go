@@ -15,10 +15,12 @@ import (
 	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/eth"
 	"github.com/ethereum/go-ethereum/eth/ethconfig"
+	"github.com/ethereum/go-ethereum/eth/filters"
 	"github.com/ethereum/go-ethereum/node"
 	"github.com/ethereum/go-ethereum/p2p"
 	"github.com/ethereum/go-ethereum/p2p/enode"
 	"github.com/ethereum/go-ethereum/p2p/netutil"
+	"github.com/ethereum/go-ethereum/rpc"
 
 	"gossipmap/internal/lab/harness/proxy"
 )
@@ -59,6 +61,7 @@ func StartNode(genesis *core.Genesis, options ...Option) (*Node, error) {
 	service, err := eth.New(stack, &config)
 	meter := newBudgetMeter(stack.Server())
 	if err == nil {
+		stack.RegisterAPIs([]rpc.API{{Namespace: "eth", Service: filters.NewFilterAPI(filters.NewFilterSystem(service.APIBackend, filters.Config{}))}})
 		err = stack.Start()
 	}
 	if err != nil {

@@ -16,12 +16,12 @@ import (
 
 const (
 	// settlementInterval spaces the transactions of a settlement, which every node relays.
-	settlementInterval = 200 * time.Millisecond
+	settlementInterval = 125 * time.Millisecond
 	// maxSpreadTime is the time in which a sweep's last release reaches the node.
 	maxSpreadTime = 10 * time.Second
-	// defaultReleaseInterval covers the spread of a burst, its last fetch and a flood window.
-	defaultReleaseInterval = 25 * time.Second
-	pollInterval           = 2 * time.Second
+	// BaseReleaseInterval covers the spread of a burst, its last fetch and a flood window.
+	BaseReleaseInterval = 25 * time.Second
+	pollInterval        = 2 * time.Second
 	// defaultMiningTimeout is 10 blocks of 12 s.
 	defaultMiningTimeout = 2 * time.Minute
 	// defaultSettlementWait covers a large sweep whose batches the node has lost, at one in each release interval.
@@ -31,7 +31,10 @@ const (
 // settlement is one call of Wallet.runSettlement.
 type settlement struct {
 	*Wallet
-	// nextNonces maps an account number to the nonce after its last replaced transaction.
+	// steps maps an account number to the progress of its current attempt, which started at attemptedAt or later.
+	steps       map[uint32]*accountSteps
+	attemptedAt time.Time
+	// nextNonces maps an account number to the nonce after its highest replaced transaction in any attempt.
 	nextNonces map[uint32]uint64
 	// pendingCount is the number of unmined transactions, which last changed at progressAt.
 	pendingCount uint64
@@ -39,6 +42,13 @@ type settlement struct {
 	// releasedAt is the latest time at which a staged batch can have been released.
 	releasedAt time.Time
 	tipCap     *big.Int
+}
+
+// accountSteps records which transfers of an account the node has answered.
+type accountSteps struct {
+	isReleased, areVersionsReplaced, isReleaseReplaced bool
+	// nextStepAt is when the transfers of the previous step have reached all nodes.
+	nextStepAt time.Time
 }
 
 // FinishSweep has the transactions of all accounts mined, which empties the pools and
@@ -53,7 +63,7 @@ func (w *Wallet) runSettlement(ctx context.Context, spreadTime time.Duration) er
 		return err
 	}
 	defer w.settlementSlot.Release(1)
-	s := settlement{Wallet: w, nextNonces: map[uint32]uint64{}, progressAt: time.Now(), releasedAt: time.Now()}
+	s := settlement{Wallet: w, steps: map[uint32]*accountSteps{}, nextNonces: map[uint32]uint64{}, progressAt: time.Now(), releasedAt: time.Now()}
 	for {
 		hasSpread := !time.Now().Before(spreadAt)
 		node, err := w.openSession(ctx)
@@ -84,13 +94,16 @@ func (s *settlement) describeTimeout() error {
 		s.pendingCount, s.miningTimeout, s.tipCap)
 }
 
-// settleAccounts replaces the first transaction of each account, its release, with a transfer at the
-// current price. If that is mined without the versions behind it, their tips are too low, and
-// the next call replaces them all.
+// settleAccounts takes the next step of each account. After a third of the mining timeout without
+// progress it repeats all steps, because the node can have lost a transfer.
 func (s *settlement) settleAccounts(ctx context.Context, node *session) error {
 	template, err := s.buildTransfer(ctx, node)
 	if err != nil {
 		return err
+	}
+	if min(time.Since(s.progressAt), time.Since(s.attemptedAt)) > max(s.miningTimeout/3, 2*(s.spreadTime+pollInterval)) {
+		clear(s.steps)
+		s.attemptedAt = time.Now()
 	}
 	var pendingCount uint64
 	var failure error
@@ -98,35 +111,68 @@ func (s *settlement) settleAccounts(ctx context.Context, node *session) error {
 		if !account.isUnsettled() {
 			continue
 		}
-		first, end := uint64(account.nonce), account.endNonce
-		pendingCount += end - first
-		next, isStarted := s.nextNonces[account.number]
-		isStaged := !isStarted && !account.hasPendingTransaction() // the transfer then releases a burst, which counts against the budget
-		switch {
-		case first < next, isStaged && time.Since(s.releasedAt) < s.releaseInterval:
-			continue
-		case !isStarted:
-			end = first + 1
-		}
-		for template.Nonce = first; template.Nonce < end; template.Nonce++ {
-			err := s.sendTransfer(ctx, node, &account, *template)
-			if rejection, ok := errors.AsType[rpc.Error](err); ok {
-				failure = fmt.Errorf("settle account %d: %w", account.number, rejection)
-				break
+		pendingCount += account.endNonce - uint64(account.nonce)
+		if err := s.settleAccount(ctx, node, &account, *template); err != nil {
+			if failure = fmt.Errorf("settle account %d: %w", account.number, err); !isRejection(err) {
+				return failure
 			}
-			if isStaged {
-				s.releasedAt = time.Now()
-			}
-			if err := errors.Join(err, waitFor(ctx, settlementInterval)); err != nil {
-				return fmt.Errorf("settle account %d: %w", account.number, err)
-			}
-			s.nextNonces[account.number], s.progressAt = template.Nonce+1, time.Now()
 		}
 	}
 	if s.tipCap = template.GasTipCap; pendingCount != s.pendingCount {
 		s.pendingCount, s.progressAt = pendingCount, time.Now()
 	}
 	return failure
+}
+
+// settleAccount replaces the versions of a batch with transfers, and its release only after those have
+// spread. So no block contains a marked message, which nodes would relay again after a reorganization.
+func (s *settlement) settleAccount(ctx context.Context, node *session, account *accountState, template types.DynamicFeeTx) (err error) {
+	steps, first := cmp.Or(s.steps[account.number], new(accountSteps)), uint64(account.nonce)
+	s.steps[account.number], steps.isReleased = steps, steps.isReleased || account.hasPendingTransaction()
+	switch {
+	case steps.isReleaseReplaced, time.Now().Before(steps.nextStepAt), !steps.isReleased && time.Since(s.releasedAt) < s.releaseInterval:
+		return nil
+	case !steps.isReleased: // nodes relay no transfer behind a gap; closing it causes a burst, which counts against the budget
+		release := template
+		release.GasTipCap, release.GasFeeCap = node.prices.MinTip, node.prices.MinTip
+		if err = s.replaceNonces(ctx, node, account, release, first, first+1); isRejection(err) {
+			err = s.replaceNonces(ctx, node, account, template, first, first+1)
+		}
+		if steps.isReleased = err == nil; !isRejection(err) {
+			s.releasedAt = time.Now()
+		}
+		return err
+	case !steps.areVersionsReplaced: // a rejection usually means that an earlier attempt has replaced the version
+		err = s.replaceNonces(ctx, node, account, template, first+1, account.endNonce)
+		steps.areVersionsReplaced, steps.nextStepAt = err == nil || isRejection(err), time.Now().Add(s.spreadTime)
+	default:
+		err = s.replaceNonces(ctx, node, account, template, first, first+1)
+		steps.isReleaseReplaced = err == nil
+	}
+	return err
+}
+
+// replaceNonces sends a transfer for each nonce from first up to but excluding end. It continues after a rejection.
+func (s *settlement) replaceNonces(ctx context.Context, node *session, account *accountState, transfer types.DynamicFeeTx, first, end uint64) (rejection error) {
+	for transfer.Nonce = first; transfer.Nonce < end; transfer.Nonce++ {
+		err := s.sendTransfer(ctx, node, account, transfer)
+		if isRejection(err) {
+			rejection = err
+			continue
+		}
+		if err := cmp.Or(err, waitFor(ctx, settlementInterval)); err != nil {
+			return err
+		}
+		if s.attemptedAt.IsZero() || transfer.Nonce >= s.nextNonces[account.number] { // a repetition is no progress
+			s.nextNonces[account.number], s.progressAt = max(s.nextNonces[account.number], transfer.Nonce+1), time.Now()
+		}
+	}
+	return rejection
+}
+
+func isRejection(err error) bool {
+	_, isRejected := errors.AsType[rpc.Error](err)
+	return isRejected
 }
 
 // sendTransfer tries each offer until the node accepts one. It returns the rejection of the first.
@@ -136,7 +182,7 @@ func (w *Wallet) sendTransfer(ctx context.Context, node *session, account *accou
 	for _, offer := range listOffers(transfer, new(big.Int).Div(account.balance.ToInt(), gas)) {
 		signed := types.MustSignNewTx(w.keyring.GetKey(account.number), types.NewLondonSigner(transfer.ChainID), &offer)
 		_, err := callNode(ctx, w.callTimeout, func(ctx context.Context) (any, error) { return nil, node.SendTransaction(ctx, signed) })
-		if _, isRejected := errors.AsType[rpc.Error](err); !isRejected {
+		if !isRejection(err) {
 			return err
 		}
 		rejection = cmp.Or(rejection, err)

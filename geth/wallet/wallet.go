@@ -40,15 +40,21 @@ type Config struct {
 	SettlementTip uint64
 	// MaxGas limits the gas of one sweep, unless it is 0.
 	MaxGas uint64
+	// MaxLinkStall lengthens the interval between the batches that a settlement releases.
+	MaxLinkStall time.Duration
+	// QuietTime is how long the node must receive no batch before a sweep. It should exceed the period of batches.
+	QuietTime time.Duration
 }
 
-// Wallet implements protocol.Preparer and protocol.UsageRecorder.
+// Wallet implements protocol.Preparer, protocol.UsageRecorder and protocol.SweepGuard.
 type Wallet struct {
 	config     Config
 	keyring    *chain.Keyring
 	addresses  []common.Address
 	sweepCount atomic.Uint64
 	usedNonces atomic.Pointer[usedNonces]
+	// batchFilter is replaced at the start of each sweep.
+	batchFilter atomic.Pointer[batchFilter]
 	// settlementSlot admits one settlement at a time.
 	settlementSlot *semaphore.Weighted
 	// The durations are fields so that tests can shorten them. settlementWait limits the settlement before a sweep.
@@ -73,15 +79,20 @@ func New(config Config, secret []byte) (*Wallet, error) {
 	}
 	w := &Wallet{
 		config: config, keyring: keyring, addresses: addresses, settlementSlot: semaphore.NewWeighted(1), spreadTime: maxSpreadTime,
-		miningTimeout: defaultMiningTimeout, callTimeout: defaultCallTimeout, releaseInterval: defaultReleaseInterval, settlementWait: defaultSettlementWait,
+		miningTimeout: defaultMiningTimeout, callTimeout: defaultCallTimeout, settlementWait: defaultSettlementWait,
+		releaseInterval: BaseReleaseInterval + config.MaxLinkStall,
 	}
 	w.usedNonces.Store(&usedNonces{})
+	w.batchFilter.Store(new(batchFilter))
 	return w, nil
 }
 
 // PrepareSweep gives the sweep every account that can pay for a batch and is settled. It first tries
 // to settle the others, because a sweep that runs out of accounts has wasted its gas.
 func (w *Wallet) PrepareSweep(ctx context.Context) (protocol.Preparation, error) {
+	if err := w.waitForOtherSweeps(ctx); err != nil {
+		return protocol.Preparation{}, err
+	}
 	node, err := w.openSession(ctx)
 	if err == nil && slices.ContainsFunc(node.accounts, func(account accountState) bool { return account.isUnsettled() }) {
 		node.Close()
@@ -94,9 +105,8 @@ func (w *Wallet) PrepareSweep(ctx context.Context) (protocol.Preparation, error)
 		return protocol.Preparation{}, err
 	}
 	defer node.Close()
-	if w.config.MinTip >= defaultMinerTip && node.prices.MinTip.Cmp(node.prices.BaseFee) >= 0 {
-		return protocol.Preparation{}, fmt.Errorf("the minimum tip of %d wei covers the base fee of %s wei, so probes would be mined before their check",
-			w.config.MinTip, node.prices.BaseFee)
+	if err := w.checkBaseFee(node.prices.BaseFee); err != nil {
+		return protocol.Preparation{}, err
 	}
 	parameters, requiredBalance := chain.Parameters{Prices: node.prices, FirstAddress: w.addresses[0]}, node.prices.GetRequiredBalance()
 	unsettled := usedNonces{}
@@ -143,10 +153,15 @@ func (a *accountState) isUnsettled() bool { return a.endNonce > uint64(a.nonce) 
 func (a *accountState) hasPendingTransaction() bool { return a.pendingNonce > a.nonce }
 
 func (w *Wallet) openSession(ctx context.Context) (*session, error) {
+	return w.openSessionFor(ctx, w.addresses)
+}
+
+// openSessionFor reads only the accounts of addresses, a prefix of w.addresses.
+func (w *Wallet) openSessionFor(ctx context.Context, addresses []common.Address) (*session, error) {
 	client, err := callNode(ctx, w.callTimeout, func(ctx context.Context) (*ethclient.Client, error) { return ethclient.DialContext(ctx, w.config.URL) })
 	if err == nil {
 		node := &session{Client: client}
-		if err = w.readState(ctx, node); err == nil {
+		if err = w.readState(ctx, node, addresses); err == nil {
 			return node, nil
 		}
 		client.Close()
@@ -154,7 +169,7 @@ func (w *Wallet) openSession(ctx context.Context) (*session, error) {
 	return nil, fmt.Errorf("read the accounts from the node at --rpc-url: %w", err)
 }
 
-func (w *Wallet) readState(ctx context.Context, node *session) error {
+func (w *Wallet) readState(ctx context.Context, node *session, addresses []common.Address) error {
 	head, err := callNode(ctx, w.callTimeout, func(ctx context.Context) (*types.Header, error) { return node.HeaderByNumber(ctx, nil) })
 	if err != nil {
 		return err
@@ -163,9 +178,9 @@ func (w *Wallet) readState(ctx context.Context, node *session) error {
 		return fmt.Errorf("block %s has no base fee, expected the London fork", head.Number)
 	}
 	node.prices = chain.Prices{MinTip: new(big.Int).SetUint64(w.config.MinTip), BaseFee: head.BaseFee}
-	node.accounts = make([]accountState, len(w.addresses))
+	node.accounts = make([]accountState, len(addresses))
 	var calls []rpc.BatchElem
-	for index, address := range w.addresses {
+	for index, address := range addresses {
 		account := &node.accounts[index]
 		account.number = uint32(index + 1)
 		calls = append(calls,

@@ -30,6 +30,8 @@ type fixture struct {
 	server *httptest.Server
 	faucet *chain.Chain
 	wallet *Wallet
+	// followers import the blocks of runWithBlocks.
+	followers []*testnet.Node
 }
 
 func newFixture(t *testing.T, minTip uint64, options ...testnet.Option) *fixture {
@@ -86,7 +88,7 @@ func (f *fixture) runWithBlocks(t *testing.T, action func() error) error {
 		case err := <-result:
 			return err
 		case <-time.After(time.Second):
-			require.NoError(t, f.node.ProduceBlock(t.Context()))
+			require.NoError(t, f.node.ProduceBlock(t.Context(), f.followers...))
 		}
 	}
 }

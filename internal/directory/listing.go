@@ -163,11 +163,15 @@ func (b *listingBuilder) buildListing() (*gossip.Directory, error) {
 	return listing, nil
 }
 
-// buildEntry describes each address by its own rows, and by the others where those have no value.
 func (p listedPeer) buildEntry(chosen chosenSpellings) gossip.DirectoryEntry {
 	for index := range p.descriptions {
 		chosen.applyTo(&p.descriptions[index])
 	}
+	return p.mergeDescriptions()
+}
+
+// mergeDescriptions describes each address by its own rows, and by the others where those have no value.
+func (p listedPeer) mergeDescriptions() gossip.DirectoryEntry {
 	first, alternates := p.descriptions[0], p.descriptions[1:]
 	for _, description := range alternates {
 		first = first.AddDefaults(description)

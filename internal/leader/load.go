@@ -10,7 +10,6 @@ import (
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/timing"
-	"gossipmap/protocol"
 	"gossipmap/snapshot"
 )
 
@@ -119,10 +118,7 @@ func (s *savedSweep) load(ctx context.Context, store Store, engine Engine) (err 
 
 // prepare loads the peer protocol's preparation of the sweep, or makes and saves it.
 func (s *savedSweep) prepare(ctx context.Context, store Store, preparer *sweepPreparer) (err error) {
-	var saved struct {
-		Sweep measurement.SweepID
-		protocol.Preparation
-	}
+	var saved preparationRecord
 	if err := state.DecodeValue(s.config.State, state.PreparationKey, &saved); err != nil {
 		return err
 	}
@@ -133,18 +129,17 @@ func (s *savedSweep) prepare(ctx context.Context, store Store, preparer *sweepPr
 	if preparer == nil {
 		return nil
 	}
-	if saved.Sweep != s.config.Sweep.ID {
-		keyCounts, err := execute.LoadKeyCounts(s.config.State, saved.Sweep)
-		if err != nil {
+	if saved.Sweep == s.config.Sweep.ID {
+		saved.Preparation, err = preparer.resumeSweep(saved.Preparation)
+	} else {
+		if err := preparer.recordSavedUsage(saved, s.config.State); err != nil {
 			return err
 		}
-		if saved.Sweep != 0 {
-			preparer.recordUsage(saved.Preparation, keyCounts)
-		}
-		if saved.Preparation, err = preparer.prepareSweep(ctx); err != nil {
-			s.refusal = measurement.NewRefusal(measurement.RefusalPreparation, "%v", err)
-			return ctx.Err()
-		}
+		saved.Preparation, err = preparer.prepareSweep(ctx)
+	}
+	if err != nil {
+		s.refusal = measurement.NewRefusal(measurement.RefusalPreparation, "%v", err)
+		return ctx.Err()
 	}
 	saved.Sweep, s.config.Preparation, preparer.preparation = s.config.Sweep.ID, saved.Preparation, saved.Preparation
 	changes, err := state.Changes{state.PreparationKey: saved}.TakeEncoded()

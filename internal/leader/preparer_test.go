@@ -2,6 +2,7 @@ package leader
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -92,4 +93,70 @@ func TestResumedSweepIsRefusedIfPreparerWasAddedOrRemoved(t *testing.T) {
 		s.advanceTime(2 * time.Second)
 		require.Equal(t, measurement.RefusalPreparation, s.getLatestSweep().ReasonCode)
 	}
+}
+
+// guardingPreparer has a cost limit, and fails its checks with checkErr.
+type guardingPreparer struct {
+	recordingPreparer
+	costLimit uint64
+	checkErr  error
+}
+
+func (p *guardingPreparer) ResumeSweep(saved protocol.Preparation) (protocol.Preparation, error) {
+	saved.CostLimit = p.costLimit
+	return saved, nil
+}
+
+func (p *guardingPreparer) CheckSweep(context.Context) error { return p.checkErr }
+
+// resumeChargedSweep returns a leader without probers that resumes a sweep with cost.
+func resumeChargedSweep(t *testing.T, cost int, successor protocol.Preparer) *script {
+	s, _ := startPreparedSweep(t)
+	s.advanceTime(2 * time.Second)
+	changes, err := state.Changes{state.SweepKey: map[string]any{"Sweep": s.getLatestSweep().ID, "Cost": cost, "KeyCounts": map[uint64]int{7: cost}}}.TakeEncoded()
+	require.NoError(t, err)
+	require.NoError(t, s.runtime.Store.SaveState(t.Context(), changes))
+	s.config.Preparer = successor
+	s.changeLeader()
+	s.advanceTime(2 * time.Second)
+	return s
+}
+
+func TestResumedSweepTakesCostLimitOfLeader(t *testing.T) {
+	s := resumeChargedSweep(t, 21, &guardingPreparer{costLimit: 30})
+	require.EqualValues(t, 30, s.run.executorConfig.Preparation.CostLimit)
+}
+
+func TestResumedSweepWithoutProbersRecordsWholeCost(t *testing.T) {
+	s := resumeChargedSweep(t, 21, new(recordingPreparer))
+	s.advanceTime(2 * time.Minute)
+	require.Equal(t, measurement.RefusalTooFewProbers, s.getLatestSweep().ReasonCode)
+	require.EqualValues(t, 21, s.getLatestSweep().Cost)
+}
+
+func TestFinishedSweepLeavesNoUsage(t *testing.T) {
+	preparer := new(recordingPreparer)
+	s := resumeChargedSweep(t, 3, preparer)
+	s.connectProbers(0, "p0", "p1")
+	s.advanceTime(2 * time.Minute)
+	require.Equal(t, measurement.RefusalUnreachable, s.getLatestSweep().ReasonCode)
+	require.Equal(t, map[uint64]int{7: 3}, preparer.keyCounts)
+
+	s.changeLeader()
+	s.connectProbers(0, "p0", "p1")
+	s.requestSweep()
+	s.advanceTime(time.Second)
+	require.Equal(t, new(recordingPreparer), preparer)
+}
+
+func TestFailedProtocolCheckRefusesRunningSweep(t *testing.T) {
+	s, guard := newScript(t), new(guardingPreparer)
+	s.config.Preparer = guard
+	s.connectProbers(0, "p0", "p1")
+	s.requestSweep()
+	s.advanceTime(10 * time.Second)
+	require.True(t, s.run.isRunning())
+	guard.checkErr = errors.New("the base fee is too low")
+	s.advanceTime(2 * sweepCheckInterval)
+	require.Equal(t, guard.checkErr.Error(), s.getLatestSweep().Reason)
 }

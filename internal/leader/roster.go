@@ -60,6 +60,7 @@ func (r *sweepRun) pollDirectory(now time.Time) {
 				return err
 			}
 			listing = d.removeOptedOut(*listing)
+			listing.Peers = directory.PinPeerKeys(listing.Peers, r.roster.Peers, r.config.Capabilities.GetPeerKey)
 			d.unapplied = listing
 		}
 		if d.unapplied != nil {

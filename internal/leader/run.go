@@ -89,6 +89,7 @@ func (r *sweepRun) step(now time.Time) {
 			r.saveOutcomes()
 			r.pollDirectory(now)
 		}
+		r.pollSweepGuard(now)
 		r.advanceEngine(now)
 	case sweepOver:
 		if r.stateJobs.isIdle() { // the next executor must load everything that this one has saved
@@ -128,6 +129,11 @@ func (r *sweepRun) endSweep(outcome measurement.Outcome, cause *measurement.Refu
 		record.ReasonCode, record.Reason = cause.Code, cause.Reason
 	}
 	r.startJob(&r.recordJobs, JobStore, func(ctx context.Context) error {
+		if r.isResumed && r.preparer != nil {
+			if err := loadCost(ctx, r.runtime.Store, &record); err != nil {
+				return err
+			}
+		}
 		if content == nil {
 			return r.runtime.Store.UpdateSweep(ctx, record)
 		}
@@ -143,14 +149,8 @@ func (r *sweepRun) endSweep(outcome measurement.Outcome, cause *measurement.Refu
 			r.enterState(sweepOver, now)
 		}
 		r.reportOutcome(record)
-		if preparer := r.config.Preparer; preparer != nil && r.executor != nil {
-			r.preparer.recordUsage(r.preparer.preparation, r.executor.GetKeyCounts())
-			r.startJob(nil, JobNetwork, func(ctx context.Context) error {
-				if err := preparer.FinishSweep(ctx); err != nil {
-					r.runtime.Logger.Warn("the peer protocol could not finish the sweep", "sweep", record.ID, "error", err)
-				}
-				return nil
-			}, nil)
+		if r.preparer != nil && r.executor != nil {
+			r.startCleanup()
 		}
 		for _, reply := range r.outcomeWaiters {
 			reply(true)

@@ -1,16 +1,11 @@
 package main
 
 import (
-	"encoding/json"
-	"fmt"
-	"maps"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"gossipmap/geth/chain"
 	"gossipmap/geth/testnet"
 	"gossipmap/internal/platform/knownbug"
 )
@@ -44,47 +39,4 @@ func TestKnownBugNewLinkFetchesAllPendingBatches(t *testing.T) {
 	waitForBatches(t, joiner, testSecret, batchCount)
 	peakCount := joiner.GetPeakMarkedCount()
 	knownbug.RequireSymptom(t, "geth-1", peakCount > defaultBudget, "the new link has carried %d marked transactions in one second", peakCount)
-}
-
-func TestKnownBugTwoClustersSweepTogether(t *testing.T) {
-	shared, err := chain.Generate([]byte(testSecret), userCount)
-	require.NoError(t, err)
-	other, err := chain.Generate([]byte(userSecret), userCount)
-	require.NoError(t, err)
-	maps.Copy(shared.Genesis.Alloc, other.Genesis.Alloc)
-	genesis, err := json.Marshal(shared.Genesis)
-	require.NoError(t, err)
-	first := newUnmeteredDeployment(t, loadTinyScenario(t), writeTemporaryFile(t, string(genesis)), nil)
-	first.startMapper(t)
-	go func() { _, _ = first.runSweep() }() // the end of the test cancels it
-	node := first.network.ListNodes()[0]
-	waitForBatches(t, node, testSecret, 1)
-
-	second := &deployment{config: first.config, genesisPath: first.genesisPath, network: first.network}
-	second.startCluster(t, userSecret)
-	go func() { _, _ = second.runSweep() }()
-	waitForBatches(t, node, userSecret, 1)
-	countAccounts := func(secret string) (count uint32) {
-		for keyring := newKeyring(t, secret); node.Pool.PoolNonce(keyring.GetAddress(1+count)) > 0; {
-			count++
-		}
-		return count
-	}
-	earlierCount := countAccounts(testSecret)
-	waitForBatches(t, node, userSecret, 4)
-	laterCount := countAccounts(testSecret)
-	knownbug.RequireSymptom(t, "geth-9", laterCount > earlierCount, "while the second cluster released 3 batches, the first went from %d to %d", earlierCount, laterCount)
-}
-
-// The sweep should be refused instead.
-func TestKnownBugProbersExitWithoutAccounts(t *testing.T) {
-	d := newDeployment(t, loadTinyScenario(t), writeGenesis(t, testSecret, 1), nil)
-	d.startMapper(t)
-	_, err := d.runSweep()
-	knownbug.RequireSymptom(t, "geth-9", d.ctx.Err() != nil && strings.Contains(fmt.Sprint(err), "no funded account for batch 2"), "a process has exited: %t", d.ctx.Err() != nil)
-}
-
-func TestKnownBugGasHasNoDefaultLimit(t *testing.T) {
-	limit := newCoordinatorCommand().Flags().Lookup("max-gas").DefValue
-	knownbug.RequireSymptom(t, "geth-9", limit == "0", "--max-gas defaults to %s", limit)
 }

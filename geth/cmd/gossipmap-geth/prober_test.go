@@ -8,13 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestProberExitsWhenAccountsAreExhausted(t *testing.T) {
-	d := newDeployment(t, loadTinyScenario(t), writeGenesis(t, testSecret, 2), nil)
-	d.startMapper(t)
-	_, err := d.runSweep()
-	require.ErrorContains(t, err, "Error: no funded account for batch 3")
-}
-
 func TestProberRejectsInvalidChain(t *testing.T) {
 	genesisPath := writeGenesis(t, testSecret, 1)
 	publicGenesis, err := json.Marshal(core.DefaultSepoliaGenesisBlock())

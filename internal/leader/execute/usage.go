@@ -30,11 +30,21 @@ func (e *Executor) recordUsage(b *batch) {
 // GetKeyCounts returns the argument of protocol.UsageRecorder.RecordUsage.
 func (e *Executor) GetKeyCounts() map[uint64]int { return maps.Clone(e.record.KeyCounts) }
 
+// LoadCost returns the last result of GetCost in sweep, or 0 unless that sweep had the latest executor.
+func LoadCost(saved map[string][]byte, sweep measurement.SweepID) (uint64, error) {
+	record, err := loadSweepRecord(saved, sweep)
+	return record.Cost, err
+}
+
 // LoadKeyCounts returns the last result of GetKeyCounts in sweep, or nil unless that sweep had the latest executor.
 func LoadKeyCounts(saved map[string][]byte, sweep measurement.SweepID) (map[uint64]int, error) {
-	var record sweepRecord
+	record, err := loadSweepRecord(saved, sweep)
+	return record.KeyCounts, err
+}
+
+func loadSweepRecord(saved map[string][]byte, sweep measurement.SweepID) (record sweepRecord, err error) {
 	if err := state.DecodeValue(saved, state.SweepKey, &record); err != nil || record.Sweep != sweep {
-		return nil, err
+		return sweepRecord{}, err
 	}
-	return record.KeyCounts, nil
+	return record, nil
 }

@@ -32,6 +32,8 @@ const (
 	BatchPrefix    = "execute/v2/batch/"
 	PlanPrefix     = "execute/v2/plan/"
 	GrantPrefix    = "execute/v2/grant/"
+	// FinishedSweepKey holds the latest sweep for which protocol.Preparer.FinishSweep has succeeded.
+	FinishedSweepKey = "leader/v1/finished-sweep"
 	// ObsoleteChannelsKey held all channels in one value. A sweep that continues after an upgrade starts new ones.
 	ObsoleteChannelsKey = "execute/v2/channels"
 	// The canaries under these keys had no idle time. A sweep that continues after an upgrade seeds new ones.
