@@ -9,7 +9,7 @@ type Preparer interface {
 	// ctx ends with the sweep.
 	PrepareSweep(ctx context.Context) (Preparation, error)
 	// FinishSweep follows the end of a prepared sweep, whatever its outcome. A change of
-	// leader can omit the call. A result of nil means that no sweep so far needs a further clean-up.
+	// leader can omit the call. Unless a later sweep has been prepared, nil means that the clean-up is complete.
 	FinishSweep(ctx context.Context) error
 }
 

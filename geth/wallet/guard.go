@@ -50,15 +50,17 @@ func (w *Wallet) checkBaseFee(baseFee *big.Int) error {
 func (w *Wallet) waitForOtherSweeps(ctx context.Context) error {
 	filter, startedAt := new(batchFilter), time.Now()
 	w.batchFilter.Store(filter)
-	for quietSince := startedAt; ; {
+	for quietSince, isFirstPoll := startedAt, true; ; isFirstPoll = false {
 		node, err := w.openSessionFor(ctx, nil)
-		if err != nil {
+		if err == nil {
+			if len(filter.listSenders(ctx, node, w.callTimeout)) > 0 {
+				quietSince = time.Now()
+			}
+			node.Close()
+		}
+		switch {
+		case err != nil && isFirstPoll:
 			return err
-		}
-		if len(filter.listSenders(ctx, node, w.callTimeout)) > 0 {
-			quietSince = time.Now()
-		}
-		switch node.Close(); {
 		case time.Since(quietSince) >= w.config.QuietTime:
 			return nil
 		case quietSince.Sub(startedAt) > otherSweepTimeout:

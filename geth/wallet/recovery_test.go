@@ -81,12 +81,16 @@ func TestReorganizationRelaysNoMarkedTransaction(t *testing.T) {
 	defer route.Close()
 
 	// The neighbor follows later, so it receives the dropped transactions from the node.
+	faucet := f.faucet.Keyring.GetAddress(1)
+	require.NoError(t, rival.Transfer(f.faucet.Keyring.GetKey(1), faucet, 1))
 	require.NoError(t, rival.ProduceBlock(t.Context(), f.node))
 	require.NoError(t, f.node.Pool.Sync())
 	pendingCount, _ := f.node.Pool.Stats()
 	require.Equal(t, batchCount*keyCount, pendingCount)
-	faucet := f.faucet.Keyring.GetAddress(1)
 	require.NoError(t, f.node.Transfer(f.faucet.Keyring.GetKey(1), faucet, 1)) // it crosses the link after them
-	require.Eventually(t, func() bool { return neighbor.Pool.PoolNonce(faucet) > batchCount }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool {
+		_, queued := neighbor.Pool.ContentFrom(faucet)
+		return len(queued) > 0
+	}, time.Minute, 10*time.Millisecond)
 	require.Zero(t, neighbor.GetPeakMarkedCount())
 }

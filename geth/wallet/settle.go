@@ -19,8 +19,8 @@ const (
 	settlementInterval = 125 * time.Millisecond
 	// maxSpreadTime is the time in which a sweep's last release reaches the node.
 	maxSpreadTime = 10 * time.Second
-	// BaseReleaseInterval covers the spread of a burst, its last fetch and a flood window.
-	BaseReleaseInterval = 25 * time.Second
+	// defaultReleaseInterval covers the spread of a burst, its last fetch and a flood window.
+	defaultReleaseInterval = 25 * time.Second
 	pollInterval        = 2 * time.Second
 	// defaultMiningTimeout is 10 blocks of 12 s.
 	defaultMiningTimeout = 2 * time.Minute

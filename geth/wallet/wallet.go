@@ -80,7 +80,7 @@ func New(config Config, secret []byte) (*Wallet, error) {
 	w := &Wallet{
 		config: config, keyring: keyring, addresses: addresses, settlementSlot: semaphore.NewWeighted(1), spreadTime: maxSpreadTime,
 		miningTimeout: defaultMiningTimeout, callTimeout: defaultCallTimeout, settlementWait: defaultSettlementWait,
-		releaseInterval: BaseReleaseInterval + config.MaxLinkStall,
+		releaseInterval: defaultReleaseInterval + config.MaxLinkStall,
 	}
 	w.usedNonces.Store(&usedNonces{})
 	w.batchFilter.Store(new(batchFilter))

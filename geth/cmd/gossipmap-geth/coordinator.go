@@ -16,6 +16,9 @@ import (
 // maxLinkDelay allows for an announced transaction, which crosses its link 3 times and waits in queues.
 const maxLinkDelay = 5 * time.Second
 
+// baseQuietTime exceeds the period of batches without --max-link-stall, which is at most about 21 s.
+const baseQuietTime = 35 * time.Second
+
 // defaultMaxGas pays for about 260 batches of the largest size.
 const defaultMaxGas = 60_000_000
 
@@ -62,7 +65,7 @@ func newCoordinatorCommand() *cobra.Command {
 		if config.MaxLinkStall, err = command.Flags().GetDuration("max-link-stall"); err != nil {
 			return nil, err
 		}
-		config.QuietTime = wallet.BaseReleaseInterval + config.MaxLinkStall
+		config.QuietTime = baseQuietTime + config.MaxLinkStall
 		return wallet.New(config, secret)
 	})
 	readSecret = addSecretFlag(command)

@@ -23,12 +23,12 @@ func TestSecondClusterWaitsForRunningSweep(t *testing.T) {
 	first.startMapper(t)
 	go func() { _, _ = first.runSweep() }() // the end of the test cancels it
 	node := first.network.ListNodes()[0]
-	waitForBatches(t, node, testSecret, 1)
+	waitForBatches(t, node, 1)
 
 	second := &deployment{config: first.config, genesisPath: first.genesisPath, network: first.network}
 	second.startCluster(t, userSecret)
 	go func() { _, _ = second.runSweep() }()
-	waitForBatches(t, node, testSecret, 7)
+	waitForBatches(t, node, 7)
 	require.Zero(t, node.Pool.PoolNonce(other.Keyring.GetAddress(1)), "pending transactions of the second cluster")
 }
 

@@ -10,11 +10,11 @@ import (
 	"gossipmap/internal/platform/knownbug"
 )
 
-// waitForBatches returns once node holds batchCount released batches of the first accounts of secret.
-func waitForBatches(t *testing.T, node *testnet.Node, secret string, batchCount uint32) {
+// waitForBatches returns once node holds batchCount released batches of the first accounts of testSecret.
+func waitForBatches(t *testing.T, node *testnet.Node, batchCount uint32) {
 	t.Helper()
 	for number := range batchCount {
-		address := newKeyring(t, secret).GetAddress(1 + number)
+		address := newKeyring(t, testSecret).GetAddress(1 + number)
 		require.Eventually(t, func() bool { return node.Pool.PoolNonce(address) > 1 }, 3*time.Minute, 100*time.Millisecond)
 	}
 }
@@ -26,7 +26,7 @@ func TestKnownBugNewLinkFetchesAllPendingBatches(t *testing.T) {
 	d.startMapper(t)
 	go func() { _, _ = d.runSweep() }() // the end of the test cancels it
 	neighbor := d.network.ListNodes()[0]
-	waitForBatches(t, neighbor, testSecret, batchCount)
+	waitForBatches(t, neighbor, batchCount)
 
 	privateChain, err := loadChain(d.genesisPath, []byte(testSecret))
 	require.NoError(t, err)
@@ -36,7 +36,7 @@ func TestKnownBugNewLinkFetchesAllPendingBatches(t *testing.T) {
 	route, err := joiner.ConnectTo(t.Context(), neighbor, time.Millisecond)
 	require.NoError(t, err)
 	defer route.Close()
-	waitForBatches(t, joiner, testSecret, batchCount)
+	waitForBatches(t, joiner, batchCount)
 	peakCount := joiner.GetPeakMarkedCount()
 	knownbug.RequireSymptom(t, "geth-1", peakCount > defaultBudget, "the new link has carried %d marked transactions in one second", peakCount)
 }
