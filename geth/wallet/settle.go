@@ -21,7 +21,7 @@ const (
 	maxSpreadTime = 10 * time.Second
 	// defaultReleaseInterval covers the spread of a burst, its last fetch and a flood window.
 	defaultReleaseInterval = 25 * time.Second
-	pollInterval        = 2 * time.Second
+	pollInterval           = 2 * time.Second
 	// defaultMiningTimeout is 10 blocks of 12 s.
 	defaultMiningTimeout = 2 * time.Minute
 	// defaultSettlementWait covers a large sweep whose batches the node has lost, at one in each release interval.
