@@ -4,6 +4,10 @@
 
 **Symptom.** After a restart on another network's directory, one `good`, verified map had both networks.
 
-**Cause**, by reading. `checkSameNetwork` counts every common id, also those that never answered.
+**Cause.** `checkSameNetwork` counted every common id, also those that never answered.
 
-**Open.** No fix has been tried, and it has no test yet. A possible fix: count only peers that have answered in the saved events.
+**Fix.** The peers that have answered this leader, or have a saved calibration, must pass the same test by themselves.
+
+**Test.** `TestSharedDeadEntriesResumeNoSweepOnAnotherNetwork` (lab/simulator) published a map before, and is refused with `unusable_directory`.
+
+**Cost.** A sweep is also refused if all of its live peers are replaced between two readings of the directory.

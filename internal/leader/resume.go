@@ -35,15 +35,36 @@ func (r *sweepRun) checkResumption() *measurement.RefusalError {
 
 // checkSameNetwork returns a refusal if listing, of which joinedCount entries are not in the roster, is that of another
 // network. A mirror of the directory shares most entries. At the same location, only a complete replacement counts,
-// because churn during an outage can replace most.
+// because churn during an outage can replace most. Two networks can share dead entries, so the live ones must overlap too.
 func (r *sweepRun) checkSameNetwork(listing *gossip.Directory, joinedCount int) *measurement.RefusalError {
 	if listing == nil || len(r.roster.Peers) == 0 || joinedCount < minNetworkSize {
 		return nil
 	}
-	commonCount, hasMoved := len(listing.Peers)-joinedCount, r.record.DirectoryChecksum != r.config.getDirectoryChecksum()
-	if commonCount > 0 && (!hasMoved || 2*commonCount >= min(len(listing.Peers), r.roster.CountListed())) {
+	hasMoved := r.record.DirectoryChecksum != r.config.getDirectoryChecksum()
+	hasOverlap := func(commonCount, formerCount int) bool {
+		return commonCount > 0 && (!hasMoved || 2*commonCount >= min(commonCount+joinedCount, formerCount))
+	}
+	commonLiveCount, liveCount := r.countLivePeers(listing)
+	if hasOverlap(len(listing.Peers)-joinedCount, r.roster.CountListed()) && (liveCount == 0 || hasOverlap(commonLiveCount, liveCount)) {
 		return nil
 	}
 	return measurement.NewRefusal(measurement.RefusalDirectory,
-		"the directory no longer lists the network of the sweep: %d of its %d entries are new, and the sweep had %d", joinedCount, len(listing.Peers), r.roster.CountListed())
+		"the directory no longer lists the network of the sweep: %d of its %d entries are new, the sweep had %d, and %d of the %d that answered remain",
+		joinedCount, len(listing.Peers), r.roster.CountListed(), commonLiveCount, liveCount)
+}
+
+// countLivePeers returns the number of the roster's listed peers that have answered, and how many of them listing has.
+func (r *sweepRun) countLivePeers(listing *gossip.Directory) (commonCount, liveCount int) {
+	liveIDs := map[string]bool{}
+	for index, entry := range r.roster.Peers {
+		if r.roster.Listed[index] && r.executor.HasAnswered(measurement.PeerIndex(index)) {
+			liveIDs[entry.ID] = true
+		}
+	}
+	for _, entry := range listing.Peers {
+		if liveIDs[entry.ID] {
+			commonCount++
+		}
+	}
+	return commonCount, len(liveIDs)
 }

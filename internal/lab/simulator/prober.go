@@ -34,6 +34,8 @@ type proberProcess struct {
 	clockDrift  float64
 	session     *sessionEnd
 	nextDialAt  time.Duration
+	// resetsConnection, if not nil, selects the requests that reset their connection instead of arriving.
+	resetsConnection func(protocol.Request) bool
 }
 
 func (c *Cluster) startProber(name string, region scenario.Region) *proberProcess {
@@ -117,7 +119,7 @@ func (c *peerConnection) handleClose(err error) {
 }
 
 func (c *peerConnection) Send(request protocol.Request) error {
-	if slices.Contains(c.cluster.blockedIDs, c.peerID) {
+	if slices.Contains(c.cluster.blockedIDs, c.peerID) || c.resetsConnection != nil && c.resetsConnection(request) {
 		c.scheduleEvent(0, func() { c.handleClose(virtual.ErrConnectionReset) })
 		return c.Close()
 	}

@@ -3,6 +3,7 @@ package simulator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -223,6 +224,71 @@ func TestProbersWithSlowControlPathsWorkIfNoOthersRemain(t *testing.T) {
 	f := newClusterFixture(t, "mapper.probers=3")
 	f.setControlRoundTripAfter(10*time.Second, 2600*time.Millisecond, f.cluster.probers[1:]...)
 	f.requireCompleteMap(t)
+}
+
+func TestPeersThatOnlyProbersWithSlowControlPathsReachAreMapped(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{880 * time.Millisecond, 2600 * time.Millisecond} {
+		for _, isSlowAtStart := range []bool{true, false} {
+			f := newClusterFixture(t)
+			for _, p := range f.cluster.probers[:4] {
+				w := installFirewall(p)
+				w.mode, w.isFiltered = firewallRefusesDials, isInFilteredThird
+			}
+			if f.setControlRoundTripAfter(10*time.Second, roundTrip, f.cluster.probers[4:]...); isSlowAtStart {
+				f.network.AdvanceTime(30 * time.Second)
+			}
+			f.requireCompleteMap(t)
+		}
+	}
+}
+
+func TestOtherProbersServeThePeersWhoseConnectionsResetOnLargeRequests(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]struct {
+		proberCount, maxRequestSize int
+		startAt                     time.Duration
+	}{
+		"one prober passes only pings":          {1, 0, 0},
+		"one prober passes small requests":      {1, 2, 0},
+		"two probers pass small requests":       {2, 2, 0},
+		"one prober fails during the sweep":     {1, 2, 15 * time.Second},
+		"two probers fail at the second proofs": {2, 2, 65 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newClusterFixture(t, "mapper.probers=4")
+			f.network.ScheduleAfter(fault.startAt, func() {
+				for _, p := range f.cluster.probers[:fault.proberCount] {
+					p.resetsConnection = func(request protocol.Request) bool {
+						return len(request.Messages)+len(request.Query) > fault.maxRequestSize
+					}
+				}
+			})
+			f.requireCompleteMap(t)
+		})
+	}
+}
+
+func TestSharedDeadEntriesResumeNoSweepOnAnotherNetwork(t *testing.T) {
+	t.Parallel()
+	f := newClusterFixture(t)
+	firstIndex := 0
+	f.cluster.EditDirectory = func(directory gossip.Directory) gossip.Directory {
+		directory.Peers = slices.Clone(directory.Peers[firstIndex:][:30])
+		for index := range 100 {
+			directory.Peers = append(directory.Peers, gossip.DirectoryEntry{ID: fmt.Sprint("dead-", index), Address: fmt.Sprint("dead.invalid:", index+1)})
+		}
+		return directory
+	}
+	f.network.ScheduleAfter(30*time.Second, func() {
+		firstIndex = 30
+		f.cluster.failLeader(5 * time.Second)
+	})
+	sweep, err := f.runSweep(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, measurement.RefusalDirectory, sweep.ReasonCode, sweep.Reason)
+	require.Contains(t, sweep.Reason, "no longer lists the network")
 }
 
 func TestCorrectedAddressesAreDialed(t *testing.T) {

@@ -57,6 +57,11 @@ func (e *Executor) ApplyCalibration(calibration *measurement.Calibration) {
 	}
 }
 
+// HasAnswered reports whether peer has been available to this leader, or has a saved calibration.
+func (e *Executor) HasAnswered(peer measurement.PeerIndex) bool {
+	return e.placement.IsLive(peer) || e.rules.tested.Test(uint(peer))
+}
+
 func (r *peerRules) getLongestExpiry() time.Duration {
 	return max(r.expiry.Longest, gossip.ChannelExpiry)
 }

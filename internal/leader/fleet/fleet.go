@@ -97,7 +97,7 @@ func (f *Fleet) OpenSession(hello control.Hello, now time.Time) error {
 		return fmt.Errorf("another prober is running with the name %q", hello.Name)
 	}
 	*p = Prober{Hello: hello, state: sessionNew, speed: 1, usable: noPeers, appliedUsable: p.appliedUsable, shard: noPeers}
-	p.failedDials = map[measurement.PeerIndex]bool{}
+	p.failedDials, p.losses = map[measurement.PeerIndex]bool{}, map[measurement.PeerIndex]connectionLosses{}
 	return nil
 }
 
@@ -129,7 +129,9 @@ func (f *Fleet) SetSweepStart(startedAt time.Time) {
 func (f *Fleet) discardStaleReports(p *Prober) {
 	if h := &p.Heartbeat; !f.sweepStartedAt.IsZero() && !h.SweepStartedAt.Equal(f.sweepStartedAt) {
 		h.Sweep, h.SweepJoinedAt, h.Anomalies, p.Updates = 0, h.Time, nil, nil
+		p.isRequired = false
 		clear(p.failedDials)
+		clear(p.losses)
 	}
 }
 

@@ -27,20 +27,22 @@ func (p *Prober) recordControlLatency(latency time.Duration, now time.Time) {
 }
 
 // offloadDelayedProbers takes the peers from the probers with a slow control path if enough others
-// remain. Otherwise they keep their peers, with longer leases.
+// remain and reach those peers. Otherwise they keep their peers, with longer leases.
 func (f *Fleet) offloadDelayedProbers(now time.Time) {
 	timelyCount := f.countProbers(func(p *Prober) bool {
 		return f.isResponsive(p, now) && p.controlLatency == 0 && p.highLatencySince.IsZero() && !p.hasNoConnections(now)
 	})
 	for _, p := range f.Probers {
-		p.isOffloaded = p.controlLatency > 0 && timelyCount >= max(connectionsPerPeer, f.RequiredCount)
+		p.isOffloaded = p.controlLatency > 0 && (!p.isRequired || !p.canHoldLease()) && timelyCount >= max(connectionsPerPeer, f.RequiredCount)
 	}
 }
 
 // hasHighLatency reports whether the prober is offloaded, or no lease can allow for its control path.
 func (p *Prober) hasHighLatency() bool {
-	return p.isOffloaded || p.controlLatency > timing.MaxTimeoutExtension
+	return p.isOffloaded || !p.canHoldLease()
 }
+
+func (p *Prober) canHoldLease() bool { return p.controlLatency <= timing.MaxTimeoutExtension }
 
 // IsObserving reports whether a batch should wait for the prober's observation.
 func (p *Prober) IsObserving(now time.Time) bool {

@@ -352,7 +352,7 @@ func (p *Placement) updateAvailability(peer measurement.PeerIndex, connectDeadli
 }
 
 // sortSenders puts the owner before the witness, and that before a prober from which the
-// peer is moving, unless their health or their round trips differ.
+// peer is moving, unless their health or their round trips differ, or one connection is flapping.
 func (p *Placement) sortSenders(peer measurement.PeerIndex) {
 	getSlot := func(prober *Prober) int {
 		for slot, index := range p.placements[peer] {
@@ -363,6 +363,9 @@ func (p *Placement) sortSenders(peer measurement.PeerIndex) {
 		return len(p.placements[peer])
 	}
 	slices.SortStableFunc(p.senders[peer], func(a, b *Prober) int {
+		if min(a.preference, b.preference) > 1 && a.isFlapping(peer) != b.isFlapping(peer) {
+			return a.losses[peer].count - b.losses[peer].count
+		}
 		return cmp.Or(cmp.Compare(b.preference, a.preference), cmp.Compare(a.SlowPeers[peer], b.SlowPeers[peer]), getSlot(a)-getSlot(b))
 	})
 }

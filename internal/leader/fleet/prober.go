@@ -60,6 +60,8 @@ type Prober struct {
 	highLatencySince, highLatencyAt time.Time
 	// isOffloaded is true while the prober gets no peers because of controlLatency.
 	isOffloaded bool
+	// isRequired is true once the offloaded prober has reached a peer of this sweep that too few others reach.
+	isRequired bool
 	// disconnectedSince is zero unless the prober reaches none of its peers, although others do.
 	disconnectedSince time.Time
 	// hadConnections is true if usable was not empty at the last search for substitutes.
@@ -74,6 +76,7 @@ type Prober struct {
 	dialErrors            map[string]int
 	// failedDials accumulates control.Heartbeat.FailedDials.
 	failedDials map[measurement.PeerIndex]bool
+	losses      map[measurement.PeerIndex]connectionLosses
 
 	command       *control.Command
 	commandSentAt time.Time
@@ -94,6 +97,7 @@ func (p *Prober) handleHeartbeat(heartbeat *control.Heartbeat, commandSentAt, re
 	p.recordControlLatency(max(roundTrip, p.commandSentAt.Sub(commandSentAt)-timing.CommandInterval), receivedAt) // the latter grows while no command arrives
 	for _, peer := range heartbeat.FailedDials {
 		p.failedDials[peer] = true
+		p.recordLoss(peer, receivedAt)
 	}
 	if heartbeat.Usable != nil {
 		p.usable, p.SlowPeers, p.AddressIndexes = heartbeat.Usable, heartbeat.SlowPeers, heartbeat.AddressIndexes

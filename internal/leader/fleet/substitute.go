@@ -70,14 +70,21 @@ func (p *Placement) updateSubstitutes(now time.Time) {
 	search := substituteSearch{Placement: p, now: now}
 	for index, prober := range p.fleet.Probers {
 		p.updateConnectivity(prober, now)
+		p.updateFlapping(prober, now)
 		search.loads = append(search.loads, float64(prober.shard.Count()))
 		// In an outage of all peers no prober is a candidate, so the outage causes no further dials.
-		search.candidates.SetTo(uint(index), p.probers[index].Capacity > 0 && (prober.hadConnections || prober.shard.IntersectionCardinality(&p.live) == 0))
+		search.candidates.SetTo(uint(index), p.canSubstitute(index, now) && (prober.hadConnections || prober.shard.IntersectionCardinality(&p.live) == 0))
 	}
 	search.maxLocalLoad = maxLocalLoadFactor * float64(connectionsPerPeer*p.Roster.CountListed()) / float64(search.candidates.Count())
 	for peer := range measurement.PeerIndex(len(p.placements)) {
 		search.updateEntry(peer)
 	}
+}
+
+// canSubstitute includes an offloaded prober, which may be the only one that reaches a peer.
+func (p *Placement) canSubstitute(proberIndex int, now time.Time) bool {
+	prober := p.fleet.Probers[proberIndex]
+	return p.probers[proberIndex].Capacity > 0 || prober.isOffloaded && prober.canHoldLease() && p.fleet.isResponsive(prober, now)
 }
 
 func (p *Placement) updateConnectivity(prober *Prober, now time.Time) {
@@ -131,7 +138,7 @@ func (p *Placement) countPrimaries(peer measurement.PeerIndex, predicate func(*P
 
 func (s *substituteSearch) updateEntry(peer measurement.PeerIndex) {
 	missingCount := s.countPrimaries(peer, func(prober *Prober) bool {
-		return prober.shard.Test(uint(peer)) && !prober.appliedUsable.Test(uint(peer))
+		return prober.shard.Test(uint(peer)) && (!prober.appliedUsable.Test(uint(peer)) || prober.isFlapping(peer))
 	})
 	entry := s.substitutions[peer]
 	if missingCount == 0 {
@@ -169,11 +176,14 @@ func (s *substituteSearch) removeFailedSubstitutes(peer measurement.PeerIndex, e
 			current.confirmedAt = s.now
 			delete(prober.failedDials, peer)
 		}
+		if prober.isOffloaded && prober.Heartbeat.Sweep == s.sweep && prober.usable.Test(uint(peer)) {
+			prober.isRequired = true
+		}
 		switch {
-		case s.probers[current.proberIndex].Capacity == 0 || slices.Contains(s.placements[peer][:], current.proberIndex):
+		case !s.canSubstitute(current.proberIndex, s.now) || slices.Contains(s.placements[peer][:], current.proberIndex):
 			entry.tried.Clear(uint(current.proberIndex))
 			s.hasRosterChanged, entry.nextSearchAt = true, s.now
-		case prober.failedDials[peer] || s.IsLive(peer) && s.now.Sub(current.confirmedAt) > substituteTimeout:
+		case prober.failedDials[peer] || prober.isFlapping(peer) || s.IsLive(peer) && s.now.Sub(current.confirmedAt) > substituteTimeout+prober.controlLatency:
 			s.hasRosterChanged = true
 		default:
 			remaining = append(remaining, current)
@@ -202,7 +212,7 @@ func (s *substituteSearch) addSubstitute(peer measurement.PeerIndex, entry *subs
 func (s *substituteSearch) chooseSubstitute(peer measurement.PeerIndex, entry *substitution) int {
 	bestIndex, bestPriority, bestLoad := shard.None, -1, 0.0
 	for index, prober := range s.fleet.Probers {
-		if !s.candidates.Test(uint(index)) || entry.tried.Test(uint(index)) || slices.Contains(s.placements[peer][:], index) {
+		if !s.candidates.Test(uint(index)) || entry.tried.Test(uint(index)) || prober.isFlapping(peer) || slices.Contains(s.placements[peer][:], index) {
 			continue
 		}
 		isPreferred := prober.Region == s.Roster.Peers[peer].Region && prober.speed == 1 && s.loads[index] < s.maxLocalLoad
@@ -215,6 +225,9 @@ func (s *substituteSearch) chooseSubstitute(peer measurement.PeerIndex, entry *s
 		}
 		if isPreferred {
 			priority++
+		}
+		if prober.isOffloaded { // its load is infinite, so it comes last
+			priority = 0
 		}
 		if priority > bestPriority || priority == bestPriority && load < bestLoad {
 			bestIndex, bestPriority, bestLoad = index, priority, load

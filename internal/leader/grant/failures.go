@@ -17,7 +17,7 @@ const (
 	minFailureDuration = 30 * time.Second
 	// maxFailureInterval ends a series. It outlasts the wait for the credits of stalled writes.
 	maxFailureInterval = timing.GrantLifetime + timing.ReconnectTimeout
-	// If the writes of a prober fail at over 1 in faultyProberInverse of its peers, the peers are not the cause.
+	// If the writes or the connections of a prober fail at over 1 in faultyProberInverse of its peers, the peers are not the cause.
 	faultyProberInverse = 4
 )
 
@@ -79,7 +79,8 @@ func (i *Issuer) TakeFailingPeers(placement *fleet.Placement) (peers []measureme
 	for _, key := range i.persistentFailures {
 		switch series, isFailing := i.failures[key]; {
 		case !isFailing || slices.Contains(faultyProbers, series.prober):
-		case i.countFailedPeers(series.prober, series.firstAt) > max(placement.GetToleratedCount(), len(placement.ListPeers(series.prober))/faultyProberInverse):
+		case max(i.countFailedPeers(series.prober, series.firstAt), series.prober.CountLostConnections(series.lastAt.Add(-minFailureDuration))) >
+			max(placement.GetToleratedCount(), len(placement.ListPeers(series.prober))/faultyProberInverse):
 			faultyProbers = append(faultyProbers, series.prober)
 		default:
 			peers = append(peers, key.peer)
