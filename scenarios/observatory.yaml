@@ -49,6 +49,7 @@ mapper:
   max_link_delay: 3s          # the link delay that the operator assumes
   max_false_links: 0.05       # a map with a higher expected count is refused
   exclusive_channels: true    # keeps hidden relays out of the proofs
+  reused_channels: true       # also those that keep channels; needs exclusive_channels
   planner: ""                 # empty selects the default planner
 
 faults: []                    # faults.yaml has examples

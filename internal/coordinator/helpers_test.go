@@ -31,6 +31,7 @@ func newConfig(t *testing.T) Config {
 		}
 	}}
 	config.SweepInterval = 0
+	config.Settings.ReusedChannels = false
 	require.NoError(t, config.Resolve())
 	return config
 }

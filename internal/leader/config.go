@@ -31,12 +31,15 @@ type Config struct {
 	// A sweep is refused with fewer than MinProbers working probers, or if they
 	// would need more than MaxProberConnections connections each, on average.
 	MinProbers, MaxProberConnections int
+	// reusedChannelsFlag is nil unless NewConfig made the Config.
+	reusedChannelsFlag *pflag.Flag
 }
 
 // NewConfig returns the defaults for a protocol, bound to flags.
 func NewConfig(flags *pflag.FlagSet, capabilities protocol.Capabilities) *Config {
 	c := &Config{Capabilities: capabilities}
 	settings.AddFlags(flags, &c.Settings, capabilities)
+	c.reusedChannelsFlag = flags.Lookup("reused-channels")
 	flags.StringVar(&c.Provenance.Network, "network-name", "", "name of the measured network, which snapshots record")
 	flags.DurationVar(&c.SweepInterval, "sweep-interval", 6*time.Hour, "period of scheduled sweeps; 0 disables them")
 	flags.DurationVar(&c.Retention, "retention", 7*24*time.Hour, "how long observations of unpublished sweeps are kept")
@@ -56,6 +59,9 @@ func (c *Config) Resolve() error {
 		return fmt.Errorf("min-probers is %d, expected at least %d", c.MinProbers, minProberCount)
 	case c.MaxProberConnections < 1:
 		return fmt.Errorf("max-prober-connections is %d, expected at least 1", c.MaxProberConnections)
+	}
+	if c.reusedChannelsFlag != nil && !c.reusedChannelsFlag.Changed && !c.Settings.ExclusiveChannels {
+		c.Settings.ReusedChannels = false // its default applies only to exclusive channels
 	}
 	return settings.Resolve(&c.Settings)
 }

@@ -46,7 +46,7 @@ func (p *scriptedProber) Close() {}
 func newScript(t *testing.T, arguments ...string) *script {
 	var flags pflag.FlagSet
 	config := NewConfig(&flags, protocol.Capabilities{ExpiresChannels: true})
-	require.NoError(t, flags.Parse(append([]string{"--sweep-interval=0"}, arguments...)))
+	require.NoError(t, flags.Parse(append([]string{"--sweep-interval=0", "--reused-channels=false"}, arguments...)))
 	require.NoError(t, config.Resolve())
 	s := &script{t: t, now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)}
 	s.Leader = New(*config, Runtime{

@@ -38,7 +38,7 @@ func TestOutagesCostOnlyTime(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			config, err := scenario.Parse([]byte(document), "")
+			config, err := scenario.Parse([]byte(document), "", "mapper.reused_channels=false")
 			require.NoError(t, err)
 			result, err := simulator.Run(t.Context(), config, simulator.Options{TimeLimit: 10 * time.Minute})
 			require.NoError(t, err)

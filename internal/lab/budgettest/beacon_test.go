@@ -17,7 +17,7 @@ func TestTruncationFrameSharesNoWindowWithALateBeacon(t *testing.T) {
 	for seed := range 6 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			config, err := scenario.Parse(fmt.Appendf(nil, `{seed: %d, mapper: {probers: 4}, network: {peers: 600, links: 1200, unreachable_fraction: 0.6,
+			config, err := scenario.Parse(fmt.Appendf(nil, `{seed: %d, mapper: {probers: 4, reused_channels: false}, network: {peers: 600, links: 1200, unreachable_fraction: 0.6,
 				churn: {links_per_hour: 100}, delay: {slow_link_fraction: 0.5, slow_link_max: 6s}}}`, seed), "")
 			require.NoError(t, err)
 			result, err := simulator.Run(t.Context(), config, simulator.Options{TimeLimit: 20 * time.Second})

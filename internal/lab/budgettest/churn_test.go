@@ -22,7 +22,7 @@ func TestBudgetHoldsAtPeersThatJoinOrGainLinks(t *testing.T) {
 			for _, isExclusive := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%s/%d/exclusive=%t", name, seed, isExclusive), func(t *testing.T) {
 					t.Parallel()
-					config, err := scenario.Parse(fmt.Appendf(nil, "{seed: %d, mapper: {probers: 6, exclusive_channels: %t}, network: %s}", seed, isExclusive, network), "")
+					config, err := scenario.Parse(fmt.Appendf(nil, "{seed: %d, mapper: {probers: 6, exclusive_channels: %t, reused_channels: false}, network: %s}", seed, isExclusive, network), "")
 					require.NoError(t, err)
 					result, err := simulator.Run(t.Context(), config, simulator.Options{TimeLimit: 2 * time.Minute})
 					require.NoError(t, err)

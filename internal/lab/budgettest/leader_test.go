@@ -68,6 +68,7 @@ func startTestLeader(ctx context.Context, t *testing.T, seed uint64, rules gossi
 	config := leader.NewConfig(new(pflag.FlagSet), protocol.Capabilities{ExpiresChannels: true})
 	config.Settings.Rules, config.Settings.MaxLinkDelay, config.Settings.ExclusiveChannels = rules, maxLinkDelay, exclusiveChannels
 	config.SweepInterval = 0
+	config.Settings.ReusedChannels = false
 	require.NoError(t, config.Resolve())
 	var directory gossip.Directory
 	for index := range listedPeerCount {

@@ -37,6 +37,7 @@ func runTwoClusters(t *testing.T, seed uint64, delay time.Duration) {
 	require.NoError(t, err)
 	mapper := leader.NewConfig(new(pflag.FlagSet), protocol.Capabilities{ExpiresChannels: true})
 	mapper.SweepInterval = 0
+	mapper.Settings.ReusedChannels = false
 	require.NoError(t, mapper.Resolve())
 	var clusters [2]*simulator.Cluster
 	for index := range clusters {

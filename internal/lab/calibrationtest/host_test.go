@@ -19,7 +19,7 @@ const stepInterval = 20 * time.Millisecond
 
 func parseScenario(t *testing.T, overrides ...string) *scenario.Scenario {
 	t.Helper()
-	config, err := scenario.Parse([]byte("{name: calibration, network: {peers: 100, links: 300, churn: {links_per_hour: 0}}, mapper: {probers: 6}}"), "", overrides...)
+	config, err := scenario.Parse([]byte("{name: calibration, network: {peers: 100, links: 300, churn: {links_per_hour: 0}}, mapper: {probers: 6, reused_channels: false}}"), "", overrides...)
 	require.NoError(t, err)
 	return config
 }

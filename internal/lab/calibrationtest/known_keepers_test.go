@@ -16,10 +16,6 @@ func requireFalseLinkInGoodMap(t *testing.T, bugID string, sweep *simulator.Swee
 	knownbug.RequireSymptom(t, bugID, count == 1 && grade == snapshot.GradeGood, "%d published pairs were never linked, and the grade is %s", count, grade)
 }
 
-func TestKnownBugKeeperWithTwoNeighborsIsPublishedAsALink(t *testing.T) {
-	requireFalseLinkInGoodMap(t, "map-2", mapRing(t, "0s", simulator.Options{}))
-}
-
 func TestKnownBugKeeperThatRestartsAfterTheFillsIsPublishedAsALink(t *testing.T) {
 	var cluster *simulator.Cluster
 	requireFalseLinkInGoodMap(t, "map-16", mapRing(t, "0s", simulator.Options{

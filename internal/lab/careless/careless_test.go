@@ -18,6 +18,7 @@ func newScenario(linksPerHour float64) *scenario.Scenario {
 	config := scenario.NewDefault()
 	config.Network.Peers, config.Network.Links, config.Mapper.Probers = 100, 300, 6
 	config.Network.Churn.LinksPerHour = linksPerHour
+	config.Mapper.ReusedChannels = false
 	return config
 }
 

@@ -38,7 +38,7 @@ mapper: {probers: 8}`
 var runDirectory = flag.String("run-directory", "", "output directory of gossiplab run or simulate, for TestFindingsOfRun")
 
 func simulateSweeps(t *testing.T, scenarioText string, options simulator.Options) (snapshots []*snapshot.Snapshot, _ *truth.Truth) {
-	config, err := scenario.Parse([]byte(scenarioText), "")
+	config, err := scenario.Parse([]byte(scenarioText), "", "mapper.reused_channels=false")
 	require.NoError(t, err)
 	result, err := simulator.Run(t.Context(), config, options)
 	require.NoError(t, err)

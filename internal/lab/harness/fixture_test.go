@@ -32,7 +32,7 @@ type testCluster struct {
 func startTestCluster(t *testing.T, scenarioYAML string, coordinatorFlags ...string) *testCluster {
 	t.Helper()
 	programs, outputPath := prepareClusterTest(t)
-	parsed, err := scenario.Parse([]byte(scenarioYAML), ".")
+	parsed, err := scenario.Parse([]byte(scenarioYAML), ".", "mapper.reused_channels=false")
 	require.NoError(t, err)
 	e, err := newExperiment(Config{Scenario: parsed, OutputDirectory: outputPath, Console: t.Output()})
 	require.NoError(t, err)

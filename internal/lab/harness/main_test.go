@@ -77,7 +77,7 @@ func runCluster(t *testing.T, s *scenario.Scenario, launch cluster.Launch) (*Rep
 const smallScenario = `
 name: small
 network: {peers: 60, links: 120}
-mapper: {probers: 6, max_link_delay: 1500ms}
+mapper: {probers: 6, max_link_delay: 1500ms, reused_channels: false}
 `
 
 // parseSmallScenario adds faults, a YAML list, to smallScenario.

@@ -72,6 +72,7 @@ func startCluster(t *testing.T) (*virtual.Network, *simulator.Cluster) {
 	require.NoError(t, err)
 	mapper := leader.NewConfig(new(pflag.FlagSet), protocol.Capabilities{ExpiresChannels: true})
 	mapper.SweepInterval = 0
+	mapper.Settings.ReusedChannels = false
 	require.NoError(t, mapper.Resolve())
 	cluster := simulator.StartCluster(network, *mapper, config.Network.AssignRegions(config.Mapper.Probers), rand.New(rand.NewPCG(1, 2)), slog.New(slog.DiscardHandler))
 

@@ -96,6 +96,8 @@ type Mapper struct {
 	ReplaceBumpPercent *int `yaml:"replace_bump_percent,omitempty"`
 	// ExclusiveChannels is the coordinator's --exclusive-channels.
 	ExclusiveChannels bool `yaml:"exclusive_channels"`
+	// ReusedChannels false sets the coordinator's --reused-channels=false. Otherwise its default applies.
+	ReusedChannels bool `yaml:"reused_channels"`
 	// Planner names the planning strategy. The empty string selects the default.
 	Planner string `yaml:"planner"`
 }
@@ -121,6 +123,6 @@ func NewDefault() *Scenario {
 			FloodLimit:         10,
 			ChannelExpiry:      time.Minute,
 		},
-		Mapper: Mapper{Coordinators: 3, Probers: 60, Sweeps: 1, MaxLinkDelay: 3 * time.Second, MaxFalseLinks: 0.05, ExclusiveChannels: true},
+		Mapper: Mapper{Coordinators: 3, Probers: 60, Sweeps: 1, MaxLinkDelay: 3 * time.Second, MaxFalseLinks: 0.05, ExclusiveChannels: true, ReusedChannels: true},
 	}
 }

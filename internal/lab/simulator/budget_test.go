@@ -18,7 +18,7 @@ import (
 func TestResumedSweepKeepsTheLowestBudgetOfItsLeaders(t *testing.T) {
 	t.Parallel()
 	const loweredBudget = 4
-	config, err := scenario.Parse([]byte("{name: budget, network: {peers: 100, links: 400}, mapper: {probers: 3, max_link_delay: 1s}}"), "")
+	config, err := scenario.Parse([]byte("{name: budget, network: {peers: 100, links: 400}, mapper: {probers: 3, max_link_delay: 1s, reused_channels: false}}"), "")
 	require.NoError(t, err)
 	mapper, err := buildMapperConfig(config, Options{})
 	require.NoError(t, err)

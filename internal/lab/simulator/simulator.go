@@ -141,6 +141,7 @@ func buildMapperConfig(config *scenario.Scenario, options Options) (*leader.Conf
 	s := &mapper.Settings
 	s.Rules, s.MaxLinkDelay, s.MaxFalseLinks = config.GetMapperRules(), config.Mapper.MaxLinkDelay, config.Mapper.MaxFalseLinks
 	s.MaxWindow, s.Planner, s.ExclusiveChannels = cmp.Or(options.MaxWindow, s.MaxWindow), config.Mapper.Planner, config.Mapper.ExclusiveChannels
+	s.ReusedChannels = s.ReusedChannels && config.Mapper.ReusedChannels
 	mapper.Provenance.Network, mapper.Provenance.Simulated, mapper.SweepInterval = config.Name, true, 0
 	return mapper, cmp.Or(flags.Parse(options.MapperFlags), mapper.Resolve(), config.Validate())
 }

@@ -22,7 +22,7 @@ import (
 
 func parseScenario(t *testing.T, overrides ...string) *scenario.Scenario {
 	t.Helper()
-	config, err := scenario.Parse([]byte("{name: test, network: {peers: 200, links: 800}, mapper: {probers: 6}}"), "", overrides...)
+	config, err := scenario.Parse([]byte("{name: test, network: {peers: 200, links: 800}, mapper: {probers: 6, reused_channels: false}}"), "", overrides...)
 	require.NoError(t, err)
 	return config
 }
@@ -90,7 +90,7 @@ func TestClusteredNetworkWithChurnHasNoFalseLink(t *testing.T) {
 	for _, seed := range []string{"88106", "88403"} {
 		t.Run(seed, func(t *testing.T) {
 			t.Parallel()
-			config, err := scenarios.Load("triangles", "seed="+seed)
+			config, err := scenarios.Load("triangles", "seed="+seed, "mapper.reused_channels=false")
 			require.NoError(t, err)
 			result, err := Run(t.Context(), config, Options{})
 			require.NoError(t, err)

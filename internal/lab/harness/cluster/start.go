@@ -96,6 +96,9 @@ func (c *Cluster) buildSettingFlags() []string {
 	if !mapper.ExclusiveChannels {
 		flags = append(flags, "--exclusive-channels=false")
 	}
+	if !mapper.ReusedChannels {
+		flags = append(flags, "--reused-channels=false")
+	}
 	if mapper.Planner != "" {
 		flags = append(flags, "--planner", mapper.Planner)
 	}
