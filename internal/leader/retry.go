@@ -41,9 +41,15 @@ func removeMisdatedRefusals(history []measurement.Sweep, now time.Time) (kept []
 	return kept
 }
 
-// removeFutureSweeps omits the records that start after now. They ran under fast clocks, and so before their slots.
+// removeFutureSweeps omits the records up to the last scheduled one that starts after now, and so ran under fast
+// clocks. The schedule thus starts again at once. Without a later record, that one would pass for its slot's sweep.
 func removeFutureSweeps(history []measurement.Sweep, now time.Time) []measurement.Sweep {
-	return slices.DeleteFunc(history, func(s measurement.Sweep) bool { return s.StartedAt.After(now.Add(firstRetryDelay)) })
+	for index, record := range slices.Backward(history) {
+		if !record.ScheduledFor.IsZero() && record.StartedAt.After(now.Add(firstRetryDelay)) {
+			return history[index+1:]
+		}
+	}
+	return history
 }
 
 // removeRepeatedShortages omits the refusals for too few probers, except as the latest scheduled record. They then lengthen no retry delay.

@@ -129,3 +129,24 @@ func TestSweepUnderFastClocksServesNoLaterSlot(t *testing.T) {
 		}
 	}
 }
+
+func TestSlotOfASweepUnderFastClocksIsServedAfterTheCorrection(t *testing.T) {
+	config := &Config{SweepInterval: 6 * time.Hour}
+	slot := time.Date(2027, 1, 2, 6, 0, 0, 0, time.UTC)
+	var history []measurement.Sweep
+	followSchedule := func(now time.Time) {
+		if decision := decidePreparedSchedule(history, config, now); !decision.startAt.After(now) {
+			history = append(history, measurement.Sweep{
+				ID: measurement.SweepID(len(history) + 1), ScheduledFor: decision.slot,
+				StartedAt: now, EndedAt: now.Add(time.Minute), Outcome: measurement.OutcomePublished,
+			})
+		}
+	}
+	followSchedule(slot.Add(-config.SweepInterval))
+	followSchedule(slot)
+	for now := slot.Add(-5 * time.Hour); now.Before(slot.Add(time.Hour)); now = now.Add(time.Minute) {
+		followSchedule(now)
+	}
+	require.Len(t, history, 4, "one sweep follows the correction, and one serves the slot")
+	require.Equal(t, slot, history[3].StartedAt)
+}
