@@ -3,8 +3,7 @@
 - **Found by** a model-run tester of the clients and connectors.
 - **Symptom.** One node's links were given to another.
 - **Cause.** A prober moved to the second address of an id without a new identity test.
-- **Fix.** Each prober pins the node key of an entry for the sweep. The leader does not.
-- **Tests.** `TestEntryKeepsItsNodeKeyDuringSweep`.
+- **Fix.** The leader keeps only the addresses with the node key that an id first had in the sweep's saved roster, so no prober learns another. Each prober also pins the key.
+- **Tests.** `TestEntryKeepsItsPeerKeyAcrossLeaders`, `TestEntryKeepsItsNodeKeyDuringSweep`.
 - **Rerun.** The script was not rerun.
-- **Cost.** A node that changes its key under one id is unreachable for the rest of the sweep.
-- **Open.** An id lists the enodes of two nodes, the first goes offline, and a restarted or newly assigned prober dials the entry. The map can give the second node's links to that id. Expected to fail: `TestKnownBugRestartedProberAcceptsAnotherNodeForEntry` (geth/devp2p).
+- **Cost.** A node that changes its key under one id, or whose first listed key is stale, is unreachable for that sweep.
