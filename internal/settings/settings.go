@@ -44,7 +44,7 @@ func (b *binder) defineAll(s *measurement.Settings, capabilities protocol.Capabi
 		"how long sweeps reuse channels after one has found a peer that keeps them")
 	if capabilities.Receipts {
 		defineNumber(b, f.IntVar, &s.MinReceiptLayers, "min-receipt-layers", receipt.DefaultLayerCount, 0, receipt.DefaultLayerCount,
-			"receipt layers that every link must pass; values below 16 count as 16, and values below the default can admit slow hidden paths")
+			"receipt layers that every link must pass; values below 16 count as 16, and values below the default admit slow hidden paths more often")
 		defineNumber(b, f.DurationVar, &s.MaxLinkStall, "max-link-stall", timing.MaxLinkStall, 0, timing.MaxLinkStall,
 			"longest stall after which a link stays within the budget; each batch takes this much longer")
 	}

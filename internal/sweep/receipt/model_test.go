@@ -248,24 +248,26 @@ func TestHiddenPathsAreNotConfirmed(t *testing.T) {
 	}
 }
 
+// publishesSlowParallelPaths reports whether two slow hidden paths pass as a link under the default settings.
 // A third, fast path makes the pair look fast. Ends with many neighbors rarely push over a slow link.
-func TestSlowParallelPathsBesideFastPathAreNotConfirmed(t *testing.T) {
+func publishesSlowParallelPaths(seed uint64) bool {
 	const leafCount = 40
-	networkCount, falseCount := max(60, *seedCount), 0
-	for seed := range uint64(networkCount) {
-		m := newModel(seed, 0)
-		m.minReceiptLayers = DefaultLayerCount
-		m.addRelays([2]float64{5, 2500}, [2]float64{2500, 5}, [2]float64{5, 5})
-		ends := m.links[listedCount]
-		for index := range 2 * leafCount {
-			m.links = append(m.links, nil)
-			m.addLink(ends[index%2].neighbor, len(m.links)-1, 50)
-		}
-		tracker, _ := m.runLayers(m.listCandidates())
-		isPublished := tracker.EstimateFalseLinks() <= tracker.maxFalseLinks
-		if isPublished && tracker.IsConfirmed(measurement.PeerIndex(ends[0].neighbor), measurement.PeerIndex(ends[1].neighbor)) {
-			falseCount++
-		}
+	m := newModel(seed, 0)
+	m.minReceiptLayers = DefaultLayerCount
+	m.addRelays([2]float64{5, 2500}, [2]float64{2500, 5}, [2]float64{5, 5})
+	ends := m.links[listedCount]
+	for index := range 2 * leafCount {
+		m.links = append(m.links, nil)
+		m.addLink(ends[index%2].neighbor, len(m.links)-1, 50)
 	}
-	require.Zero(t, falseCount, "false links in %d maps", networkCount)
+	tracker, _ := m.runLayers(m.listCandidates())
+	isPublished := tracker.EstimateFalseLinks() <= tracker.maxFalseLinks
+	return isPublished && tracker.IsConfirmed(measurement.PeerIndex(ends[0].neighbor), measurement.PeerIndex(ends[1].neighbor))
+}
+
+// With 16 layers, 23 of these maps have the false link.
+func TestSlowParallelPathsBesideFastPathAreNotConfirmed(t *testing.T) {
+	for seed := range uint64(60) {
+		require.False(t, publishesSlowParallelPaths(seed), "seed %d", seed)
+	}
 }
