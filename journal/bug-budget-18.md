@@ -6,6 +6,6 @@
 
 **Cause.** The history keeps only the latest addresses, and only of aliased ids.
 
-**Fix.** Open: there was no time for an attempt.
+**Fix.** The history keeps each address under which the list has matched an id, up to 1 MiB in all, until the list no longer names it.
 
-**Tests**: TestKnownBugOptOutEndsWithRowOfSameID.
+**Tests**: TestOptOutOutlastsItsRowUntilTheListOmitsIt.

@@ -17,6 +17,7 @@ const (
 	// maxHistorySize keeps the text of a History within one transaction of the store.
 	maxHistorySize   = 8 << 20
 	maxAddressesSize = 4 << 20
+	maxOptOutSize    = 1 << 20
 )
 
 // History is what earlier maps have shown about the directory. It is stored as CBOR, keyed by field name.
@@ -31,6 +32,8 @@ type History struct {
 	Peers []AliasedPeer
 	// Addresses holds the addresses that the directory last listed for each id of Peers.
 	Addresses map[string][]string
+	// OptOutAddresses holds, for each id, the addresses under which the opt-out list has matched it.
+	OptOutAddresses map[string][]string `cbor:",omitempty"`
 }
 
 // AliasedPeer is a peer with all ids under which it has answered or was published.
@@ -99,6 +102,31 @@ func (h *History) AddAddresses(entries []gossip.DirectoryEntry, mapped []snapsho
 	return hasChanged
 }
 
+// AddOptOuts records the addresses of listing.OptedOut that the opt-out list names, and removes
+// those that it no longer names. It reports whether h has changed.
+func (h *History) AddOptOuts(listing gossip.Directory) (hasChanged bool) {
+	if listing.IsOptedOut == nil {
+		return false
+	}
+	matched, size := map[string][]string{}, 0
+	addMatches := func(id string, addresses []string) {
+		for _, address := range addresses {
+			if newSize := size + len(id) + len(address); newSize <= maxOptOutSize && listing.IsOptedOut(address) && !slices.Contains(matched[id], address) {
+				matched[id], size = append(matched[id], address), newSize
+			}
+		}
+	}
+	for id, addresses := range h.OptOutAddresses {
+		addMatches(id, addresses)
+	}
+	for _, entry := range listing.OptedOut {
+		addMatches(entry.ID, append([]string{entry.Address}, entry.AlternateAddresses...))
+	}
+	hasChanged = !maps.EqualFunc(h.OptOutAddresses, matched, slices.Equal)
+	h.OptOutAddresses = matched
+	return hasChanged
+}
+
 func listIDs(peer snapshot.Peer) []string { return append([]string{peer.ID}, peer.Aliases...) }
 
 func appendUnassigned(ids, candidates []string, isAssigned map[string]bool) []string {
@@ -145,11 +173,13 @@ func (h *History) RemoveOptedOut(listing gossip.Directory) gossip.Directory {
 		return listing
 	}
 	isOptedOut := func(id string) bool {
-		return listing.IsOptedOut(id) || slices.ContainsFunc(h.Addresses[id], listing.IsOptedOut)
+		return listing.IsOptedOut(id) || slices.ContainsFunc(slices.Concat(h.Addresses[id], h.OptOutAddresses[id]), listing.IsOptedOut)
 	}
 	optedOut := History{Peers: slices.DeleteFunc(slices.Clone(h.Peers), func(peer AliasedPeer) bool { return !slices.ContainsFunc(peer.IDs, isOptedOut) })}
 	peersByID := optedOut.indexPeers()
-	kept := slices.DeleteFunc(slices.Clone(listing.Peers), func(entry gossip.DirectoryEntry) bool { return peersByID[entry.ID].IDs != nil })
+	kept := slices.DeleteFunc(slices.Clone(listing.Peers), func(entry gossip.DirectoryEntry) bool {
+		return peersByID[entry.ID].IDs != nil || slices.ContainsFunc(h.OptOutAddresses[entry.ID], listing.IsOptedOut)
+	})
 	listing.Peers, listing.Omissions.OptOutCount = kept, listing.Omissions.OptOutCount+len(listing.Peers)-len(kept)
 	return listing
 }

@@ -1,22 +1,22 @@
 package directory
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"gossipmap/internal/platform/knownbug"
 )
 
-func TestKnownBugOptOutEndsWithRowOfSameID(t *testing.T) {
+func TestOptOutOutlastsItsRowUntilTheListOmitsIt(t *testing.T) {
 	var history History
-	countPeers := func(rows string) int {
-		listing := readListing(t, Reader{Location: writeFile(t, rows), OptOutPath: writeFile(t, "x")})
-		history.AddAddresses(slices.Concat(listing.Peers, listing.OptedOut), nil)
+	countPeers := func(rows, optOut string) int {
+		listing := readListing(t, Reader{Location: writeFile(t, rows), OptOutPath: writeFile(t, optOut)})
+		history.AddOptOuts(listing)
+		require.False(t, history.AddOptOuts(listing))
 		return len(history.RemoveOptedOut(listing).Peers)
 	}
-	require.Zero(t, countPeers("a,x:1\na,y:1"))
-	count := countPeers("a,y:1")
-	knownbug.RequireSymptom(t, "budget-18", count == 1, "%d opted-out peers are listed", count)
+	require.Zero(t, countPeers("a,x:1\na,y:1", "x"))
+	require.Zero(t, countPeers("a,y:1", "x"))
+	require.Equal(t, 1, countPeers("a,y:1\nb,y:2", "x"))
+	require.Equal(t, 1, countPeers("a,y:1", "z"))
+	require.Empty(t, history.OptOutAddresses)
 }

@@ -19,11 +19,14 @@ func (d *directoryPoller) saveAddresses(ctx context.Context, store Store, entrie
 	return saveHistory(ctx, store, d.history)
 }
 
-// removeOptedOut applies directory.History.RemoveOptedOut.
-func (d *directoryPoller) removeOptedOut(listing gossip.Directory) *gossip.Directory {
+// removeOptedOut applies directory.History.AddOptOuts and RemoveOptedOut, and saves any change.
+func (d *directoryPoller) removeOptedOut(ctx context.Context, store Store, listing gossip.Directory) (kept *gossip.Directory, err error) {
 	d.historyMutex.Lock()
 	defer d.historyMutex.Unlock()
-	return new(d.history.RemoveOptedOut(listing))
+	if d.history.AddOptOuts(listing) {
+		err = saveHistory(ctx, store, d.history)
+	}
+	return new(d.history.RemoveOptedOut(listing)), err
 }
 
 func saveHistory(ctx context.Context, store Store, history directory.History) error {

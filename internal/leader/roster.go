@@ -59,7 +59,10 @@ func (r *sweepRun) pollDirectory(now time.Time) {
 			if err := d.saveAddresses(ctx, r.runtime.Store, slices.Concat(listing.Peers, listing.OptedOut), nil); err != nil {
 				return err
 			}
-			listing = d.removeOptedOut(*listing)
+			var err error
+			if listing, err = d.removeOptedOut(ctx, r.runtime.Store, *listing); err != nil {
+				return err
+			}
 			listing.Peers = directory.PinPeerKeys(listing.Peers, r.roster.Peers, r.config.Capabilities.GetPeerKey)
 			d.unapplied = listing
 		}
