@@ -26,6 +26,12 @@ Simulated seconds to a map, on one seed, without reused channels. `observatory` 
 | The longer wait after canaries | 77.7 | 76.0 | 99.9 | 146.2 (80%) |
 | A path reserve of 10 s on every network | 79.2 | 121.8 | 123.5 | 251.8 (71%) |
 
+## The clock test understates an asymmetry
+
+Of 80 "asymmetric to peers" schedules, number 180 had 30 drops, in 2 of 6 repetitions. In its trace, one prober injected a release 93 ms early, the previous echoes were dated 41 ms early,
+and the measured margin was 111 ms. A margin above 50 ms now counts as untested, so the spacing follows from causality alone. That lengthens each period on such paths.
+`TestBudgetHoldsIfTheClockTestUnderstatesAnAsymmetry` runs that schedule. Like all of them, it depends on the order of goroutines. A test that misses an asymmetry entirely remains possible.
+
 ## Unexplained
 
 In a discarded build that had the first three changes, and in which the first test frame always waited for the beacon, two "asymmetric to peers" schedules of `TestBudgetHoldsOnRandomFaultSchedules` failed.

@@ -20,6 +20,9 @@ const (
 	// maxClockRetryCount times: the first round trips of a connection overstate its legs.
 	toleratedClockError = 10 * time.Millisecond
 	maxClockRetryCount  = 5
+	// A margin above maxTestedClockMargin shows asymmetric paths. A test does not pair every injecting
+	// prober with every observing one, so it does not bound the sum of their errors.
+	maxTestedClockMargin = 50 * time.Millisecond
 )
 
 // clockTest measures the error of the estimates by which releases are scheduled and echoes are timed.

@@ -57,7 +57,7 @@ type releaser struct {
 
 // getClockMargin bounds the error of a comparison between an echo and a later start.
 func (r *releaser) getClockMargin() time.Duration {
-	if margin, isTested := r.clockTest.getMargin(r.fleet.PathEpoch); isTested {
+	if margin, isTested := r.clockTest.getMargin(r.fleet.PathEpoch); isTested && margin <= maxTestedClockMargin {
 		return margin
 	}
 	return 2 * r.fleet.GetEchoUncertainty()
