@@ -4,6 +4,10 @@
 
 **Symptom.** After an outage of 65 s at the first truncation frame, the sweep ran at 10, although hidden peers accept 8. No further drop was seen. 6429855 has it too.
 
-**Cause**, by reading. The second frame is shorter, and its result stands in for the lost one.
+**Cause.** The second frame is shorter, and its result stood in for the lost one.
 
-**Open.** No fix has been tried, and it has no test yet. A possible fix: count a result only for the length that it tested.
+**Fix.** A result counts only for the length of its frame. If no frame of the whole budget was observed, the second frame's length is the budget of that sweep.
+
+**Cost.** Such a sweep runs at a budget that is lower by 2.
+
+**Test.** `TestShorterSecondFrameDoesNotPassAsAFullTest` (lab/audittest) simulates the outage. It was not repeated on real processes.

@@ -11,4 +11,7 @@ Three links whose delays differ by over a second each give three seconds with dr
 **No fix was found.** The mapper can neither keep a peer from relaying nor measure the delays of hidden links beforehand. Without the frame, the batches would close those links, as in
 [budget-5](bug-budget-5.md).
 
+That holds for every mapper that ever sends a burst above the peer's limit. Until its first such burst, the network behaves exactly like one without that limit, and
+the burst then arrives over all of the peer's links.
+
 **Test.** `TestKnownBugSlowLinksSpreadDropsBeyondTheExemption` (lab/audittest).

@@ -23,7 +23,7 @@
 **Cause.** The answer is lost, and the frame expires before any query. Nothing then tells whether the peer dropped a part of it.
 
 **No fix.** A second frame could give a peer with a lower limit a second second with drops in one sweep, which the exemption forbids. Refusing the sweep
-and starting another would keep that rule, and was not tried.
+and starting another would keep that rule, but the promises prefer a slower sweep to a refusal.
 
 **Test.** `TestKnownBugLongOutageLeavesTheLowestBudget` (lab/audittest).
 

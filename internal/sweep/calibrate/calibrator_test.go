@@ -91,7 +91,7 @@ func TestUnobservedTruncationFramesLowerTheBudgetUntilTheCooldownEnds(t *testing
 	for batch := measurement.BatchID(1); c.CountMissingFrames() > 0; batch++ {
 		require.Equal(t, 10, c.GetBudget())
 		c.RecordFrame(batch, config.Sweep.StartedAt)
-		c.EndFrame(batch, false)
+		c.EndFrame(batch, c.GetBudget(), false)
 	}
 	config.Sweep.ID, config.State = 2, c.state
 	for delay, expected := range map[time.Duration][2]int{floodCooldown: {3, 0}, 2 * floodCooldown: {10, truncationFrameCount}} {

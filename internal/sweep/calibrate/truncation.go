@@ -25,7 +25,7 @@ const (
 type TruncationState struct {
 	// Frames holds the batch of each released frame, and then zeros.
 	Frames [truncationFrameCount]measurement.BatchID
-	// IsObserved is true once the probers have received most echoes of one frame.
+	// IsObserved is true once the probers have received most echoes of one frame of the whole budget.
 	IsObserved bool
 	// Until CooldownUntil the frames can count toward a ban, so they stand for those of a later sweep too.
 	CooldownUntil time.Time
@@ -117,12 +117,16 @@ func (c *Calibrator) RecordTruncation(echoLength int) {
 	}
 }
 
-// EndFrame notes that the frame of batch has spread. If outages have hidden the echoes of all
-// frames, the sweep keeps the lowest budget: a further frame could close links.
-func (c *Calibrator) EndFrame(batch measurement.BatchID, isObserved bool) {
-	test := &c.state.Truncation
-	if test.IsObserved = test.IsObserved || isObserved; !test.IsObserved && test.RelayLimit == 0 && batch == test.Frames[truncationFrameCount-1] {
-		test.RelayLimit, test.RelayLimitUntil = c.config.MinBudget, c.getTime()
+// EndFrame notes that the frame of batch, which has frameLength messages, has spread. If outages have hidden the echoes of
+// all frames of the whole budget, the sweep keeps the observed length or the lowest budget: a further frame could close links.
+func (c *Calibrator) EndFrame(batch measurement.BatchID, frameLength int, isObserved bool) {
+	test, observedLength := &c.state.Truncation, 0
+	if isObserved {
+		observedLength = frameLength
+	}
+	test.IsObserved = test.IsObserved || observedLength >= c.GetBudget()
+	if !test.IsObserved && test.RelayLimit == 0 && batch == test.Frames[truncationFrameCount-1] {
+		test.RelayLimit, test.RelayLimitUntil = max(c.config.MinBudget, observedLength), c.getTime()
 	}
 	c.saveState()
 }
