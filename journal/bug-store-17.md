@@ -12,7 +12,10 @@ before a more distant majority had reached it.
 run on empty disks, only the majority knows the moves. So the store also waits 5 s before it restores the cluster.
 
 **Limit.** If no process at a configured address knows of a move, and the majority cannot reach the restored member in those 5 s, it restores
-the cluster. That member then sees exactly what it sees in an intended restore on other machines.
+the cluster. That member then sees exactly what it sees in an intended restore on other machines, so no rule can refuse one and accept the
+other. Requiring the backup on a majority would end the documented restore of one member, and an empty member beside the same two processes
+would still create a cluster. `TestKnownBugRestoredMemberFormsASecondClusterWithEmptyProcesses` shows the limit. Replaced processes that kept
+their disks have the claims of [store-22](bug-store-22.md), which cover moves by `--members` too.
 
 **Tests.** `TestRestoredMemberDoesNotCountReplacedProcesses` fails without the first part, and
 `TestRestoredMemberWaitsForTheQueriesOfARunningMajority` without the second.

@@ -5,7 +5,7 @@ package membership
 import "time"
 
 // WaitRemedy ends the errors and warnings of a member that waits for others.
-const WaitRemedy = "start them; if one is lost, start a coordinator with its name and an empty data directory, " +
+const WaitRemedy = "start them, or correct their addresses in --members; if one is lost, start a coordinator with its name and an empty data directory, " +
 	"or restart this member once with --trust-disk if its disk was never restored, copied or damaged"
 
 // DivergenceRemedy ends the error of a member whose data differs from that of the others.

@@ -107,7 +107,7 @@ func (l *loop) applyRestoreDecision() error {
 	if err := restore.checkPosition(l.log.last); err != nil { // another member has an older backup
 		return err
 	}
-	return errors.Join(l.adoptView(mergeViews(restore.Term, l.view, clusterView{Restore: restore})), l.adoptRestoredTerm())
+	return errors.Join(l.claimName(mergeViews(restore.Term, l.view, clusterView{Restore: restore})), l.adoptRestoredTerm())
 }
 
 // reserveRestoredTerm waits for the next second, so that every later call returns a higher term.

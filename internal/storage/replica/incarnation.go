@@ -66,7 +66,10 @@ func (n *Node) openIncarnation(trustDisk bool) (*loop, error) {
 	created.recovery.requiresData = created.log.last.Index == 0 && n.directory.hasQuarantinedStore
 	created.recovery.hasTarget = len(n.names) == 1
 	if trustDisk {
-		created.trustDisk()
+		if err := opened.db.runUnlessFailed(created.trustDisk); err != nil {
+			opened.cancel(err)
+			return nil, errors.Join(err, opened.closeStore())
+		}
 	}
 	created.publishStatus(0, 0)
 	n.current.Store(opened)

@@ -29,6 +29,7 @@ const (
 	keyMembers       = "n" // map of name to memberRecord
 	keyVote          = "s" // voteRecord
 	keyTarget        = "t" // position: the restart rule's target, until the log reaches it
+	keyClaim         = "u" // nameClaim: the last that a process made on this store
 	keyView          = "v" // clusterView
 	// The prefix "p" is reserved. Format version 2 stored fence records there, which are never read.
 )

@@ -35,6 +35,10 @@ type loop struct {
 	// view is the value of keyView. isViewStale is true if it may lack an applied move.
 	view        clusterView
 	isViewStale bool
+	// claim is that of this process. savedClaim is the value of keyClaim.
+	claim, savedClaim nameClaim
+	// isDiskTrusted is true from a start with Config.TrustDisk on a replaced store until its next claim.
+	isDiskTrusted bool
 	// savedTarget is the value of keyTarget.
 	savedTarget position
 
@@ -138,6 +142,7 @@ func (l *loop) handleTick() error {
 	if l.tickCount%waitWarningTicks == 0 {
 		if names := l.listAwaitedMembers(); len(names) > 0 {
 			l.config.Logger.Warn("waiting for other members", "members", names, "remedy", membership.WaitRemedy)
+			l.warnOfUncountedReports(names)
 		} else if !l.recovery.hasTarget && l.recovery.requiresData {
 			l.config.Logger.Warn("the store was corrupt, and no other member has data", "remedy", "restore a backup")
 		}

@@ -66,6 +66,11 @@ func (l *loop) loadMembers() (err error) {
 	if l.isRestoredStore() {
 		clear(l.view.Moves)
 	}
+	if l.savedClaim, err = getRecord[nameClaim](l.db, []byte(keyClaim)); err != nil {
+		return err
+	}
+	l.claim = nameClaim{IncarnationID: l.id}
+	l.updateClaimState()
 	if err := saveMembers(l.db, l.config, l.view); err != nil {
 		return err
 	}
@@ -96,7 +101,7 @@ func (l *loop) updateAddresses() {
 		if remote.cancelTransfer != nil {
 			remote.cancelTransfer()
 		}
-		remote.address, remote.stopDialer, remote.link = address, nil, nil
+		remote.address, remote.stopDialer, remote.link, remote.claim = address, nil, nil, nil
 		remote.comparison, remote.matchedIndex = contentsUncompared, 0
 		l.resetProgress(id)
 	}

@@ -18,7 +18,7 @@ import (
 //
 // The minority changes over time: one member may report before it catches up, and another
 // after it has lost its disk. So a set contains only reports of one round, whose senders
-// were all running when that round began.
+// were all running when that round began. The first such set only permits a nameClaim.
 //
 // The member then follows a leader, but supports no candidate, itself included,
 // whose log is behind the target, and abstains in every term in which it may
@@ -29,6 +29,9 @@ type recovery struct {
 	// requiresData rejects an empty target: a member that has quarantined its
 	// store must not help to create a new, empty cluster.
 	requiresData bool
+	// needsClaim is true unless this process has the latest claim of its name. mayClaimFirst
+	// is true if the store has that claim or is trusted, or if the view has no claim at all.
+	needsClaim, mayClaimFirst bool
 	// restoredTerm is the term that a restored store proposes until decideRestore has decided, and otherwise 0.
 	restoredTerm uint64
 	// restoreTick is the value of loop.tickCount before which a restored store does not restore the cluster.
@@ -46,8 +49,10 @@ type recovery struct {
 	substitute voteRecord
 }
 
-// reportSummary combines the latest report of each member.
+// reportSummary combines the latest report of each member, if it is counted.
 type reportSummary struct {
+	// isComplete is true if it includes all other members.
+	isComplete  bool
 	target      position
 	highestTerm uint64
 	// hasLeader is true if the leader of highestTerm has reported.
@@ -61,7 +66,12 @@ type reportSummary struct {
 
 func (r *recovery) summarizeReports() (summary reportSummary) {
 	var leaderTerm uint64
-	for _, current := range r.reports {
+	var reportCount int
+	for id, current := range r.reports {
+		if !r.isReportCounted(id) {
+			continue
+		}
+		reportCount++
 		summary.highestTerm = max(summary.highestTerm, current.Term)
 		if summary.target.isBefore(current.Last) {
 			summary.target = current.Last
@@ -78,7 +88,19 @@ func (r *recovery) summarizeReports() (summary reportSummary) {
 		}
 	}
 	summary.hasLeader = leaderTerm > 0 && leaderTerm == summary.highestTerm
+	summary.isComplete = reportCount == r.memberCount-1
 	return summary
+}
+
+// isSufficientSet reports whether the reports in summary permit a claim or a target.
+func (r *recovery) isSufficientSet(summary reportSummary) bool {
+	switch {
+	case r.requiresData && summary.target.Index == 0:
+		return false
+	case r.restoredTerm > 0, summary.restoredTerm > 0 && summary.runningCount <= r.memberCount/2:
+		return false // see decideRestore
+	}
+	return summary.isComplete || summary.recoveredCount > r.memberCount/2 && summary.hasLeader
 }
 
 // startRound discards all reports, and the answers to all queries that were already sent.
@@ -102,17 +124,13 @@ func (r *recovery) addReport(from uint64, received report, last position) (minim
 	})
 	r.reports[from] = received
 	summary := r.summarizeReports()
-	isComplete := len(r.reports) == r.memberCount-1
-	hasMajority := summary.recoveredCount > r.memberCount/2 && summary.hasLeader
-	abstainTerm := summary.highestTerm
+	isComplete, abstainTerm := summary.isComplete, summary.highestTerm
 	if !isComplete {
 		abstainTerm++ // a member that has not reported may be a candidate; see getPreVoteTerm
 	}
 	switch {
-	case !isComplete && !hasMajority, r.requiresData && summary.target.Index == 0:
+	case r.needsClaim, !r.isSufficientSet(summary):
 		return 0
-	case r.restoredTerm > 0, summary.restoredTerm > 0 && summary.runningCount <= r.memberCount/2:
-		return 0 // see decideRestore
 	case r.hasTarget:
 		// Every sufficient set of reports gives a safe target. The lowest neither
 		// follows a busy leader nor waits for an uncommitted entry that was lost.
@@ -137,7 +155,7 @@ func (r *recovery) decideRestore(last position, tickCount uint64) (restore resto
 	}
 	summary := r.summarizeReports()
 	isOldDisk := summary.runningCount > r.memberCount/2
-	if !isOldDisk && (len(r.reports) < r.memberCount-1 || tickCount < r.restoreTick) {
+	if !isOldDisk && (!summary.isComplete || tickCount < r.restoreTick) {
 		return restore, false
 	}
 	restore = restoreRecord{last, max(r.restoredTerm, summary.restoredTerm, summary.target.Term+termsPerSecond)}
@@ -151,10 +169,11 @@ func (r *recovery) decideRestore(last position, tickCount uint64) (restore resto
 	return restore, !isOldDisk
 }
 
-// hasReport reports whether member id has reported. Once all have, a member whose restore is undecided must report again.
+// hasReport reports whether member id has reported. Once all have, a member must
+// report again if its restore is undecided or its report is not counted.
 func (r *recovery) hasReport(id uint64) bool {
 	received, exists := r.reports[id]
-	return exists && (received.RestoredTerm == 0 || len(r.reports) < r.memberCount-1)
+	return exists && (received.RestoredTerm == 0 && r.isReportCounted(id) || len(r.reports) < r.memberCount-1)
 }
 
 // isReachedBy reports whether a log that ends at last has reached the target.

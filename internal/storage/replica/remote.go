@@ -27,6 +27,9 @@ type remote struct {
 	// disconnectedAt is the time of the first failure since the last link opened.
 	disconnectedAt time.Time
 	comparison     comparison
+	// claim and clusterID are from the last query or report of the incarnation of link.
+	claim     *nameClaim
+	clusterID uint64
 	// hasCurrentView is true if the member has shown that its view includes this member's.
 	hasCurrentView bool
 	// matchedIndex is the index at which the last report had this member's content digest, or 0.
@@ -70,6 +73,7 @@ func (l *loop) attachLink(id uint64, connected *link) error {
 		remote.comparison = contentsUncompared
 	}
 	if isNewIncarnation {
+		remote.claim, remote.clusterID = nil, 0
 		l.recovery.startRound()
 	}
 	l.closeDialed()
@@ -125,13 +129,15 @@ func decodeFrame(id uint64, received frame) (event, error) {
 	}
 }
 
-// allowsExchange reports whether message may be sent to or received from other, which may be nil.
-func (l *loop) allowsExchange(other *remote, message *raftpb.Message) bool {
-	return other != nil && other.hasCurrentView && other.comparison == contentsCompatible && l.recovery.allowsMessage(message)
+// allowsExchange reports whether message may be sent to or received from member id, which may be unknown.
+func (l *loop) allowsExchange(id uint64, message *raftpb.Message) bool {
+	other := l.remotes[id]
+	return other != nil && other.hasCurrentView && l.view.isLatestClaim(id, other.claim) &&
+		other.comparison == contentsCompatible && l.recovery.allowsMessage(message)
 }
 
 func (l *loop) stepMessage(message *raftpb.Message) error {
-	if !l.allowsExchange(l.remotes[message.GetFrom()], message) || !l.admitMessage(message) {
+	if !l.allowsExchange(message.GetFrom(), message) || !l.admitMessage(message) {
 		return nil
 	}
 	if err := l.raiseTerm(getPreVoteTerm(message)); err != nil {
@@ -146,7 +152,7 @@ func (l *loop) stepMessage(message *raftpb.Message) error {
 // sendMessage sends message or drops it. Raft repeats what is lost.
 func (l *loop) sendMessage(message *raftpb.Message) {
 	remote := l.remotes[message.GetTo()]
-	switch isAllowed, isTransfer := l.allowsExchange(remote, message), message.GetType() == raftpb.MsgSnap; {
+	switch isAllowed, isTransfer := l.allowsExchange(message.GetTo(), message), message.GetType() == raftpb.MsgSnap; {
 	case isTransfer && isAllowed:
 		l.startTransfer(remote, message)
 	case isTransfer:

@@ -13,8 +13,9 @@ type query struct {
 	// Sequence is recovery.round of the incarnation IncarnationID.
 	IncarnationID, Sequence uint64
 	AppliedIndex            uint64
-	// View is as in report.
-	View *clusterView
+	// View and Claim are as in report.
+	View  *clusterView
+	Claim *nameClaim
 	// MovedID is the sender's Raft ID if it has moved and has evidence that it is not replaced, and otherwise 0.
 	MovedID uint64
 }
@@ -38,6 +39,13 @@ type report struct {
 	HasTarget bool
 	// RestoredTerm is recovery.restoredTerm.
 	RestoredTerm uint64
+	// Claim is the sender's. It is nil from a release without claims, which sends no LinkedIDs.
+	Claim *nameClaim
+	// LinkedIDs has Claim.IncarnationID of the process that the sender reaches as each member, by Raft ID.
+	LinkedIDs map[uint64]uint64
+
+	// lacksLatestClaim is set by the receiver.
+	lacksLatestClaim bool
 }
 
 func (r report) getClusterID() uint64 {
@@ -62,11 +70,11 @@ func (l *loop) pollMembers() error {
 }
 
 func (l *loop) requestReport(from *remote) error {
-	return from.sendControlFrame(frameQuery, query{l.id, l.recovery.round, l.log.applied.Index, &l.view, l.getMovedID()})
+	return from.sendControlFrame(frameQuery, query{l.id, l.recovery.round, l.log.applied.Index, &l.view, &l.claim, l.getMovedID()})
 }
 
 func (l *loop) answerQuery(id uint64, received query) error {
-	if err := l.receiveView(l.remotes[id], received.View); err != nil {
+	if err := l.receiveView(l.remotes[id], received.View, received.Claim); err != nil {
 		return err
 	}
 	if err := l.processReady(); err != nil { // a report states durable values
@@ -82,17 +90,23 @@ func (l *loop) answerQuery(id uint64, received query) error {
 		IsRecovered: l.recovery.isReachedBy(l.log.last), IsLeader: status.RaftState == raft.StateLeader,
 		CheckpointIndex: commonIndex, Checkpoint: &common,
 		View: &l.view, HasTarget: l.recovery.hasTarget, RestoredTerm: l.recovery.restoredTerm,
+		Claim: &l.claim, LinkedIDs: l.getLinkedIDs(),
 	})
 }
 
 func (l *loop) applyReport(id uint64, received report) error {
-	if err := l.receiveView(l.remotes[id], received.View); err != nil || l.remotes[id].link == nil {
+	if err := l.receiveView(l.remotes[id], received.View, received.Claim); err != nil || l.remotes[id].link == nil {
 		return err
 	}
 	if err := l.compareContents(id, received); err != nil {
 		return err
 	}
-	return errors.Join(l.raiseTerm(l.recovery.addReport(id, received, l.log.last)), l.saveTarget(), l.applyRestoreDecision())
+	received.lacksLatestClaim = !l.view.isLatestClaim(id, received.Claim)
+	minimumTerm := l.recovery.addReport(id, received, l.log.last)
+	if l.recovery.needsClaim && l.recovery.isSufficientSet(l.recovery.summarizeReports()) {
+		return l.claimName(l.view)
+	}
+	return errors.Join(l.raiseTerm(minimumTerm), l.saveTarget(), l.applyRestoreDecision())
 }
 
 // sendControlFrame sends value or drops it. pollMembers repeats the queries.

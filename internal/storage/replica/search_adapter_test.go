@@ -10,7 +10,7 @@ func newSearchLink(l *loop, queue chan frame) *link {
 	return &link{ctx: l.ctx, queue: queue, appendQueue: queue}
 }
 
-func applyTrustDisk(l *loop) { l.trustDisk() }
+func applyTrustDisk(l *loop) error { return l.trustDisk() }
 
 func refreshAddresses(l *loop) error { return errors.Join(l.refreshView(), l.adoptRestoredTerm()) }
 
@@ -21,6 +21,9 @@ func resetSequences(l *loop) {
 	l.recovery.round = 0
 	for id, received := range l.recovery.reports {
 		received.Sequence, received.CheckpointIndex, received.Checkpoint, received.View = 0, 0, nil, nil
+		if !l.recovery.needsClaim {
+			received.LinkedIDs = nil
+		}
 		l.recovery.reports[id] = received
 	}
 	if l.isCaughtUp { // the indexes are read again only after a divergence, which fails the search

@@ -9,13 +9,13 @@ import (
 )
 
 const (
-	maxSearchMembers = 6 // five, and the second process of the one that moves
+	maxSearchMembers = 6 // five and the second process of the one that moves, or three and their replaced processes
 	maxSettleTicks   = 20
 )
 
 type actionKind string
 
-// Each of the five kinds of start first kills the member if it is running.
+// Each kind of start first kills the member if it is running.
 const (
 	actionPause      actionKind = "pause"
 	actionResume     actionKind = "resume"
@@ -28,9 +28,10 @@ const (
 	actionRollback   actionKind = "rollback" // start on the copy
 	actionWipe       actionKind = "wipe"     // start on an empty disk
 	actionWrite      actionKind = "write"
-	actionElect      actionKind = "elect"   // campaign or, if there is a leader, request a transfer
-	actionMove       actionKind = "move"    // the leader moves searchBounds.MovedMember to its other process
-	actionRestore    actionKind = "restore" // start on a backup of the copy
+	actionElect      actionKind = "elect"    // campaign or, if there is a leader, request a transfer
+	actionMove       actionKind = "move"     // the leader moves searchBounds.MovedMember to its other process
+	actionRestore    actionKind = "restore"  // start on a backup of the copy
+	actionRedirect   actionKind = "redirect" // start with the outdated addresses instead of the current ones, or the reverse
 )
 
 // action is one step of a schedule. After it, the members that are not paused or killed
@@ -62,6 +63,8 @@ type process struct {
 	// delayed is the last delayedInput, or the zero value.
 	delayed  unique.Handle[any]
 	isPaused bool
+	// isOutdated is as in startOptions.
+	isOutdated bool
 	// isFaulty is true from a rollback, wipe, restore or move until the member has caught up.
 	isFaulty bool
 	// knowsIncarnation is false for a peer that has started since the last link to it.
@@ -124,7 +127,7 @@ func (c *simulatedCluster) applyInput(member uint8, received input) {
 	}
 	result := c.runners[member].getTransition(p.state, received)
 	if errors.Is(result.err, ErrDiscardedHistory) && c.mayRestore && c.hasDiscardedEntries(p.state) {
-		*p = process{disk: result.next.disk, isFaulty: p.isFaulty}
+		*p = process{disk: result.next.disk, isFaulty: p.isFaulty, isOutdated: p.isOutdated}
 		return
 	}
 	c.err = c.checkRestore(member, result.next)
@@ -216,7 +219,8 @@ func (c *simulatedCluster) runUntilStable() {
 }
 
 func (c *simulatedCluster) startMember(member uint8, options startOptions, isFaulty bool) {
-	c.processes[member] = process{disk: options.disk, isFaulty: isFaulty}
+	options.isOutdated = c.processes[member].isOutdated
+	c.processes[member] = process{disk: options.disk, isFaulty: isFaulty, isOutdated: options.isOutdated}
 	c.updateLinks()
 	c.processes[member].state = c.runners[member].startMember(options)
 	for index := range c.processes {
@@ -238,9 +242,12 @@ func (c *simulatedCluster) beginAction(step action) {
 		c.beginAction(action{kind: actionResume, member: step.member})
 		c.beginAction(action{kind: actionResume, member: step.member + 1})
 	case actionKill:
-		*p = process{disk: p.disk, isFaulty: p.isFaulty}
+		*p = process{disk: p.disk, isFaulty: p.isFaulty, isOutdated: p.isOutdated}
+	case actionRedirect:
+		p.isOutdated = !p.isOutdated
+		c.beginAction(action{kind: actionStart, member: step.member})
 	case actionStart, actionTrust:
-		c.startMember(step.member, startOptions{p.disk, step.kind == actionTrust}, p.isFaulty)
+		c.startMember(step.member, startOptions{disk: p.disk, trustsDisk: step.kind == actionTrust}, p.isFaulty)
 	case actionRollback:
 		c.startMember(step.member, startOptions{disk: step.disk}, true)
 	case actionWipe:
@@ -268,10 +275,11 @@ func (c *simulatedCluster) applyAction(step action) {
 	c.runUntilStable()
 }
 
-// checkRecovery starts or resumes all members, and fails unless each then applies every committed entry.
+// checkRecovery starts or resumes all members with the current addresses, and fails unless each then applies every committed entry.
 func (c *simulatedCluster) checkRecovery() {
 	for member := range uint8(len(c.runners)) {
-		if p := c.processes[member]; p.state == nil && p.disk != nil && !c.isReplaced(member) {
+		if p := c.processes[member]; (p.state == nil || p.isOutdated) && p.disk != nil && !c.isReplaced(member) {
+			c.processes[member].isOutdated = false
 			c.beginAction(action{kind: actionStart, member: member})
 		}
 	}

@@ -60,6 +60,8 @@ type memberState struct {
 	loop *loop
 	log  raftLog
 	disk *diskImage
+	// isOutdated is as in startOptions.
+	isOutdated bool
 	// appliedEntries has the term and payload of each applied entry.
 	appliedEntries string
 	// leaderTerm is the term that the member leads, or 0.
@@ -83,12 +85,16 @@ type transition struct {
 type startOptions struct {
 	disk       *diskImage
 	trustsDisk bool
+	// isOutdated selects memberRunner.outdatedMembers.
+	isOutdated bool
 }
 
 // memberRunner runs the loop, Raft and Pebble, once for each pair of a state and an input.
 type memberRunner struct {
 	t      *testing.T
 	config Config
+	// currentMembers and outdatedMembers, which may be nil, are the values of config.Members.
+	currentMembers, outdatedMembers map[string]string
 	// index is that of the process. memberIDs has the Raft ID of each process.
 	index     uint8
 	memberIDs []uint64
@@ -116,8 +122,9 @@ func newMemberRunner(t *testing.T, index uint8, memberIDs []uint64) *memberRunne
 		r.config.Members[fmt.Sprint("c", id-1)], r.queues[peer] = formatProcessAddress(uint8(id-1)), make(chan frame, linkQueueLength)
 	}
 	r.config.Members[r.config.Name] = formatProcessAddress(index)
+	r.currentMembers = r.config.Members
 	r.config.applyDefaults()
-	r.incarnation = &incarnation{config: &r.config, names: r.config.listNames(), db: new(store), ctx: context.Background(), closeDialed: func() {}}
+	r.incarnation = &incarnation{id: uint64(index) + 1, config: &r.config, names: r.config.listNames(), db: new(store), ctx: context.Background(), closeDialed: func() {}}
 	r.openEmptyStore()
 	t.Cleanup(func() { require.NoError(t, r.incarnation.db.Close()) })
 	return r
@@ -174,35 +181,42 @@ func (r *memberRunner) readDisk() {
 	r.loadedDisk = r.disks[encoded.String()]
 }
 
+func (r *memberRunner) selectMembers(isOutdated bool) {
+	if r.config.Members = r.currentMembers; isOutdated {
+		r.config.Members = r.outdatedMembers
+	}
+}
+
 // startMember returns the state of a new incarnation.
 func (r *memberRunner) startMember(options startOptions) *memberState {
 	if known := r.starts[options]; known != nil {
 		return known
 	}
 	r.loadDisk(options.disk)
+	r.selectMembers(options.isOutdated)
 	l, err := newLoop(r.incarnation, nil)
 	require.NoError(r.t, err)
 	if l.raft.BasicStatus().GetTerm() < l.log.last.Term { // the members' clocks differ
 		l.recovery.restoredTerm = minRestoredTerm + uint64(r.index)*termsPerSecond
 	}
 	if options.trustsDisk {
-		applyTrustDisk(l)
+		require.NoError(r.t, applyTrustDisk(l))
 	}
 	require.NoError(r.t, refreshAddresses(l))
 	r.readDisk()
-	r.starts[options] = r.internState(l)
+	r.starts[options] = r.internState(l, options.isOutdated)
 	return r.starts[options]
 }
 
-func (r *memberRunner) internState(l *loop) *memberState {
-	state := &memberState{loop: l, log: *l.log, disk: r.loadedDisk}
+func (r *memberRunner) internState(l *loop, isOutdated bool) *memberState {
+	state := &memberState{loop: l, log: *l.log, disk: r.loadedDisk, isOutdated: isOutdated}
 	var knownLinks [maxSearchMembers]bool
 	for peer, id := range r.memberIDs {
 		if remote := l.remotes[id]; remote != nil && remote.address == formatProcessAddress(uint8(peer)) {
 			state.isDialed[peer], state.openLinks[peer], knownLinks[peer] = true, remote.link.isOpen(), remote.link != nil
 		}
 	}
-	fingerprint := sha256.Sum256(appendFingerprint(fmt.Appendf(nil, "%p%v%v", state.disk, state.openLinks, knownLinks), reflect.ValueOf(l)))
+	fingerprint := sha256.Sum256(appendFingerprint(fmt.Appendf(nil, "%p%v%v%v", state.disk, isOutdated, state.openLinks, knownLinks), reflect.ValueOf(l)))
 	if known := r.states[fingerprint]; known != nil {
 		return known
 	}
@@ -232,6 +246,7 @@ func (r *memberRunner) getTransition(state *memberState, received input) transit
 		return result
 	}
 	r.loadDisk(state.disk)
+	r.selectMembers(state.isOutdated)
 	l := copyValue(reflect.ValueOf(state.loop)).Interface().(*loop)
 	*l.log, l.shared = state.log, &sharedState{granted: make(chan struct{})}
 	commitNumber := l.db.commitNumber
@@ -244,7 +259,7 @@ func (r *memberRunner) getTransition(state *memberState, received input) transit
 			result.sent = append(result.sent, delivery{uint8(peer), input{inputFrame, sent.kind, r.index, string(sent.payload)}})
 		}
 	}
-	l.shared, result.next = nil, r.internState(l)
+	l.shared, result.next = nil, r.internState(l, state.isOutdated)
 	state.transitions[received] = result
 	return result
 }

@@ -21,6 +21,8 @@ type actionCounts struct {
 	Interruptions int8
 	// Restores counts the starts on a backup. A search has either Moves or Restores.
 	Moves, Restores int8
+	// Redirects applies to the last member with StartsReconfigured, and to the replaced process of member 0 with StartsRestored.
+	Redirects int8
 }
 
 // searchBounds selects all schedules of up to Depth actions, in which at most a minority of the disks is faulty at one time.
@@ -35,6 +37,8 @@ type searchBounds struct {
 	MovedMember uint8
 	// StartsReconfigured begins after a move by Config.Members alone, so the first move returns to the original process.
 	StartsReconfigured bool
+	// StartsRestored begins after a move of each of three members and a restore. The first move returns to the replaced process of member 0.
+	StartsRestored bool
 	// IgnoresRecovery reports only violations of safety.
 	IgnoresRecovery bool
 }
@@ -81,11 +85,17 @@ func newSimulatedCluster(t *testing.T, bounds searchBounds) *simulatedCluster {
 	for index := range bounds.Members {
 		memberIDs, c.processes[index].disk = append(memberIDs, uint64(index+1)), emptyDisk
 	}
-	if bounds.Moves > 0 {
+	if bounds.StartsRestored {
+		memberIDs = append(memberIDs, memberIDs...)
+	} else if bounds.Moves > 0 || bounds.StartsReconfigured {
 		memberIDs, c.moveTargets = append(memberIDs, memberIDs[bounds.MovedMember]), [2]uint8{bounds.MovedMember, uint8(bounds.Members)}
 	}
 	for index := range memberIDs {
 		c.runners = append(c.runners, newMemberRunner(t, uint8(index), memberIDs))
+	}
+	if bounds.StartsRestored {
+		c.moveAndRestoreMembers()
+		require.True(t, c.isRestored && c.committedMoveCount == c.proposedMoveCount, "error: %v", c.err)
 	}
 	if c.checkRecovery(); bounds.StartsReconfigured {
 		c.reconfigureMembers()
@@ -116,6 +126,7 @@ func (b *searchBounds) listActions(c *clusterState, lastCopy action, member uint
 	addAction(p.isActive(), actionKill, nil)
 	addAction(lastCopy.disk == nil, actionCopy, p.disk)
 	addAction(true, actionStart, nil)
+	addAction(b.StartsRestored && int(member) == b.Members || b.StartsReconfigured && int(member) == b.Members-1, actionRedirect, nil)
 	addAction(!p.isFaulty || b.TrustsFaultyDisks, actionTrust, nil)
 	addAction(mayFail && lastCopy.disk != nil && lastCopy.member == member, actionRollback, lastCopy.disk, 2) // delays the reports
 	addAction(mayFail, actionWipe, nil, 2)
@@ -146,6 +157,8 @@ func (s *searchState) consumeAction(step action) bool {
 		left.Moves--
 	case actionRestore:
 		left.Restores--
+	case actionRedirect:
+		left.Redirects--
 	case actionWrite:
 		left.Writes--
 	case actionElect:
@@ -154,7 +167,7 @@ func (s *searchState) consumeAction(step action) bool {
 	if step.pauseAtHop > 0 {
 		left.Interruptions--
 	}
-	return min(left.Restarts, left.Copies, left.Wipes, left.Writes, left.Elections, left.Interruptions, left.Moves, left.Restores) >= 0
+	return min(left.Restarts, left.Copies, left.Wipes, left.Writes, left.Elections, left.Interruptions, left.Moves, left.Restores, left.Redirects) >= 0
 }
 
 // getSuccessor applies step, and checks that a new state can recover.
@@ -238,6 +251,9 @@ func TestExhaustiveSearch(t *testing.T) {
 		"3 members, return after reconfiguration": {Members: 3, Depth: 8, MovedMember: 1, StartsReconfigured: true, actionCounts: actionCounts{Moves: 1, Elections: 1}},
 		"3 members, restores":                     {Members: 3, Depth: 5, actionCounts: actionCounts{Copies: 1, Restores: 2, Writes: 1, Elections: 1}},
 		"5 members, restore":                      {Members: 5, Depth: 4, PausesPairs: true, actionCounts: actionCounts{Restarts: 1, Copies: 1, Restores: 1}},
+		// The following searches fail in f7c0453.
+		"3 members, outdated addresses":   {Members: 3, Depth: 6, MovedMember: 1, StartsReconfigured: true, actionCounts: actionCounts{Redirects: 1, Wipes: 1, Writes: 1, Elections: 1}},
+		"3 members, return after restore": {Members: 3, Depth: 6, StartsRestored: true, actionCounts: actionCounts{Moves: 1, Redirects: 1, Writes: 1, Elections: 1}},
 	}
 	if *customBounds != "" {
 		var bounds searchBounds

@@ -19,6 +19,8 @@ type clusterView struct {
 	Moves map[uint64]memberMove
 	// Restore is the latest restore, from the time of its decision, or the zero value.
 	Restore restoreRecord
+	// Claims has the latest claim of each member since Restore, by Raft ID.
+	Claims map[uint64]nameClaim
 }
 
 // memberMove is a committed call of SetMemberAddress.
@@ -53,9 +55,10 @@ func mergeMoves(a, b memberMove) memberMove {
 }
 
 // mergeViews returns the union of views of one cluster. It omits the moves that precede
-// the latest restore, of which term, the member's current one, may be the only sign.
+// the latest restore, of which term, the member's current one, may be the only sign,
+// and the claims of the views that lack that restore.
 func mergeViews(term uint64, views ...clusterView) clusterView {
-	merged := clusterView{Moves: make(map[uint64]memberMove)}
+	merged := clusterView{Moves: make(map[uint64]memberMove), Claims: make(map[uint64]nameClaim)}
 	for _, view := range views {
 		merged.ClusterID = cmp.Or(merged.ClusterID, view.ClusterID)
 		if CountRestores(view.Restore.Term) > CountRestores(merged.Restore.Term) {
@@ -68,14 +71,24 @@ func mergeViews(term uint64, views ...clusterView) clusterView {
 				merged.Moves[id] = mergeMoves(merged.Moves[id], move)
 			}
 		}
+		for id, claim := range view.Claims {
+			if CountRestores(view.Restore.Term) == CountRestores(merged.Restore.Term) {
+				merged.Claims[id] = mergeClaims(merged.Claims[id], claim)
+			}
+		}
 	}
 	return merged
 }
 
-// includesView reports whether other has no move or restore that v lacks.
+// includesView reports whether other has no move, claim or restore that v lacks.
 func (v clusterView) includesView(other clusterView) bool {
 	for id, move := range other.Moves {
 		if !mergeMoves(v.Moves[id], move).isEqual(v.Moves[id]) {
+			return false
+		}
+	}
+	for id, claim := range other.Claims {
+		if mergeClaims(v.Claims[id], claim) != v.Claims[id] {
 			return false
 		}
 	}
@@ -95,7 +108,7 @@ func readView(reader pebble.Reader, names memberNames, term uint64) (clusterView
 	if areDifferentClusters(saved.ClusterID, clusterID) {
 		saved = clusterView{}
 	}
-	applied := clusterView{clusterID, make(map[uint64]memberMove), restore}
+	applied := clusterView{ClusterID: clusterID, Moves: make(map[uint64]memberMove), Restore: restore}
 	for _, name := range names {
 		record, err := getRecord[addressRecord](reader, []byte(prefixAddress+name))
 		if err != nil {

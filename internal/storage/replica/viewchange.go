@@ -3,8 +3,10 @@ package replica
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -25,16 +27,18 @@ func (l *loop) refreshView() error {
 	return l.adoptView(view)
 }
 
-// receiveView merges the view in a query or report of sender. It is nil from an earlier
-// release. If it shows that the sending process was replaced, sender.link becomes nil.
-func (l *loop) receiveView(sender *remote, received *clusterView) error {
+// receiveView merges the view in a query or report of sender. It and claim can be nil from an
+// earlier release. If it shows that the sender's member has moved, sender.link becomes nil.
+func (l *loop) receiveView(sender *remote, received *clusterView, claim *nameClaim) error {
+	sender.claim = claim
 	if err := l.processReady(); err != nil || received == nil { // log.last must include every received entry
 		sender.hasCurrentView = true
 		return err
 	}
 	own := l.view
+	sender.clusterID = received.ClusterID
 	if areDifferentClusters(own.ClusterID, received.ClusterID) {
-		if sender.hasCurrentView = false; l.log.clusterID != 0 {
+		if sender.hasCurrentView = false; l.log.clusterID != 0 || l.countLinksToCluster(received.ClusterID) <= l.countLinksToCluster(own.ClusterID) {
 			return nil
 		}
 		own = clusterView{} // a process of another cluster reached this empty member first
@@ -43,8 +47,16 @@ func (l *loop) receiveView(sender *remote, received *clusterView) error {
 		return err
 	}
 	err := l.mergeView(own, *received)
-	sender.hasCurrentView = received.includesView(l.view)
+	expected := l.view
+	if claim == nil { // an earlier release stores no claims
+		expected.Claims = nil
+	}
+	sender.hasCurrentView = received.includesView(expected)
 	return err
+}
+
+func (l *loop) countLinksToCluster(clusterID uint64) int {
+	return len(l.listRemoteNames(func(id uint64) bool { return l.remotes[id].link.isOpen() && l.remotes[id].clusterID == clusterID }))
 }
 
 // receiveUnlinkedFrame handles a frame of a process that has not answered at its member's
@@ -99,15 +111,25 @@ func (l *loop) adoptView(view clusterView) error {
 		return nil
 	}
 	l.view = view
-	if err := l.db.saveRecord([]byte(keyView), view); err != nil || isUnchanged {
+	l.updateClaimState()
+	if err := l.saveView(); err != nil || isUnchanged {
 		return err
 	}
-	for _, remote := range l.remotes {
-		remote.hasCurrentView = false
+	for _, id := range slices.Sorted(maps.Keys(l.remotes)) {
+		l.remotes[id].hasCurrentView = false
+		if view.Claims[id] != previous.Claims[id] {
+			l.resetProgress(id)
+		}
 	}
 	l.recovery.startRound()
 	l.updateAddresses()
 	return errors.Join(l.discardVotes(), l.applyOwnMove(previous.Moves[l.recovery.ownID]), l.adoptRestoredTerm(), l.pollMembers())
+}
+
+func (l *loop) saveView() error {
+	return l.db.commitChanges(pebble.Sync, func(batch *pebble.Batch) error {
+		return errors.Join(setRecord(batch, []byte(keyView), l.view), setRecord(batch, []byte(keyClaim), l.savedClaim))
+	})
 }
 
 // discardVotes restarts a campaign, which may have the vote of a replaced process.
@@ -120,12 +142,14 @@ func (l *loop) discardVotes() error {
 
 // applyOwnMove applies the restart rule after every move of this member's name. The process cannot
 // tell whether another had the name meanwhile, whose votes and entries it lacks as an old disk does.
-// A new override needs no such step: a process that the move has replaced is still without a target.
+// The same holds once a later claim or a restore has voided the claim of this process.
 func (l *loop) applyOwnMove(previous memberMove) error {
-	if l.view.Moves[l.recovery.ownID].Record == previous.Record || !l.recovery.hasTarget || len(l.remotes) == 0 {
+	keepsName := l.view.Moves[l.recovery.ownID].Record == previous.Record && !l.recovery.needsClaim
+	if keepsName || !l.recovery.hasTarget || len(l.remotes) == 0 {
 		return nil
 	}
-	l.config.Logger.Warn("this member has a new address; the process serves again only if the others reach it there", "address", l.getMemberAddress(l.config.Name))
+	l.config.Logger.Warn("this member was moved, replaced or restored; the process serves again only if the others reach it",
+		"address", l.getMemberAddress(l.config.Name))
 	l.recovery.hasTarget, l.recovery.isComplete, l.isCaughtUp, l.catchUpIndex = false, false, false, 0
 	if status := l.raft.BasicStatus(); status.RaftState == raft.StateLeader {
 		return l.raiseTerm(status.GetTerm() + 1)

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs the exhaustive search on the unchanged code of an earlier release, where it fails.
-# Usage: search-release.sh 2190ad8|6429855 [flags of go test]
+# Usage: search-release.sh 2190ad8|6429855|f7c0453 [flags of go test]
 set -euo pipefail
 cd "$(git rev-parse --show-toplevel)"
 commit=$1
@@ -10,7 +10,8 @@ checkout=$(mktemp -d)
 trap 'rm -rf "$checkout"' EXIT
 git archive "$commit" | tar -x -C "$checkout"
 find "$package" -name 'search*_test.go' ! -name search_adapter_test.go -exec cp {} "$checkout/$package" \;
-cat >"$checkout/$package/search_address_adapter_test.go" <<'GO'
+[ "$commit" != f7c0453 ] || sed -i.orig 's/{ l.trustDisk() }/error { l.trustDisk(); return nil }/' "$checkout/$package/search_adapter_test.go"
+[ "$commit" = f7c0453 ] || cat >"$checkout/$package/search_address_adapter_test.go" <<'GO'
 package replica
 
 import (
@@ -20,7 +21,7 @@ import (
 
 func newSearchLink(l *loop, queue chan frame) *link { return &link{ctx: l.ctx, queue: queue} }
 
-func applyTrustDisk(l *loop) { l.recovery.hasTarget = l.log.last.Index > 0 }
+func applyTrustDisk(l *loop) error { l.recovery.hasTarget = l.log.last.Index > 0; return nil }
 
 // The search opens the links itself, so the dialers end at once.
 func refreshAddresses(l *loop) error {
