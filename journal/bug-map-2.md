@@ -4,13 +4,16 @@
 
 **Symptom.** A hidden keeper with two reachable neighbors is always published as a link in a `good` map, and one with more neighbors sometimes is.
 
-**Cause.** It mirrors one neighbor exactly, so no canary shows it. Only reused channels exclude it, and they are off by default.
+**Cause.** It mirrors one neighbor exactly, so no canary shows it. Only reused channels exclude it, and they were off by default.
 
-**Fix.** None yet; the bug is open. `--reused-channels` avoids it, and is to become the default.
+**Fix.** Reused channels are the default wherever a sweep uses exclusive channels. A stored sweep keeps its own settings.
+Earlier fault tests and `make demo` name the former setting.
 
-**Test.** `TestKnownBugKeeperWithTwoNeighborsIsPublishedAsALink` (`internal/lab/calibrationtest`) is expected to fail.
+**Cost.** A sweep takes 13 to 45 minutes instead of 2, and links that are newer than the fills stay undecided.
 
-## Done toward the new default
+**Test.** `TestKeeperWithTwoNeighborsIsNoLinkByDefault` (`internal/lab/calibrationtest`).
+
+## Side effects that were fixed
 
 [map-3](bug-map-3.md), [map-4](bug-map-4.md), [sweep-4](bug-sweep-4.md), [sweep-5](bug-sweep-5.md), [sweep-10](bug-sweep-10.md) and [sweep-11](bug-sweep-11.md) are fixed.
 
@@ -35,15 +38,9 @@ so the two proofs of a link were minutes apart. The measurement now waits for a 
 The last two use up the buffer, which then only delays the later seeds. It is therefore omitted unless it can hold two proofs of each link,
 and `supernodes` takes 2,654 s with all stable links. These figures precede the second discovery of [map-7](bug-map-7.md), with which the test still passes.
 
-## Left before the default can change
+## Remaining side effects
 
 - `living` is `degraded` by its second baseline, and `observatory` misses 99.5% of the instant's links.
 - `supernodes` uses up its supply and waits again between proofs.
-- At extreme peer churn no peer of the baseline is left, and the refusal comes only after two hours (`exclusion-failed.yaml`).
-- Faults around the second seeds can cost stable links, which is not traced. Of 199 further simulated sweeps with random faults, none had a false link, but one published
-  21 of 29 links, as `degraded`. Its probers' requests stalled from 696 to 748 s, with a partition and a leader change at 730 s.
-- The default must be off on go-ethereum and with `--exclusive-channels=false`. A map made with `--reused-channels=false` must state its assumption.
-- Existing fault tests and `make demo` must name the former setting, and each kind of fault needs a test under the new one.
-- Timeouts, alerts, progress and the schedule's lead of 680 s must allow for sweeps of 15 to 60 minutes.
-- Not yet run: `hidden-no-expiry` on 200 seeds, `dense`, and full-size `observatory` and `living` on real processes.
-- [map-16](bug-map-16.md) stays open under the new default.
+- At extreme peer churn no peer of the baseline is left, and the refusal comes only after two hours.
+- Full-size `observatory` and `living` have not run on real processes under this default.
