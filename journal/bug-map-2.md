@@ -11,7 +11,8 @@ Earlier fault tests and `make demo` name the former setting.
 
 **Cost.** A sweep takes 13 to 45 minutes instead of 2, and links that are newer than the fills stay undecided.
 
-**Test.** `TestKeeperWithTwoNeighborsIsNoLinkByDefault` (`internal/lab/calibrationtest`).
+**Test.** `TestKeeperWithTwoNeighborsIsNoLinkByDefault` (`internal/lab/calibrationtest`), and `TestDefaultSettingsExcludeAHiddenKeeper` with real processes.
+Simulated, `hidden-no-expiry` met all map conditions on seeds 5000-5099, in 815 to 910 s.
 
 ## Side effects that were fixed
 
@@ -43,4 +44,5 @@ and `supernodes` takes 2,654 s with all stable links. These figures precede the 
 - `living` is `degraded` by its second baseline, and `observatory` misses 99.5% of the instant's links.
 - `supernodes` uses up its supply and waits again between proofs.
 - At extreme peer churn no peer of the baseline is left, and the refusal comes only after two hours.
+- Of 122 simulated sweeps with random faults (seeds 8100-8199), 11 were stopped after an hour, all at flood limits of 3 to 5. Six maps lacked stable links ([sweep-24](bug-sweep-24.md)).
 - Full-size `observatory` and `living` have not run on real processes under this default.
