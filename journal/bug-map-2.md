@@ -45,4 +45,5 @@ and `supernodes` takes 2,654 s with all stable links. These figures precede the 
 - `supernodes` uses up its supply and waits again between proofs.
 - At extreme peer churn no peer of the baseline is left, and the refusal comes only after two hours.
 - Of 122 simulated sweeps with random faults (seeds 8100-8199), 11 were stopped after an hour, all at flood limits of 3 to 5. Six maps lacked stable links ([sweep-24](bug-sweep-24.md)).
+- `snapshot show`, findings and `verify` state the assumption of a map without reused channels. Manifests, diffs, table exports and the web page do not.
 - Full-size `observatory` and `living` have not run on real processes under this default.

@@ -79,6 +79,7 @@ func formatBasis(t *table, b finding.Basis) {
 	t.addRow("network", describeNetwork(b.Provenance))
 	t.addRow("software", cmp.Or(b.Provenance.SoftwareVersion, notRecorded))
 	formatQuality(t, b.Quality)
+	formatAssumption(t, b.Assumption)
 	t.addRow("peers", fmt.Sprintf("%d mapped, %d analyzed (%d partial; excluded: %d unmeasured entries, %d aliases)",
 		b.MappedPeerCount, b.PeerCount, b.PartialPeerCount, b.ExcludedPeerCount, b.AliasCount))
 	if b.SkippedEntryCount+b.OptOutCount > 0 {
@@ -88,6 +89,12 @@ func formatBasis(t *table, b finding.Basis) {
 	t.addRow("links", fmt.Sprintf("%d (%d pairs undecided, %d of them uncertain links)", b.LinkCount, b.UndecidedPairCount, b.UncertainLinkCount))
 	if len(b.Bounds) > 0 {
 		t.addRow("scope", "findings are about the mapped peers and links; the network can have more of both")
+	}
+}
+
+func formatAssumption(t *table, assumption string) {
+	if assumption != "" {
+		t.addRow("assumption", assumption)
 	}
 }
 

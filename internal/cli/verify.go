@@ -57,4 +57,5 @@ func formatVerification(t *table, report evidence.Report) {
 	t.addRow("observations", report.ObservationCount)
 	t.addRow("snapshot SHA-256", report.SnapshotSHA256)
 	t.addRow("evidence digest", report.EvidenceDigest)
+	formatAssumption(t, report.Assumption)
 }

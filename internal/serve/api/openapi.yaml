@@ -774,10 +774,12 @@ components:
         observation_count: {type: integer}
         snapshot_sha256: {type: string}
         evidence_digest: {type: string, description: The SHA-256 of the evidence archive's SHA256SUMS.}
+        assumption: {type: string, description: What a map without reused channels assumes about hidden peers.}
     Basis:
       type: object
       description: The map behind a finding. docs/analysis.md defines these fields and those of each finding.
       properties:
+        assumption: {type: string, description: What a map without reused channels assumes about hidden peers.}
         snapshot: {type: integer}
         instant: {$ref: "#/components/schemas/Time"}
         peer_count: {type: integer}

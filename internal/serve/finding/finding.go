@@ -53,6 +53,8 @@ type Basis struct {
 	Quality               snapshot.Quality    `json:"quality,omitzero"`
 	Provenance            snapshot.Provenance `json:"provenance,omitzero"`
 	Withdrawal            snapshot.Withdrawal `json:"withdrawal,omitzero"`
+	// Assumption is the result of Snapshot.GetAssumption.
+	Assumption string `json:"assumption,omitempty"`
 }
 
 // Bound relates the true value of a quantity to the one computed on an incomplete map.

@@ -18,6 +18,8 @@ type Verification struct {
 	EvidenceDigest string `json:"evidence_digest"`
 	// Withdrawal is that of the manifest. It does not affect Verified.
 	Withdrawal snapshot.Withdrawal `json:"withdrawal,omitzero"`
+	// Assumption is the result of Snapshot.GetAssumption.
+	Assumption string `json:"assumption,omitempty"`
 }
 
 // AddFailure makes v a failure. The first reason is kept.

@@ -65,6 +65,7 @@ type verification struct {
 	checksums        Checksums
 	observationCount int
 	rulesVersion     int
+	assumption       string
 	contradiction    error
 	// actual is the manifest of what was read.
 	actual snapshot.Manifest
@@ -78,7 +79,7 @@ func runVerification(document []byte, events Events) (*verification, error) {
 	}
 	nextEvent, stop := iter.Pull2(events)
 	defer stop()
-	v := &verification{nextEvent: nextEvent, checksums: Checksums{Document: sha256.Sum256(document)}}
+	v := &verification{nextEvent: nextEvent, assumption: published.GetAssumption(), checksums: Checksums{Document: sha256.Sum256(document)}}
 	v.actual = snapshot.NewManifest(published, len(document), v.checksums.Document)
 	v.rulesVersion, v.contradiction = verify.GetRulesVersion(published), verify.CheckSnapshot(published, v.decodeEvents)
 	v.readRemainingEvents(func([]byte) bool { return true })
@@ -121,7 +122,7 @@ func decodeEvent(data []byte) (measurement.Event, error) {
 func (v *verification) buildReport(recorded *snapshot.Manifest) Report {
 	report := Report{
 		Snapshot: v.actual.Number, Verified: true, LinkCount: v.actual.LinkCount, ObservationCount: v.observationCount,
-		SnapshotSHA256: v.actual.SHA256, EvidenceDigest: v.actual.EvidenceDigest, ProofRulesVersion: v.rulesVersion,
+		SnapshotSHA256: v.actual.SHA256, EvidenceDigest: v.actual.EvidenceDigest, ProofRulesVersion: v.rulesVersion, Assumption: v.assumption,
 	}
 	if recorded != nil {
 		report.Withdrawal = recorded.Withdrawal

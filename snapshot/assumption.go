@@ -1,0 +1,12 @@
+package snapshot
+
+// ExpiryAssumption is what a map with exclusive channels, but without reused ones, relies on.
+const ExpiryAssumption = "hidden peers expire channels as reachable ones do; without reused channels, one that keeps them can appear as a link"
+
+// GetAssumption returns ExpiryAssumption if it applies to s, and otherwise the empty string.
+func (s *Snapshot) GetAssumption() string {
+	if s.Settings.ExclusiveChannels && !s.Settings.ReusedChannels {
+		return ExpiryAssumption
+	}
+	return ""
+}
