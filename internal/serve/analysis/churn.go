@@ -91,6 +91,7 @@ func (c *churnTracker) addSnapshot(next *query.Index) error {
 		step := finding.TrendStep{From: c.latest.Snapshot.Number, To: next.Snapshot.Number, Hours: duration.Hours()}
 		if isMisdated {
 			c.discardLatestRates()
+			clear(c.ages)
 		}
 		c.previousLifetimes, c.previousSurvivorCounts = slices.Clone(c.lifetimes), slices.Clone(c.survivorCounts)
 		c.countEnds(next, &step)

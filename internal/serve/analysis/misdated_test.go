@@ -29,3 +29,16 @@ func TestTrendTakesNoRateFromSnapshotsWhoseInstantsAreOutOfOrder(t *testing.T) {
 	require.Len(t, trend.Lifetimes, 1)
 	require.InDelta(t, 1, trend.Lifetimes[0].AgeHours, 1e-9)
 }
+
+func TestTrendAcceptsAMisdatedSnapshotAfterANewLinkHasSurvived(t *testing.T) {
+	var indexes []*query.Index
+	for index, hour := range []int{1, 2, 1003, 4} {
+		links := parsePairs([]string{"ab", "ab bc"}[min(index, 1)])
+		indexes = append(indexes, newTimedIndex(snapshottest.New([]string{"a", "b", "c"}, links...), hour))
+		indexes[index].Snapshot.Number = uint64(index + 1)
+	}
+	trend, err := computeTestTrend(t, indexes...)
+	require.NoError(t, err)
+	require.Len(t, trend.Steps, 3)
+	require.Empty(t, trend.Lifetimes)
+}
