@@ -12,3 +12,6 @@ because an emulated joiner has the class of the peer that it replaces.
 Peers with more links could be found more often, by the test on two channels in [gap frames](gap-frames.md). That was not built.
 
 **Test.** `TestKnownBugMissedHiddenFloodLimitClosesLinks` (lab/audittest).
+
+**Attempt with more origins, not merged.** With reused channels, gap frames came from up to 64 origins, and the second frame then measured the exact limit. Simulated sweeps that closed links
+fell from 13 to 8 of 30. Four tests of lab/calibrationtest failed with it, three of them untraced. `bug-budget-5.patch` has the change against 906f366, with the fix of budget-15.

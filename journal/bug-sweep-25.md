@@ -11,3 +11,5 @@
 **Test.** `TestSlotOfASweepUnderFastClocksIsServedAfterTheCorrection` (`internal/leader`) fails without the fix.
 
 **Cost.** One more sweep follows the correction.
+
+**Rerun.** The schedule started again after the correction, and still announced 06:00. The case stepped the clocks while that sweep ran, so it did not show the sweep of 06:00.

@@ -1,0 +1,9 @@
+# sweep-28: `next_sweep_at` omits the early start during a sweep
+
+**Found by** a model-run tester of the operator's tools.
+
+**Symptom.** During a scheduled sweep with reused channels it was 06:00:00 instead of 05:48:40 (1 run).
+
+**Cause.** By reading, `GetCluster` then omits the lead.
+
+**Open.** No fix has been tried, and it has no test yet.
