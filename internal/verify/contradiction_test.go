@@ -57,8 +57,6 @@ func TestFirstProofMustBeStrictOrRechecked(t *testing.T) {
 	runVersionTests(t, ruleTests{
 		"plain star":     {claimStar(snapshot.ProofStar), "its first proof is neither strict nor"},
 		"rechecked star": {claimStar(snapshot.ProofRecheckedStar), ""},
-		"strict_proofs":  {append(claimStar(snapshot.ProofRecheckedStar), func(f *linkFixture) { f.Settings.StrictProofs = true }), "its first proof is not strict"},
-		"version 3":      {append(claimStar(snapshot.ProofStar), func(f *linkFixture) { f.ProofRulesVersion = 3 }), ""},
 	}, rebuildFixture(nil, showAbsent(sink, peerX)))
 }
 

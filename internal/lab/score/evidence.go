@@ -7,7 +7,7 @@ import (
 )
 
 // recheckedFirstProofVersion is the first proof_rules_version that allows no plain star.
-const recheckedFirstProofVersion = 4
+const recheckedFirstProofVersion = 3
 
 // evidenceChecker restates the independence rule without the mapper's inference
 // code, so that a defect there cannot hide itself.
