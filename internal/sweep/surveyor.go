@@ -125,11 +125,7 @@ func (v *surveyor) surveyWork(s *sequencer, isNewObjective bool) *work {
 	}
 	if _, areRechecksDeferred := s.phase.(*starPhase); !areRechecksDeferred {
 		for _, link := range survey.recheckLinks {
-			if s.hasInstant() {
-				state.RequestRechecks(link, survey.usable)
-			} else {
-				state.RequestFirstRechecks(link, survey.usable)
-			}
+			state.RequestRechecks(link, survey.usable)
 		}
 	}
 	return &work{

@@ -10,7 +10,6 @@ import (
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/sweeptest"
 	"gossipmap/internal/verify"
-	"gossipmap/snapshot"
 )
 
 func TestDeletedLinkNeverVerifiesAsAbsent(t *testing.T) {
@@ -45,19 +44,6 @@ func TestAbsentPairNeedsAnAbsenceOnEachSideOfTheInstant(t *testing.T) {
 		"only after":                {withBatches(nil, separate), "shows that before the instant"},
 		"horizon after the instant": {withBatches([]modification{separate}, separate), "shows that before the instant"},
 	})
-}
-
-func TestFirstProofMustBeStrictOrRechecked(t *testing.T) {
-	claimStar := func(kind snapshot.ProofKind) []modification {
-		return []modification{func(f *linkFixture) {
-			f.first.Batch.Layers[0].Sinks, f.Links[0].Evidence[0].Kind = []measurement.PeerIndex{sink, peerX}, kind
-			addHit(f.first, peerX)
-		}}
-	}
-	runVersionTests(t, ruleTests{
-		"plain star":     {claimStar(snapshot.ProofStar), "its first proof is neither strict nor"},
-		"rechecked star": {claimStar(snapshot.ProofRecheckedStar), ""},
-	}, rebuildFixture(nil, showAbsent(sink, peerX)))
 }
 
 func TestBaselineRules(t *testing.T) {

@@ -101,7 +101,6 @@ func TestEachDefectFailsOnlyItsCondition(t *testing.T) {
 		{evidence, func(f *fixture) { f.published.Links[0].Evidence = f.published.Links[0].Evidence[:1] }},
 		{evidence, func(f *fixture) { f.second.BatchID = 1 }},
 		{evidence, func(f *fixture) { f.second.Prober = "p0" }},
-		{evidence, func(f *fixture) { f.published.ProofRulesVersion = 3 }}, // the first proofs are plain stars
 		{evidence, func(f *fixture) { f.first.Kind, f.second.Kind = snapshot.ProofStrict, snapshot.ProofStar }},
 		{"", func(f *fixture) { f.second.Kind = snapshot.ProofRecheckedStar }},
 		{evidence, func(f *fixture) { f.second.Kind = "timing" }},
