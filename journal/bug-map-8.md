@@ -25,3 +25,7 @@ The phases before the instant run a second time in exclusive batches. Its `TestU
 - It tightens version 3 of the rules, so it needs a version of its own once that one is released.
 
 **Test**, expected to fail: `TestKnownBugStarWithoutRecheckIsFirstProof` in `internal/sweep/infer`.
+
+**Second attempt, reverted.** d386c49 and 842cf98 apply the patch as version 4 of the rules. `TestClusteredNetworkKeepsItsLinksOnReusedChannels` then reached its time limit
+without a map, perhaps because the further exclusive pass uses up the seeded channels. A review also found four of the rewritten tests weaker than before: those of a silent peer,
+of a relay detected after the instant, of high churn, and of an outage after the instant.
