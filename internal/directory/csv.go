@@ -17,7 +17,11 @@ import (
 	"gossipmap/internal/directory/attribute"
 )
 
-const maxTitleCount = 4
+const (
+	maxTitleCount = 4
+	// maxColumnShift bounds the work for a row with excess fields.
+	maxColumnShift = 16
+)
 
 var (
 	// defaultColumns are the columns of a CSV document without a header.
@@ -25,6 +29,8 @@ var (
 	// jsonStartPattern does not match a row that starts with an IPv6 address.
 	jsonStartPattern  = regexp.MustCompile(`^(\{|\[([^0-9a-fA-F:]|$))`)
 	quotedTextPattern = regexp.MustCompile(`"[^"]*"`)
+	// commentedRowPattern matches a row of several fields, and its trailing comment.
+	commentedRowPattern = regexp.MustCompile(`^(.*?[,;| \t].*?\S)\s+#+[\s\pL].*`)
 )
 
 // isComment also accepts the "sep=" line that spreadsheets write.
@@ -36,7 +42,7 @@ func isComment(line string) bool {
 func detectSeparator(text []byte) rune {
 	for line := range bytes.Lines(text) {
 		if row := string(bytes.TrimSpace(line)); row != "" && !isComment(strings.TrimPrefix(row, `"`)) {
-			if row = quotedTextPattern.ReplaceAllString(row, ""); !strings.ContainsAny(row, ",;\t|") {
+			if row = commentedRowPattern.ReplaceAllString(quotedTextPattern.ReplaceAllString(row, "x"), "$1"); !strings.ContainsAny(row, ",;\t|") {
 				return ' '
 			}
 			return slices.MaxFunc([]rune(",;\t|"), func(a, b rune) int { return strings.Count(row, string(a)) - strings.Count(row, string(b)) })
@@ -46,8 +52,9 @@ func detectSeparator(text []byte) rune {
 }
 
 func newCSVReader(text []byte) *csv.Reader {
-	reader := csv.NewReader(bytes.NewReader(text))
-	reader.Comma, reader.Comment, reader.FieldsPerRecord = detectSeparator(text), '#', -1
+	separator := detectSeparator(text)
+	reader := csv.NewReader(bytes.NewReader(removeComments(text, separator)))
+	reader.Comma, reader.Comment, reader.FieldsPerRecord = separator, '#', -1
 	reader.TrimLeadingSpace = reader.Comma != '\t'    // it would merge an empty field with the next
 	reader.LazyQuotes = unicode.IsSpace(reader.Comma) // programs that write such columns escape nothing
 	return reader
@@ -60,6 +67,13 @@ func (b *listingBuilder) addCSV(text []byte) error {
 	b.entryCount += len(ambiguities)
 	for _, line := range slices.Sorted(maps.Keys(ambiguities)) {
 		b.skipEntry("line", line, ambiguities[line])
+	}
+	if number := 0; len(ambiguities) > 0 {
+		for line := range strings.Lines(string(text)) {
+			if number++; ambiguities[number] != nil {
+				b.matchSkippedRow(paths, splitLine(line, reader.Comma))
+			}
+		}
 	}
 	for err == nil {
 		row, line, readErr := readRow(reader)
@@ -83,29 +97,31 @@ func findAmbiguousRows(text []byte, separator rune, header, keyPaths []string) m
 		return nil
 	}
 	keyIndex := slices.IndexFunc(foldNames(header), func(path string) bool { return slices.Contains(keyPaths, path) })
-	splitLine := func(line string) []string {
-		reader := csv.NewReader(strings.NewReader(strings.TrimSpace(line)))
-		reader.Comma, reader.TrimLeadingSpace, reader.LazyQuotes = separator, separator != '\t', true
-		row, _ := reader.Read() // readRow reports invalid CSV
-		return row
-	}
 	ambiguities, number, isBelowHeader := map[int]error{}, 0, false
 	for line := range strings.Lines(string(text)) {
+		content, _, _ := strings.Cut(line, " #")
 		switch number++; {
 		case !isBelowHeader:
 			row, _, _ := readRow(newCSVReader([]byte(line))) // a title need not be valid CSV
 			isBelowHeader = slices.Equal(row, header)
-		case line[0] == '#':
-			if keyIndex > 0 && !strings.HasPrefix(line, "# ") && len(splitLine(line)) > keyIndex {
+		case strings.HasPrefix(strings.TrimSpace(line), "#"):
+			if keyIndex > 0 && !strings.HasPrefix(strings.TrimSpace(line), "# ") && len(splitLine(line, separator)) > keyIndex {
 				ambiguities[number] = errors.New("starts with #: quote its first value, or put a space after the # of a comment")
 			}
-		case separator == ' ' && strings.Contains(" "+strings.TrimRight(line, " \n"), "  "):
-			if count := len(splitLine(line)); count < len(header) {
+		case separator == ' ' && strings.Contains(" "+strings.TrimRight(content, " \n"), "  "):
+			if count := len(splitLine(string(removeComments([]byte(line), separator)), separator)); count < len(header) {
 				ambiguities[number] = fmt.Errorf(`has %d of %d fields and consecutive spaces: write an empty field as ""`, count, len(header))
 			}
 		}
 	}
 	return ambiguities
+}
+
+func splitLine(line string, separator rune) []string {
+	reader := csv.NewReader(strings.NewReader(strings.TrimSpace(line)))
+	reader.Comma, reader.TrimLeadingSpace, reader.LazyQuotes = separator, separator != '\t', true
+	row, _ := reader.Read() // readRow reports invalid CSV
+	return row
 }
 
 // readHeader returns a reader of the rows after any titles and header, and the path of each column.
@@ -118,6 +134,7 @@ func (b *listingBuilder) readHeader(text []byte) (reader *csv.Reader, header, pa
 		return reader, header, foldNames(header), nil
 	}
 	row, line, err := readRow(newCSVReader(text))
+	row = b.mapping.removeRowComment(defaultColumns, row)
 	if err == nil && (header != nil || len(b.Fields) > 0 || len(row) > len(defaultColumns) || len(row) > 1 && !strings.Contains(row[1], ":")) {
 		err = fmt.Errorf("line %d has %d fields, expected a header with the columns %s and %s, or a row of id, address and region; "+
 			"--directory-fields can name other columns", line, len(row), idPath, addressPath) // the row can have an address or a credential
@@ -145,8 +162,9 @@ func findHeader(text []byte, column string) (*csv.Reader, []string) {
 }
 
 func (b *listingBuilder) addRow(line int, paths, row []string) error {
-	if len(row) > len(paths) {
+	if row = b.mapping.removeRowComment(paths, row); len(row) > len(paths) {
 		b.entryCount++
+		b.matchSkippedRow(paths, row)
 		b.skipEntry("line", line, fmt.Errorf("has %d fields, expected at most %d", len(row), len(paths)))
 		return nil
 	}
@@ -157,6 +175,17 @@ func (b *listingBuilder) addRow(line int, paths, row []string) error {
 		}
 	}
 	return b.addEntry("line", line, fields)
+}
+
+// matchSkippedRow applies the opt-out list to a row whose columns can be shifted by its excess or missing fields.
+func (b *listingBuilder) matchSkippedRow(paths, row []string) {
+	row = row[:min(len(row), len(paths)+maxColumnShift)]
+	idIndex, shift := slices.Index(paths, b.mapping.pathsByName[nameID]), len(row)-len(paths)
+	for index, id := range row {
+		if idIndex >= 0 && index >= idIndex+min(0, shift) && index <= idIndex+max(0, shift) {
+			b.matchSkippedEntry(strings.TrimSpace(id), row)
+		}
+	}
 }
 
 func foldNames(row []string) []string {

@@ -32,13 +32,17 @@ type jsonParser struct {
 	paths map[[2]string]string
 }
 
+func (r *Reader) getEntriesPath() string {
+	return attribute.Fold(cmp.Or(r.EntriesPath, defaultEntriesPath))
+}
+
 // addJSON adds the entries of a JSON or JSON Lines document, and returns the fields around them.
 func (b *listingBuilder) addJSON(text []byte) (envelope []field, err error) {
 	newDecoder := func() *jsontext.Decoder {
 		return jsontext.NewDecoder(bytes.NewBuffer(text), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 	}
 	p := jsonParser{listingBuilder: b, decoder: newDecoder(), paths: map[[2]string]string{}}
-	entriesPath := attribute.Fold(cmp.Or(b.EntriesPath, defaultEntriesPath))
+	entriesPath := b.getEntriesPath()
 	switch first := newDecoder(); {
 	case first.SkipValue() == nil && first.InputOffset() < int64(len(text)):
 		for p.hasEntries = true; p.err == nil && p.decoder.InputOffset() < int64(len(text)); {

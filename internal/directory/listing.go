@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"gossipmap/gossip"
 )
@@ -39,14 +40,16 @@ type listingBuilder struct {
 	peers     []listedPeer
 	indexByID map[string]int
 	optedOut  map[string]bool
-	spellings spellingCounter
-	omissions gossip.DirectoryOmissions
+	// skippedOptOuts holds, by id, the addresses of skipped entries that the opt-out list names.
+	skippedOptOuts map[string][]string
+	spellings      spellingCounter
+	omissions      gossip.DirectoryOmissions
 	// entryCount includes the invalid entries.
 	entryCount, attributeValueCount int
 }
 
 func (r *Reader) newListingBuilder() (b *listingBuilder, err error) {
-	b = &listingBuilder{Reader: r, indexByID: map[string]int{}, optedOut: map[string]bool{}, spellings: spellingCounter{}}
+	b = &listingBuilder{Reader: r, indexByID: map[string]int{}, optedOut: map[string]bool{}, skippedOptOuts: map[string][]string{}, spellings: spellingCounter{}}
 	if b.mapping, err = newFieldMapping(r.Fields); err != nil {
 		return nil, err
 	}
@@ -82,6 +85,12 @@ func (b *listingBuilder) addEntry(unit string, position int, fields []field) err
 	}
 	if err != nil {
 		b.skipEntry(unit, position, err)
+		for _, f := range fields {
+			if f.path == b.mapping.pathsByName[nameAddress] || f.path == b.mapping.pathsByName[nameAlternates] {
+				r.addresses = append(r.addresses, f.value)
+			}
+		}
+		b.matchSkippedEntry(r.id, r.addresses)
 	}
 	if len(b.peers) > MaxEntryCount {
 		return fmt.Errorf("the directory lists more than the limit of %d ids", MaxEntryCount)
@@ -96,6 +105,19 @@ func (b *listingBuilder) addEntry(unit string, position int, fields []field) err
 func (b *listingBuilder) skipEntry(unit string, position int, reason error) {
 	if b.omissions.SkippedCount++; b.omissions.SkippedCount == 1 {
 		b.omissions.SkipReason = fmt.Sprintf("%s %d %v", unit, position, reason)
+	}
+}
+
+// matchSkippedEntry keeps the opt-out of an invalid entry, because its peer can have other rows and aliases.
+func (b *listingBuilder) matchSkippedEntry(id string, addresses []string) {
+	if b.OptOutPath == "" || id == "" || isOversized(id) {
+		return
+	}
+	for _, address := range addresses {
+		address = resolveName(strings.TrimSpace(address), b.ResolveAddress)
+		if len(b.skippedOptOuts[id]) < maxAddressCount && b.optOut.contains(address) {
+			b.skippedOptOuts[id] = append(b.skippedOptOuts[id], address)
+		}
 	}
 }
 
@@ -151,11 +173,16 @@ func (b *listingBuilder) buildListing() (*gossip.Directory, error) {
 	}
 	listing, chosen := &gossip.Directory{Omissions: b.omissions}, b.spellings.chooseSpellings()
 	if optOut, optedOut := b.optOut, b.optedOut; b.OptOutPath != "" {
-		listing.Omissions.OptOutCount, listing.IsOptedOut = len(optedOut), func(id string) bool { return optedOut[id] || optOut.contains(id) }
+		listing.IsOptedOut = func(id string) bool { return optedOut[id] || optOut.contains(id) }
+	}
+	for _, id := range slices.Sorted(maps.Keys(b.skippedOptOuts)) {
+		addresses := b.skippedOptOuts[id]
+		b.optedOut[id], listing.OptedOut = true, append(listing.OptedOut, gossip.DirectoryEntry{ID: id, Address: addresses[0], AlternateAddresses: addresses[1:]})
 	}
 	for _, peer := range b.peers {
 		if b.optedOut[peer.id] {
 			listing.OptedOut = append(listing.OptedOut, peer.buildEntry(chosen))
+			listing.Omissions.OptOutCount++
 		} else {
 			listing.Peers = append(listing.Peers, peer.buildEntry(chosen))
 		}

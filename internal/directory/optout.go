@@ -22,7 +22,7 @@ var (
 	multiaddrPattern    = regexp.MustCompile(`^/(?:ip[46]|dns[^/]*)/([^/]+)(?:/(?:tcp|udp)/(\d+))?(?:.*/p2p/([^/]+))?`)
 	leadingZerosPattern = regexp.MustCompile(`\b0+(\d)`)
 	// unsupportedNamePattern matches a wildcard, a domain suffix, a port range, a netmask, and a multiaddr of a network or a key.
-	unsupportedNamePattern = regexp.MustCompile(`[.:]\*|\*[.:]|^\.\w|[\w\]]:\d+-\d+$|^255\.[\d.]+$|^/\d+$|/ipcidr/|^/(p2p|ipfs)/`)
+	unsupportedNamePattern = regexp.MustCompile(`[.:]\*|\*[.:]|^\.\w|[\w\]]:\d+-\d+$|^255\.[\d.]+$|^0\.\d+\.\d+\.(1|3|7|15|31|63|127|255)$|^/\d+$|/ipcidr/|^/(p2p|ipfs)/`)
 	// partialIPPattern matches a host that is meant as one or more IP addresses.
 	partialIPPattern = regexp.MustCompile(`^\W*\d{1,3}\.\d{1,3}\.(\d{1,3}|x+)([^\da-z][^a-wyz]*)?$|^\[?[\da-f:]*::`)
 	rangePattern     = regexp.MustCompile(`(\.\d+\.\d+|::[\da-fA-F:]*)\s+(\p{Pd}|to|\.\.+)\s*(\d+\.\d+\.\d+\.\d|[\da-fA-F:]*::)`)
@@ -36,6 +36,14 @@ var (
 	dateOrVersionPattern = regexp.MustCompile(`^\d{1,2}\.\d{1,2}\.(\d{1,3}(\.|[+-]\d+)?)?$`)
 	// hostSuffixPattern matches a host name or an endpoint that ends in a slash or a transport.
 	hostSuffixPattern = regexp.MustCompile(`(?i)^([^/]*[.:][^/]*)/(tcp|udp)?$`)
+	// optOutContentPattern matches a line up to its comment.
+	optOutContentPattern = regexp.MustCompile(`^\s*(?:(?:"[^"#][^"]*"|[^#\s])(?:"[^"]*"|#\d+(?:[\s,;|)\]]|$)|[^#])*)?`)
+	// labelPattern matches LABEL=NAME and LABEL:NAME, but not HOST:PORT or a URL.
+	labelPattern         = regexp.MustCompile(`(?i)^[a-z][\w-]*(?:=(.+)|:(\d*[^\d/].*))$`)
+	bracketedHostPattern = regexp.MustCompile(`^\[[^\[\]]*\]:\d+`)
+	rangeStartPattern    = regexp.MustCompile(`(\.0|:0|::)$`)
+	rangeEndPattern      = regexp.MustCompile(`(\.255|:ffff)$`)
+	embeddedIPPattern    = regexp.MustCompile(`(?:^|[^\d.])(\d{1,3}(?:\.\d{1,3}){3}(?:[:/]\d+)?)(?:$|[^\w.-])`)
 )
 
 // optOutList names the peers that are never dialed. The zero value is empty.
@@ -101,12 +109,7 @@ func readOptOutList(path string, resolveAddress func(string) (string, error)) (o
 			return list, fmt.Errorf("line %d of %s: %w", index+1, path, err)
 		}
 		for _, name := range splitOptOutLine(line) {
-			if resolveAddress != nil {
-				if resolved, err := resolveAddress(name); err == nil {
-					name = resolved
-				}
-			}
-			if err := list.addName(name); err != nil {
+			if err := list.addName(resolveName(name, resolveAddress)); err != nil {
 				return list, fmt.Errorf("line %d of %s: %w", index+1, path, err)
 			}
 		}
@@ -115,20 +118,84 @@ func readOptOutList(path string, resolveAddress func(string) (string, error)) (o
 	return list, nil
 }
 
+// resolveName returns name itself unless resolveAddress, which may be nil, accepts it.
+func resolveName(name string, resolveAddress func(string) (string, error)) string {
+	if resolveAddress != nil {
+		if resolved, err := resolveAddress(name); err == nil {
+			return resolved
+		}
+	}
+	return name
+}
+
+// removeOptOutComment keeps a # within quotes, and that of a number such as "ticket #12".
+func removeOptOutComment(line string) string {
+	return optOutContentPattern.FindString(line)
+}
+
 func isOptOutSeparator(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`,;"`, r) }
 
 // checkOptOutLine refuses a line that is meant as hosts, but would match only an id with that text.
 func checkOptOutLine(line string) error {
-	content, _, _ := strings.Cut(line, "#")
-	names := listBareNames(content)
+	content, names := removeOptOutComment(line), listBareNames(line)
+	isSplit := hasSplitNetwork(names)
+	names = append(names, listEmbeddedNames(names)...)
 	if slices.ContainsFunc(names, canNamePeer) {
 		names = slices.DeleteFunc(names, dateOrVersionPattern.MatchString)
 	}
 	if rangePattern.MatchString(content) || spacedSuffixPattern.MatchString(content) || fullIPv6RangePattern.MatchString(content) ||
-		slices.ContainsFunc(names, isUnsupportedName) {
+		isSplit || slices.ContainsFunc(names, isUnsupportedName) {
 		return errors.New("it has a range, a wildcard or an incomplete address, expected an id, an address, a host or a network in CIDR notation")
 	}
 	return nil
+}
+
+// hasSplitNetwork reports whether two consecutive names are a network and its prefix length, or the ends of an aligned range.
+func hasSplitNetwork(names []string) bool {
+	const minPrefixLength, minHostBitCount = 8, 3
+	for index := 1; index < len(names); index++ {
+		first, err := netip.ParseAddr(names[index-1])
+		if err != nil {
+			continue
+		}
+		if length, err := strconv.Atoi(names[index]); err == nil && length >= minPrefixLength && length <= first.BitLen()-minHostBitCount &&
+			netip.PrefixFrom(first, length).Masked().Addr() == first {
+			return true
+		}
+		if last, err := netip.ParseAddr(names[index]); err == nil && first.BitLen() == last.BitLen() && first.Less(last) &&
+			(rangeStartPattern.MatchString(first.String()) || rangeEndPattern.MatchString(last.String())) {
+			return true
+		}
+	}
+	return false
+}
+
+// listEmbeddedNames returns what names contain after a label, within brackets, before punctuation, or as an IPv4 address among other text.
+func listEmbeddedNames(names []string) (embedded []string) {
+	for _, name := range names {
+		if isNetwork(name) {
+			continue
+		}
+		inner := strings.TrimRight(name, ".!?")
+		if !parseAddress(inner).ip.IsValid() {
+			if !bracketedHostPattern.MatchString(inner) {
+				inner = strings.TrimPrefix(inner, "[")
+			}
+			inner = strings.TrimRight(inner, "]:")
+			if match := labelPattern.FindStringSubmatch(inner); match != nil && !parseAddress(inner).ip.IsValid() {
+				inner = match[1] + match[2]
+			}
+		}
+		if inner != name {
+			embedded = append(embedded, inner)
+		}
+		if !parseAddress(inner).ip.IsValid() && !isNetwork(inner) {
+			for _, match := range embeddedIPPattern.FindAllStringSubmatch(inner, -1) {
+				embedded = append(embedded, match[1])
+			}
+		}
+	}
+	return embedded
 }
 
 // canNamePeer is false for punctuation, a date and a version.
@@ -158,11 +225,10 @@ func listImpliedNames(names []string) (implied []string) {
 	return implied
 }
 
-// listBareNames returns the fields of line before any #, without enclosing punctuation.
+// listBareNames returns the fields of line before any comment, without enclosing punctuation.
 func listBareNames(line string) []string {
-	content, _, _ := strings.Cut(line, "#")
-	return strings.FieldsFunc(content, func(r rune) bool {
-		return isOptOutSeparator(r) || strings.ContainsRune("|<>()`", r) || unicode.Is(unicode.Quotation_Mark, r)
+	return strings.FieldsFunc(removeOptOutComment(line), func(r rune) bool {
+		return isOptOutSeparator(r) || strings.ContainsRune("|<>(){}`#", r) || unicode.Is(unicode.Quotation_Mark, r)
 	})
 }
 
@@ -176,6 +242,10 @@ func splitOptOutLine(line string) []string {
 		names = append(names, strings.Trim(whole, "\" \t"))
 	}
 	bareNames := listBareNames(line)
+	bareNames = append(bareNames, listEmbeddedNames(bareNames)...)
+	if content := strings.Trim(removeOptOutComment(line), "\" \t"); strings.Contains(content, "#") {
+		names = append(names, content)
+	}
 	return slices.Concat(slices.DeleteFunc(names, isNetwork), bareNames, listImpliedNames(bareNames))
 }
 

@@ -21,12 +21,12 @@ var (
 	// A last page can have a cursor too, if it also shows that no page follows.
 	cursorPattern    = regexp.MustCompile(`(cursor|continu(e|ation)|(continuation|page|pagination)[_-]?token|scroll_?id|evaluatedkey|(^|\.)(marker|bookmark)|(paging|cursors)\.after)$`)
 	pageCountPattern = regexp.MustCompile(`(^|\.)((total|num)?[_-]?pages|last[_-]?page|page[_-]?count)$`)
-	pagePattern      = regexp.MustCompile(`(^|\.)(page|per_?page|page_?size|offset|limit)$`)
-	totalPattern     = regexp.MustCompile(`(^|\.)(count|total([_-]?(count|items|results|elements|entries|records|peers|nodes))?)$`)
+	pagePattern      = regexp.MustCompile(`(^|\.)((current[_-]?)?page([_-]?(number|num|no|index))?|per_?page|page_?size|offset|limit)$`)
+	pageSizePattern  = regexp.MustCompile(`(^|\.)((items[_-]?)?per[_-]?page|page[_-]?size|limit)$`)
 	// backwardCursorPattern matches a cursor of an earlier page.
 	backwardCursorPattern = regexp.MustCompile(`(^|[._-])(prev|before)`)
-	// listFieldPattern matches a path that describes the entries even without a page number.
-	listFieldPattern = regexp.MustCompile(`^((meta(data)?|pagination|paging|page_?info)\.)*[^.]*$`)
+	// metadataPathPattern matches the objects that describe the entries beside them.
+	metadataPathPattern = regexp.MustCompile(`^(([_@]?meta(_?data)?|pagination|paging|pager|page|(page|result)?_?info|@odata)\.)*$`)
 )
 
 // findNextPage returns the location of the page after current, or nil if it names none.
@@ -45,25 +45,62 @@ func isNextURL(current *url.URL, f field) bool {
 }
 
 // checkLastPage fails if last has a sign of further pages other than a URL. Both counts include the earlier pages.
-func checkLastPage(last *page, envelope []field, pageCount, entryCount int) error {
+func checkLastPage(last *page, envelope []field, entriesPath string, pageCount, entryCount int) error {
 	next, _ := findNextPage(last.location, last.header, envelope) // the caller has reported any error
 	deniesMore := pageCount > 1 && next == nil || slices.ContainsFunc(envelope, deniesNextPage)
 	for _, name := range []string{"total", "total-count", "total-pages", "next-page", "next-cursor"} {
 		envelope = append(envelope, field{path: name, value: last.header.Get("X-" + name)})
 	}
+	if unit, total, _ := strings.Cut(last.header.Get("Content-Range"), "/"); !strings.HasPrefix(unit, "bytes") {
+		envelope = append(envelope, field{path: "total", value: total})
+	}
 	isPage := slices.ContainsFunc(envelope, func(f field) bool { return pagePattern.MatchString(f.path) })
+	totalPattern, hasEnd, fullPagePath := compileTotalPattern(entriesPath), deniesMore, ""
 	for _, f := range envelope {
-		number, _ := strconv.Atoi(f.value) // 0 unless it is a number
+		number, _ := strconv.Atoi(strings.TrimSuffix(f.value, ".0")) // 0 unless it is a number
+		total := totalPattern.FindStringSubmatch(f.path)
+		isTotal := total != nil && (isPage || isBesideEntries(total[1], entriesPath))
+		hasEnd = hasEnd || number > 0 && (isTotal || pageCountPattern.MatchString(f.path))
+		if number > 0 && number == entryCount && pageSizePattern.MatchString(f.path) {
+			fullPagePath = f.path
+		}
 		switch {
 		case f.value == "" || f.value == "false" || f.value == "0" || isNextURL(last.location, f):
 		case continuationPattern.MatchString(f.path), hasMorePattern.MatchString(f.path),
 			!deniesMore && cursorPattern.MatchString(f.path) && !backwardCursorPattern.MatchString(f.path),
 			number > pageCount && pageCountPattern.MatchString(f.path),
-			number > entryCount && totalPattern.MatchString(f.path) && (isPage || listFieldPattern.MatchString(f.path)):
+			number > entryCount && isTotal:
 			return fmt.Errorf("the field %q shows that entries follow the first %d, without a URL that can be read: join all pages in one document without that field", f.path, entryCount)
 		}
 	}
+	if fullPagePath != "" && !hasEnd {
+		return fmt.Errorf("the field %q shows that the page is full with %d entries, and none shows that it is the last: join all pages in one document without that field", fullPagePath, entryCount)
+	}
 	return nil
+}
+
+// compileTotalPattern matches the path of a count of entries. The first group is the path of its object, with a final dot.
+func compileTotalPattern(entriesPath string) *regexp.Regexp {
+	nouns := []string{"item|result|element|entr(?:y|ie)|record|row|hit|doc|document|object|matche?|peer|node"}
+	for name := range strings.SplitSeq(entriesPath, ".") {
+		nouns = append(nouns, regexp.QuoteMeta(strings.ToValidUTF8(strings.TrimSuffix(name, "s"), "")))
+	}
+	name := strings.NewReplacer("NOUN", "(?:"+strings.Join(nouns, "|")+")s?", "_", "[_ -]?").Replace(
+		`(?:estimated|approximate|grand|NOUN)?_total(?:_(?:num|number_of))?(?:_NOUN)?(?:_(?:count|size|found|available))?|` +
+			`(?:NOUN_)?count(?:_total)?|(?:n|nb|num|number)(?:_of)?_(?:NOUN|found|matched)|NOUN_(?:found|filtered)`)
+	return regexp.MustCompile(`^(.*?\.|)(?:\w+:)?(?:` + name + `)(?:\.value)?$`)
+}
+
+// isBesideEntries reports whether the object at path encloses the entries, or is metadata of one that does. path has a final dot.
+func isBesideEntries(path, entriesPath string) bool {
+	for name := range strings.SplitSeq(entriesPath, ".") {
+		rest, isAncestor := strings.CutPrefix(path, name+".")
+		if !isAncestor {
+			break
+		}
+		path = rest
+	}
+	return metadataPathPattern.MatchString(path)
 }
 
 func deniesNextPage(f field) bool {

@@ -116,7 +116,7 @@ func (b *listingBuilder) addPages(ctx context.Context, current *page) (pageCount
 			return len(isVisited), err
 		}
 		if next == nil || emptyCount == maxEmptyPageCount || emptyCount > 0 && isVisited[next.String()] {
-			return len(isVisited), checkLastPage(current, envelope, len(isVisited), b.entryCount)
+			return len(isVisited), checkLastPage(current, envelope, b.getEntriesPath(), len(isVisited), b.entryCount)
 		}
 		if isVisited[next.String()] {
 			return len(isVisited), fmt.Errorf("page %d links to an earlier page", len(isVisited))

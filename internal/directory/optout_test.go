@@ -1,0 +1,49 @@
+package directory
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestOptOutNameIsFoundInsideOtherText(t *testing.T) {
+	location := writeFile(t, "id,address\na1,192.0.2.2:9000\nnode #1,192.0.2.2:9000\n9000,h:9\n")
+	for _, line := range []string{
+		`"Acme (ticket #12)",192.0.2.2`, `"Acme # West",192.0.2.2 # 9000`, "Acme #12;192.0.2.2", "ip=192.0.2.2", "tcp:192.0.2.2:9000", "192.0.2.2:9000.",
+		"net=192.0.2.0/24", "Acme->192.0.2.2", "192.0.2.2:", "[a1, c]\nnode #1", "id=a1\n\"node #1\" # by mail", "{c,a1}\nnode #1 # by mail", "id:a1.\nnode #1\nx:9000\n#9000",
+	} {
+		assert.Equal(t, "9000 [h:9] map[]", formatEntries(readListing(t, Reader{Location: location, OptOutPath: writeFile(t, line)})), line)
+	}
+	for _, line := range []string{"c #192.0.2.2", "#12 a1", `"# a1, 10.0.*"`, "c # 192.0.2.2", "tcp:192.0.2.2:9001", "192.0.2.2.example", "user@192.0.2.2", "192.0.2.0,9001"} {
+		assert.Len(t, readListing(t, Reader{Location: location, OptOutPath: writeFile(t, line)}).Peers, 3, line)
+	}
+}
+
+func TestOptOutNetworkInTwoFieldsIsRefused(t *testing.T) {
+	for _, line := range []string{
+		"192.0.2.0,24", `"192.0.2.128";"25"`, "192.0.2.0,192.0.2.255", "192.0.2.1\t192.0.2.255", "192.0.2.0 0.0.0.255", "2001:db8::,32", "2001:db8::,2001:db8::ffff", "ip=192.0.2.1-9",
+	} {
+		_, err := (&Reader{Location: writeFile(t, "a,h:1"), OptOutPath: writeFile(t, line)}).ReadListing(t.Context())
+		assert.ErrorContains(t, err, "line 1 of", line)
+	}
+}
+
+func TestSkippedRowOptsOutItsIDAndAliases(t *testing.T) {
+	const validRows = "\nx,alias,h:2\nx,b,h:3\nx,kept,h:4\n"
+	optOutPath, oversized := writeFile(t, "192.0.2.0/24"), strings.Repeat("x", maxFieldSize+1)
+	for _, text := range []string{
+		"name,id,address\nx,a,192.0.2.1:1,excess\nx,b,192.0.2.2:1,excess" + validRows,
+		"name,id,address\nAcme, Inc,a,192.0.2.1:1\n#1 hub,b,192.0.2.2:1" + validRows,
+		`[{"id":"a","address":"192.0.2.1:1","region":"` + oversized + `"},{"id":"b","address":["192.0.2.2:1","` + oversized + `"]},
+		{"id":"alias","address":"h:2"},{"id":"b","address":"h:3"},{"id":"kept","address":"h:4"}]`,
+	} {
+		history := History{Peers: []AliasedPeer{{IDs: []string{"a", "alias"}}}}
+		listing := readListing(t, Reader{Location: writeFile(t, text), OptOutPath: optOutPath})
+		assert.Equal(t, 2, listing.Omissions.SkippedCount, text)
+		history.AddOptOuts(listing)
+		later := readListing(t, Reader{Location: writeFile(t, "name,id,address"+validRows), OptOutPath: optOutPath})
+		assert.Regexp(t, `^kept [^;]*$`, formatEntries(history.RemoveOptedOut(listing)), text)
+		assert.Regexp(t, `^kept [^;]*$`, formatEntries(history.RemoveOptedOut(later)), text)
+	}
+}
