@@ -4,6 +4,8 @@
 
 **Symptom.** After refusals for `too_few_probers`, a recovery and one other refusal, the retry was due after 120 s instead of 15 s (1 run).
 
-**Cause.** By reading, `createSweep` clears `hasRecovered`.
+**Cause.** Only the memory of the leader knew that the shortage had ended, and `createSweep` cleared it.
 
-**Open.** No fix has been tried, and it has no test yet.
+**Fix.** A later scheduled record with another outcome also shows that the shortage has ended.
+
+**Test.** `TestEndedProberShortageLengthensNoLaterRetry` (`internal/leader`) fails without the fix.

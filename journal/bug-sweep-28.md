@@ -4,6 +4,8 @@
 
 **Symptom.** During a scheduled sweep with reused channels it was 06:00:00 instead of 05:48:40 (1 run).
 
-**Cause.** By reading, `GetCluster` then omits the lead.
+**Cause.** `GetCluster` omitted the lead, and so named the slot of the running sweep.
 
-**Open.** No fix has been tried, and it has no test yet.
+**Fix.** It names the early start of the following slot.
+
+**Test.** `TestNextSweepIncludesTheEarlyStartDuringASweep` (`internal/leader`) fails without the fix.

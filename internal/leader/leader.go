@@ -83,6 +83,7 @@ func New(config Config, runtime Runtime, now time.Time) *Leader {
 		fleet: fleet.NewFleet(runtime.Term, now), sessions: map[string]control.Sender{}, savedProbers: map[string]bool{},
 	}
 	var isPaused bool
+	var suspendedAfter measurement.SweepID
 	var saved map[string][]byte
 	var latest measurement.Sweep
 	l.startJob(nil, JobStore, func(ctx context.Context) (err error) {
@@ -92,10 +93,14 @@ func New(config Config, runtime Runtime, now time.Time) *Leader {
 		if latest, err = runtime.Store.GetLatestSweep(ctx); err != nil {
 			return err
 		}
-		isPaused, err = runtime.Store.IsSchedulePaused(ctx)
+		if isPaused, err = runtime.Store.IsSchedulePaused(ctx); err != nil {
+			return err
+		}
+		suspendedAfter, err = loadSuspension(ctx, runtime.Store, saved, isPaused || config.SweepInterval == 0)
 		return err
 	}, func(now time.Time) {
 		l.restoreFleet(saved)
+		l.schedule.suspendedAfter = suspendedAfter
 		if l.isLoaded, l.schedule.isPaused = true, isPaused; latest.Outcome == measurement.OutcomeRunning {
 			latest.Settings.Budget = min(latest.Settings.Budget, config.Settings.Budget)
 			l.run = &sweepRun{Leader: l, record: latest, isResumed: true, state: sweepCreating}

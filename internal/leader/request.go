@@ -139,10 +139,7 @@ func (l *Leader) GetCluster(now time.Time) status.Cluster {
 		}
 	}
 	if !l.schedule.isPaused && l.config.SweepInterval > 0 {
-		cluster.NextSweepAt = l.schedule.startAt
-		if clusterTime := l.readClusterTime(now); l.run != nil && cluster.NextSweepAt.Before(clusterTime) {
-			cluster.NextSweepAt = clusterTime.Truncate(l.config.SweepInterval).Add(l.config.SweepInterval)
-		}
+		cluster.NextSweepAt = l.getNextSweepTime(now)
 		cluster.SchedulePending = cluster.NextSweepAt.IsZero()
 	}
 	slices.SortFunc(cluster.Probers, func(a, b status.Prober) int { return cmp.Compare(a.Name, b.Name) })

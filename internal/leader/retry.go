@@ -17,11 +17,17 @@ const (
 
 // getRetryTime returns the start of the retry after refused, which is the last of a slot's attemptCount records.
 func getRetryTime(refused *measurement.Sweep, attemptCount int) time.Time {
-	delay := firstRetryDelay << min(attemptCount-1, maxDoublingCount)
-	if refused.ReasonCode == calibrate.RefusalCircuitBreaker {
-		delay = max(delay, breakerRetryDelay)
+	return refused.EndedAt.Add(firstRetryDelay << min(attemptCount-1, maxDoublingCount))
+}
+
+// getBreakerDeadline returns the end of breakerRetryDelay after the last circuit breaker trip of any sweep, or zero.
+func getBreakerDeadline(history []measurement.Sweep) time.Time {
+	for _, record := range slices.Backward(history) {
+		if record.ReasonCode == calibrate.RefusalCircuitBreaker {
+			return record.EndedAt.Add(breakerRetryDelay)
+		}
 	}
-	return refused.EndedAt.Add(delay)
+	return time.Time{}
 }
 
 // removeMisdatedRefusals omits the refusals that a leader recorded under a wrong clock:
@@ -52,15 +58,16 @@ func removeFutureSweeps(history []measurement.Sweep, now time.Time) []measuremen
 	return history
 }
 
-// removeRepeatedShortages omits the refusals for too few probers, except as the latest scheduled record. They then lengthen no retry delay.
-func removeRepeatedShortages(history []measurement.Sweep) []measurement.Sweep {
-	var lastScheduled measurement.SweepID
+// removeRepeatedShortages omits the refusals for too few probers whose shortage has ended, except as the latest scheduled
+// record. They then lengthen no retry delay. A shortage has ended if hasRecovered, or if a later record has another outcome.
+func removeRepeatedShortages(history []measurement.Sweep, hasRecovered bool) []measurement.Sweep {
+	var endID measurement.SweepID
 	for _, record := range history {
-		if !record.ScheduledFor.IsZero() {
-			lastScheduled = record.ID
+		if !record.ScheduledFor.IsZero() && (hasRecovered || record.ReasonCode != measurement.RefusalTooFewProbers) {
+			endID = record.ID
 		}
 	}
 	return slices.DeleteFunc(history, func(s measurement.Sweep) bool {
-		return s.ID < lastScheduled && s.ReasonCode == measurement.RefusalTooFewProbers
+		return s.ID < endID && s.ReasonCode == measurement.RefusalTooFewProbers
 	})
 }

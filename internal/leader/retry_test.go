@@ -150,3 +150,40 @@ func TestSlotOfASweepUnderFastClocksIsServedAfterTheCorrection(t *testing.T) {
 	require.Len(t, history, 4, "one sweep follows the correction, and one serves the slot")
 	require.Equal(t, slot, history[3].StartedAt)
 }
+
+func TestEndedProberShortageLengthensNoLaterRetry(t *testing.T) {
+	s, slot := newScheduleScript(t)
+	shortage := measurement.Sweep{ScheduledFor: slot, EndedAt: s.now, Outcome: measurement.OutcomeRefused, ReasonCode: measurement.RefusalTooFewProbers}
+	s.addHistory(shortage, shortage, shortage)
+	s.connectProbers(0, "p0", "p1")
+	s.advanceTime(firstRetryDelay + 3*time.Second)
+	s.run.endSweep(measurement.OutcomeRefused, measurement.NewRefusal(measurement.RefusalWindow, "test"), nil, s.now)
+	s.advanceTime(timing.SettleTimeout + 2*time.Second)
+	s.advanceTime(firstRetryDelay)
+	require.EqualValues(t, 5, s.getLatestSweep().ID)
+}
+
+func TestScheduledSweepWaitsAfterACircuitBreakerTripOfARequestedSweep(t *testing.T) {
+	s, _ := newScheduleScript(t)
+	s.addHistory(measurement.Sweep{EndedAt: s.now, Outcome: measurement.OutcomeRefused, ReasonCode: calibrate.RefusalCircuitBreaker})
+	s.connectProbers(0, "p0", "p1")
+	s.advanceTime(breakerRetryDelay)
+	require.EqualValues(t, 1, s.getLatestSweep().ID)
+	s.advanceTime(3 * time.Second)
+	require.Equal(t, measurement.OutcomeRunning, s.getLatestSweep().Outcome)
+}
+
+func TestNextSweepIncludesTheEarlyStartDuringASweep(t *testing.T) {
+	s := newScript(t, "--sweep-interval=6h", "--reused-channels=true")
+	slot := s.now.Add(6 * time.Hour)
+	s.addHistory(measurement.Sweep{ScheduledFor: s.now, Outcome: measurement.OutcomeCancelled})
+	s.now = slot.Add(-channel.PreparationTime)
+	for range 2 {
+		s.changeLeader()
+		s.connectProbers(0, "p0", "p1")
+		s.advanceTime(3 * time.Second)
+		cluster := s.GetCluster(s.now)
+		require.WithinDuration(t, slot, cluster.Sweep.ScheduledFor, 0)
+		require.WithinDuration(t, slot.Add(6*time.Hour-channel.PreparationTime), cluster.NextSweepAt, 0)
+	}
+}

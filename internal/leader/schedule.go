@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"gossipmap/internal/leader/channel"
+	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/timing"
 )
 
@@ -49,19 +51,26 @@ func decideSchedule(history []measurement.Sweep, interval time.Duration, now tim
 	return scheduleDecision{slot: nextSlot, startAt: nextSlot}
 }
 
-// decidePreparedSchedule starts a sweep that will reuse channels early, so that they are ready at its slot.
-func decidePreparedSchedule(history []measurement.Sweep, config *Config, now time.Time) scheduleDecision {
-	var lead time.Duration
+// getLeadTime returns how long before its slot a sweep starts.
+func getLeadTime(history []measurement.Sweep, config *Config, now time.Time) time.Duration {
 	if settings := &config.Settings; settings.ReusedChannels ||
 		settings.ExclusiveChannels && slices.ContainsFunc(history, func(s measurement.Sweep) bool { return hasRecentAlarm(&s, settings, now) }) {
-		lead = min(channel.PreparationTime, config.SweepInterval/2)
+		return min(channel.PreparationTime, config.SweepInterval/2)
 	}
-	decision := decideSchedule(removeFutureSweeps(removeMisdatedRefusals(history, now), now), config.SweepInterval, now.Add(lead))
+	return 0
+}
+
+// decidePreparedSchedule starts a sweep that will reuse channels early, so that they are ready at its slot.
+func decidePreparedSchedule(history []measurement.Sweep, config *Config, now time.Time) scheduleDecision {
+	lead := getLeadTime(history, config, now)
+	history = removeFutureSweeps(removeMisdatedRefusals(history, now), now)
+	decision := decideSchedule(history, config.SweepInterval, now.Add(lead))
 	if decision.startAt.Equal(decision.slot) { // otherwise it is a retry
 		decision.startAt = decision.slot.Add(-lead)
 	} else if nextSlot := decision.slot.Truncate(config.SweepInterval).Add(config.SweepInterval); decision.startAt.After(nextSlot.Add(-lead)) {
 		decision.slot, decision.startAt = nextSlot, nextSlot.Add(-lead)
 	}
+	decision.startAt = clock.GetLater(decision.startAt, getBreakerDeadline(history))
 	return decision
 }
 
@@ -73,6 +82,8 @@ type schedule struct {
 	pruneJobs            jobQueue
 	// isPaused is true from a restore until a client requests a sweep.
 	isPaused bool
+	// suspendedAfter is the value of state.SuspensionKey.
+	suspendedAfter measurement.SweepID
 	// lacksProbers is that of the latest poll. hasRecovered is true if a shortage has ended since the latest sweep.
 	lacksProbers, hasRecovered bool
 }
@@ -114,16 +125,14 @@ func (l *Leader) stepSchedule(now time.Time) {
 
 func (l *Leader) followSchedule(history []measurement.Sweep, now time.Time) {
 	clusterTime := l.readClusterTime(now)
-	if l.schedule.hasRecovered {
-		history = removeRepeatedShortages(history)
-	}
+	history = removeRepeatedShortages(history, l.schedule.hasRecovered)
 	decision := decidePreparedSchedule(history, &l.config, clusterTime)
 	request := sweepRequest{
 		record:   measurement.Sweep{Settings: l.config.Settings, ScheduledFor: decision.slot, SweepInterval: l.config.SweepInterval},
 		deadline: now.Add(timing.StartTimeout), reply: func(measurement.Sweep, error) {},
 	}
 	switch l.schedule.startAt, l.schedule.decidedAt = decision.startAt, clusterTime; {
-	case decision.missedCount > 0:
+	case decision.missedCount > 0 && findLastScheduled(history).ID != l.schedule.suspendedAfter:
 		request.record.ScheduledFor = decision.slot.Add(-l.config.SweepInterval)
 		l.createSweep(request, measurement.NewRefusal(measurement.RefusalMissedSchedule,
 			"missed %d scheduled sweeps up to %s: the cluster had no leader, or another sweep was running",
@@ -131,4 +140,41 @@ func (l *Leader) followSchedule(history []measurement.Sweep, now time.Time) {
 	case !clusterTime.Before(decision.startAt):
 		l.requests = append(l.requests, request)
 	}
+}
+
+// findLastScheduled returns the last record that has a slot, or the zero value.
+func findLastScheduled(history []measurement.Sweep) measurement.Sweep {
+	for _, record := range slices.Backward(history) {
+		if !record.ScheduledFor.IsZero() {
+			return record
+		}
+	}
+	return measurement.Sweep{}
+}
+
+// loadSuspension returns the value of state.SuspensionKey, which it first updates if isSuspended.
+func loadSuspension(ctx context.Context, store Store, saved map[string][]byte, isSuspended bool) (id measurement.SweepID, err error) {
+	if err := state.DecodeValue(saved, state.SuspensionKey, &id); err != nil || !isSuspended {
+		return id, err
+	}
+	history, err := store.ListSweeps(ctx)
+	lastID := findLastScheduled(history).ID
+	if err != nil || lastID == id {
+		return id, err
+	}
+	changes, err := state.Changes{state.SuspensionKey: lastID}.TakeEncoded()
+	if err != nil {
+		return id, err
+	}
+	return lastID, store.SaveState(ctx, changes)
+}
+
+// getNextSweepTime returns the start of the next scheduled sweep, or zero if that is not decided yet.
+func (l *Leader) getNextSweepTime(now time.Time) time.Time {
+	clusterTime, interval := l.readClusterTime(now), l.config.SweepInterval
+	if l.run == nil || !l.schedule.startAt.Before(clusterTime) {
+		return l.schedule.startAt
+	}
+	lead := getLeadTime([]measurement.Sweep{l.run.record}, &l.config, clusterTime)
+	return clusterTime.Add(lead).Truncate(interval).Add(interval - lead)
 }

@@ -32,6 +32,8 @@ const (
 	BatchPrefix    = "execute/v2/batch/"
 	PlanPrefix     = "execute/v2/plan/"
 	GrantPrefix    = "execute/v2/grant/"
+	// SuspensionKey holds the last scheduled sweep before the schedule was off or paused. No slot after it counts as missed.
+	SuspensionKey = "leader/v1/suspension"
 	// FinishedSweepKey holds the latest sweep for which protocol.Preparer.FinishSweep has succeeded.
 	FinishedSweepKey = "leader/v1/finished-sweep"
 	// ObsoleteChannelsKey held all channels in one value. A sweep that continues after an upgrade starts new ones.
