@@ -6,4 +6,4 @@
 
 **Cause.** A pair that first passes after the fills can be the path of a keeper that joined after them.
 
-**Open.** No sound rule is known that publishes such a link. It has no expected-to-fail test yet.
+**Open.** No sound rule is known that publishes such a link. `TestKnownBugLinksNewerThanTheFillsStayUndecided` is expected to fail.

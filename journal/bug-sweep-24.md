@@ -6,4 +6,4 @@
 - **Cause.** Not established. All six networks replace half of their peers an hour. At seed 8157 the missing links match in number those
   that were proved, and withheld as `uncertain_links` to keep within `max_false_links`.
 - **Fix.** None was attempted: the bug is open.
-- **Test.** None yet.
+- **Test.** `TestKnownBugPeerChurnWithholdsStableLinks` is expected to fail.

@@ -18,8 +18,8 @@ import (
 	"gossipmap/internal/measurement"
 )
 
-// campaignTimeLimit is the virtual time at which a generated sweep counts as stalled.
-const campaignTimeLimit = time.Hour
+// campaignTimeLimit is the virtual time at which a generated sweep counts as stalled. It is the interval at which maps are due.
+const campaignTimeLimit = 6 * time.Hour
 
 // simulateCampaign is harness.RunCampaign in virtual time.
 func simulateCampaign(ctx context.Context, config harness.CampaignConfig, mapperFlags []string) error {
