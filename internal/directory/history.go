@@ -44,10 +44,7 @@ type AliasedPeer struct {
 
 // AddMap adds the latest map. It is idempotent.
 func (h *History) AddMap(manifest snapshot.Manifest, peers []snapshot.Peer) {
-	if quality := manifest.Quality; quality.Grade != snapshot.GradeDegraded || len(quality.Weakens) > 0 && !slices.Contains(quality.Weakens, snapshot.ResultChurn) {
-		count := (&snapshot.Snapshot{Peers: peers}).CountMappedPeers()
-		h.BaselinePeerCount, h.BaselineAt, h.BaselineNetwork = count, manifest.Window.End.Time(), manifest.Provenance.Network
-	}
+	h.updateBaseline(manifest, (&snapshot.Snapshot{Peers: peers}).CountMappedPeers())
 	answering := slices.DeleteFunc(slices.Clone(peers), func(peer snapshot.Peer) bool { return peer.Status == snapshot.StatusUnknown && len(peer.Aliases) == 0 })
 	isAssigned := map[string]bool{}
 	for _, peer := range answering {
@@ -70,6 +67,26 @@ func (h *History) AddMap(manifest snapshot.Manifest, peers []snapshot.Peer) {
 	h.limitSize()
 	peersByID := h.indexPeers()
 	maps.DeleteFunc(h.Addresses, func(id string, _ []string) bool { return peersByID[id].IDs == nil })
+}
+
+// updateBaseline makes a map the baseline unless it is withdrawn or may lack peers.
+func (h *History) updateBaseline(manifest snapshot.Manifest, peerCount int) {
+	quality := manifest.Quality
+	hasAllPeers := quality.Grade != snapshot.GradeDegraded || len(quality.Weakens) > 0 && !slices.Contains(quality.Weakens, snapshot.ResultChurn)
+	if hasAllPeers && manifest.Withdrawal.Reason == "" {
+		h.BaselinePeerCount, h.BaselineAt, h.BaselineNetwork = peerCount, manifest.Window.End.Time(), manifest.Provenance.Network
+	}
+}
+
+// ReplaceWithdrawnBaseline selects the baseline again from manifests, in ascending order, if its map is withdrawn.
+func (h *History) ReplaceWithdrawnBaseline(manifests []snapshot.Manifest) {
+	if !slices.ContainsFunc(manifests, func(m snapshot.Manifest) bool { return m.Withdrawal.Reason != "" && m.Window.End.Time().Equal(h.BaselineAt) }) {
+		return
+	}
+	h.BaselinePeerCount = 0
+	for _, manifest := range manifests {
+		h.updateBaseline(manifest, manifest.MappedPeerCount)
+	}
 }
 
 // AddAddresses records the addresses of the entries that have aliases in h or in mapped, the

@@ -37,11 +37,12 @@ func (d *directoryPoller) loadHistory(ctx context.Context, store Store, saved ma
 	if err := state.DecodeValue(saved, historyKey, &d.history); err != nil || latest == nil {
 		return err
 	}
-	manifest, err := store.GetLatestManifest(ctx)
+	manifests, err := store.ListManifests(ctx)
 	if err != nil {
 		return err
 	}
-	d.history.AddMap(manifest, latest.Peers)
+	d.history.AddMap(manifests[len(manifests)-1], latest.Peers)
+	d.history.ReplaceWithdrawnBaseline(manifests)
 	return saveHistory(ctx, store, d.history)
 }
 

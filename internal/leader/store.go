@@ -35,6 +35,8 @@ type Store interface {
 	Publish(ctx context.Context, record measurement.Sweep, content *snapshot.Snapshot) (snapshot.Manifest, error)
 	// GetLatestManifest returns the zero value if there is no snapshot.
 	GetLatestManifest(ctx context.Context) (snapshot.Manifest, error)
+	// ListManifests returns them in ascending order of number.
+	ListManifests(ctx context.Context) ([]snapshot.Manifest, error)
 	LoadSnapshot(ctx context.Context, number uint64) (*snapshot.Snapshot, error)
 }
 

@@ -99,6 +99,11 @@ func (s *store) GetLatestManifest(context.Context) (snapshot.Manifest, error) {
 	return snapshot.NewManifest(s.latest, 0, [32]byte{}), nil
 }
 
+func (s *store) ListManifests(ctx context.Context) ([]snapshot.Manifest, error) {
+	manifest, err := s.GetLatestManifest(ctx)
+	return []snapshot.Manifest{manifest}, err
+}
+
 func (s *store) LoadSnapshot(context.Context, uint64) (*snapshot.Snapshot, error) {
 	return s.latest, nil
 }
