@@ -14,6 +14,12 @@ Earlier fault tests and `make demo` name the former setting.
 **Test.** `TestKeeperWithTwoNeighborsIsNoLinkByDefault` (`internal/lab/calibrationtest`), and `TestDefaultSettingsExcludeAHiddenKeeper` with real processes.
 Simulated, `hidden-no-expiry` met all map conditions on seeds 5000-5099, in 815 to 910 s.
 
+## The assumption of a map without reused channels
+
+Every view of such a map states it: manifests, findings, lookups, differences, exports, `verify` and the web page. It follows from the document's `settings`, so no stored
+byte changes, and maps of earlier releases state it too. For a manifest, a coordinator reads the first chunk of each document once after it starts.
+`TestEveryViewOfMapStatesItsAssumption` and `TestPageStatesAssumptionOfMapWithoutReusedChannels` show it.
+
 ## Side effects that were fixed
 
 [map-3](bug-map-3.md), [map-4](bug-map-4.md), [sweep-4](bug-sweep-4.md), [sweep-5](bug-sweep-5.md), [sweep-10](bug-sweep-10.md) and [sweep-11](bug-sweep-11.md) are fixed.
@@ -45,5 +51,4 @@ and `supernodes` takes 2,654 s with all stable links. These figures precede the 
 - `supernodes` uses up its supply and waits again between proofs.
 - At extreme peer churn no peer of the baseline is left, and the refusal comes only after two hours.
 - Of 122 simulated sweeps with random faults (seeds 8100-8199), 11 were stopped after an hour, all at flood limits of 3 to 5. Six maps lacked stable links ([sweep-24](bug-sweep-24.md)).
-- `snapshot show`, findings and `verify` state the assumption of a map without reused channels. Manifests, diffs, table exports and the web page do not.
 - Full-size `observatory` and `living` have not run on real processes under this default.

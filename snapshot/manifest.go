@@ -11,7 +11,7 @@ func NewManifest(s *Snapshot, size int, checksum [sha256.Size]byte) Manifest {
 	return Manifest{
 		Number: s.Number, Sweep: s.Sweep, Window: s.Window, Coverage: s.Coverage,
 		PeerCount: len(s.Peers), LinkCount: len(s.Links),
-		MappedPeerCount: s.CountMappedPeers(), Provenance: s.Provenance, Quality: s.Quality,
+		MappedPeerCount: s.CountMappedPeers(), Provenance: s.Provenance, Quality: s.Quality, Assumption: s.GetAssumption(),
 		Size: int64(size), SHA256: hex.EncodeToString(checksum[:]),
 	}
 }

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"io"
 
@@ -11,17 +12,33 @@ import (
 
 // ReadWindow returns the window of a JSON document, without reading what follows it.
 func ReadWindow(document io.Reader) (window Window, err error) {
+	err = readMember(document, "window", &window)
+	return window, err
+}
+
+// ReadAssumption returns the result of Snapshot.GetAssumption, and reads no further than the settings.
+func ReadAssumption(document io.Reader) (string, error) {
+	var s Snapshot
+	var settings jsontext.Value
+	err := readMember(document, "settings", &settings)
+	if err == nil {
+		err = json.Unmarshal(settings, &s.Settings)
+	}
+	return s.GetAssumption(), err
+}
+
+func readMember(document io.Reader, name string, target any) (err error) {
 	decoder := jsontext.NewDecoder(document)
-	for err == nil && (decoder.StackDepth() != 1 || decoder.StackPointer() != "/window") {
+	for err == nil && (decoder.StackDepth() != 1 || decoder.StackPointer() != jsontext.Pointer("/"+name)) {
 		_, err = decoder.ReadToken()
 	}
 	if err == nil {
-		err = jsonv2.UnmarshalDecode(decoder, &window)
+		err = jsonv2.UnmarshalDecode(decoder, target)
 	}
 	if err != nil {
-		return window, fmt.Errorf("snapshot document is not a JSON object with a window: %w", err)
+		return fmt.Errorf("snapshot document is not a JSON object with a %s member: %w", name, err)
 	}
-	return window, nil
+	return nil
 }
 
 // DecodeWithoutEvidence is a faster Decode for callers that do not use Link.Evidence. It

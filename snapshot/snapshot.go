@@ -202,6 +202,8 @@ type Manifest struct {
 	// EvidenceDigest (hexadecimal) covers the document and every event of the sweep.
 	// It is empty if the publishing version recorded none.
 	EvidenceDigest string `json:"evidence_digest,omitempty"`
+	// Assumption is the result of Snapshot.GetAssumption. It is not stored, but read from the document.
+	Assumption string `json:"assumption,omitempty" cbor:"-"`
 	// Withdrawal is set if an operator has withdrawn the snapshot. No checksum covers it.
 	Withdrawal Withdrawal `json:"withdrawal,omitzero" cbor:"-"`
 }

@@ -1,13 +1,17 @@
 package cli
 
 import (
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/serve/export/evidence/evidencetest"
 	"gossipmap/snapshot"
 )
+
+const shortAssumption = "hidden peers expire channels"
 
 func TestMapWithoutReusedChannelsStatesItsAssumption(t *testing.T) {
 	cluster := startCluster(t)
@@ -22,5 +26,30 @@ func TestMapWithoutReusedChannelsStatesItsAssumption(t *testing.T) {
 		output, _ = runCommand(t, command+" 2")
 		require.Contains(t, output, "links", command)
 		require.NotContains(t, output, snapshot.ExpiryAssumption, command)
+	}
+}
+
+func TestEveryViewOfMapStatesItsAssumption(t *testing.T) {
+	cluster := startCluster(t)
+	for number := snapshot.SweepID(1); number <= 4; number++ {
+		sweep := evidencetest.RunSweep(t, number, "a", "b", "c")
+		sweep.Snapshot.Settings.ExclusiveChannels, sweep.Snapshot.Settings.ReusedChannels = true, number > 2
+		sweep.Snapshot.UndecidedPairs = [][2]string{{"a", "c"}}
+		cluster.Publish(sweep)
+		for _, command := range []string{"snapshot list", "snapshot list --json"} {
+			output, _ := runCommand(t, command)
+			require.Equal(t, min(2, int(number)), strings.Count(output, shortAssumption), output)
+		}
+	}
+	commands := []string{"diff FIRST LAST", "diff FIRST LAST --json", "trend FIRST LAST", "pair a b --snapshot FIRST", "peer a --snapshot FIRST",
+		"snapshot export FIRST --output - --format graphml"}
+	for _, table := range []string{"links", "peers", "evidence", "undecided"} {
+		commands = append(commands, "snapshot export FIRST --output - --format csv --table "+table)
+	}
+	for _, command := range commands {
+		output, _ := runCommand(t, strings.NewReplacer("FIRST", "1", "LAST", "2").Replace(command))
+		assert.Contains(t, output, shortAssumption, command)
+		output, _ = runCommand(t, strings.NewReplacer("FIRST", "3", "LAST", "4").Replace(command))
+		assert.NotContains(t, output, shortAssumption, command)
 	}
 }

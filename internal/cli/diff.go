@@ -39,8 +39,10 @@ func compareSnapshots(ctx context.Context, call *invocation, from, to string) (q
 func formatDiff(t *table, diff query.Diff) {
 	t.addRow("from snapshot", diff.From)
 	formatQuality(t, diff.FromQuality)
+	formatAssumption(t, diff.FromAssumption)
 	t.addRow("to snapshot", diff.To)
 	formatQuality(t, diff.ToQuality)
+	formatAssumption(t, diff.ToAssumption)
 	t.addRow("peers left", len(diff.LeftPeers))
 	t.addRow("peers joined", len(diff.JoinedPeers))
 	t.addRow("peers not measured", len(diff.NotMeasuredPeers))

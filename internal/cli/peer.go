@@ -32,13 +32,14 @@ func formatNeighborhood(t *table, n query.Neighborhood) {
 	t.addRow("SNAPSHOT", "PEER", "REGION", "STATUS", "PROVED LINKS")
 	t.addRow(n.Snapshot, n.Peer.ID, n.Peer.Region, n.Peer.Status, len(n.Neighbors))
 	t.addRow()
+	formatAssumption(t, n.Assumption)
 	for _, alias := range n.Peer.Aliases {
 		t.addRow("alias", alias)
 	}
 	for _, name := range slices.Sorted(maps.Keys(n.Peer.Attributes)) {
 		t.addRow("attribute", name+"="+n.Peer.Attributes[name])
 	}
-	if len(n.Peer.Aliases)+len(n.Peer.Attributes) > 0 {
+	if len(n.Peer.Aliases)+len(n.Peer.Attributes) > 0 || n.Assumption != "" {
 		t.addRow()
 	}
 	t.addRow("NEIGHBOR", "REGION", "DELAY")

@@ -39,12 +39,12 @@ func runSnapshotList(ctx context.Context, call *invocation, period query.Period)
 }
 
 func formatManifests(t *table, manifests []snapshot.Manifest) {
-	t.addRow("SNAPSHOT", "INSTANT", "WINDOW", "PEERS", "LINKS", "GRADE", "SHA256", "NETWORK", "WITHDRAWN")
+	t.addRow("SNAPSHOT", "INSTANT", "WINDOW", "PEERS", "LINKS", "GRADE", "SHA256", "NETWORK", "WITHDRAWN", "ASSUMPTION")
 	for _, m := range manifests {
 		window := m.Window.End.Time().Sub(m.Window.Start.Time()).Round(time.Second)
 		peerCount := cmp.Or(m.MappedPeerCount, m.PeerCount) // earlier releases recorded only the latter
 		t.addRow(m.Number, formatTime(m.Window.Instant.Time()), window, peerCount, m.LinkCount, formatGrade(m.Quality), m.SHA256,
-			describeNetwork(m.Provenance), cmp.Or(m.Withdrawal.Reason, "-"))
+			describeNetwork(m.Provenance), cmp.Or(m.Withdrawal.Reason, "-"), cmp.Or(snapshot.ShortenAssumption(m.Assumption), "-"))
 	}
 }
 

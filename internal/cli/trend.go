@@ -108,11 +108,12 @@ func formatTrend(t *table, trend *finding.Trend) {
 		formatOptional("%.2f hours", trend.MaxMeanLifetimeHours, 1)+" if those peers only became hidden")
 	t.addRow("", "", formatOptional("%.2f hours", trend.MinMeanLifetimeHours, 1)+" if all unmeasured links ended")
 	t.addRow()
-	t.addRow("SNAPSHOT", "INSTANT", "GRADE", "HIDDEN", "PEERS", "LINKS", "COMPONENTS", "BRIDGES AMONG MEASURED", headlineColumn, "NETWORK")
+	t.addRow("SNAPSHOT", "INSTANT", "GRADE", "HIDDEN", "PEERS", "LINKS", "COMPONENTS", "BRIDGES AMONG MEASURED", headlineColumn, "NETWORK", "ASSUMPTION")
 	for _, p := range trend.Points {
 		formatCount := func(name string) string { return formatBounded(p.Bounds[name], int(p.Metrics[name])) }
 		t.addRow(p.Snapshot, formatTime(p.Instant.Time()), formatGrade(p.Quality), fmt.Sprintf("%.0f", p.EstimatedHiddenRelays), p.MappedPeerCount, p.LinkCount,
-			formatCount("component_count"), formatCount("bridge_count"), formatHeadlineBroadcast(p.Bounds, p.Broadcast), describeNetwork(p.Provenance))
+			formatCount("component_count"), formatCount("bridge_count"), formatHeadlineBroadcast(p.Bounds, p.Broadcast), describeNetwork(p.Provenance),
+			cmp.Or(snapshot.ShortenAssumption(p.Assumption), "-"))
 	}
 	t.addRow()
 	t.addRow("FROM", "TO", "COMMON", "GONE", "NOT MEASURED", "PEER LEFT", "NEW", "NEWLY MEASURED", "PEER JOINED", "CHURN AN HOUR")

@@ -642,6 +642,7 @@ components:
         size: {type: integer, description: Bytes in the JSON document.}
         sha256: {type: string, description: Checksum of the JSON document.}
         withdrawal: {$ref: "#/components/schemas/Withdrawal"}
+        assumption: {type: string, description: What a map without reused channels assumes about hidden peers.}
         withdrawal_unconfirmed: {type: boolean, description: No quorum has confirmed whether the snapshot is withdrawn.}
         evidence_digest: {type: string, description: "Covers the document and every event of its sweep, as they were at publication."}
     Snapshot:
@@ -704,6 +705,7 @@ components:
       properties:
         snapshot: {type: integer}
         withdrawal: {$ref: "#/components/schemas/Withdrawal"}
+        assumption: {type: string, description: What a map without reused channels assumes about hidden peers.}
         peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
         a: {type: array, items: {type: integer}}
         b: {type: array, items: {type: integer}}
@@ -713,6 +715,7 @@ components:
       properties:
         snapshot: {type: integer}
         withdrawal: {$ref: "#/components/schemas/Withdrawal"}
+        assumption: {type: string, description: What a map without reused channels assumes about hidden peers.}
         peer: {$ref: "#/components/schemas/Peer"}
         neighbors:
           type: array
@@ -724,6 +727,7 @@ components:
       properties:
         snapshot: {type: integer}
         withdrawal: {$ref: "#/components/schemas/Withdrawal"}
+        assumption: {type: string, description: What a map without reused channels assumes about hidden peers.}
         a: {type: string}
         b: {type: string}
         state: {type: string, enum: [linked, absent, undecided]}
@@ -760,6 +764,8 @@ components:
         newly_measured_peers: {$ref: "#/components/schemas/Strings"}
         from_quality: {$ref: "#/components/schemas/Quality"}
         to_quality: {$ref: "#/components/schemas/Quality"}
+        from_assumption: {type: string, description: What a map without reused channels assumes about hidden peers.}
+        to_assumption: {type: string, description: What a map without reused channels assumes about hidden peers.}
         from_withdrawal: {$ref: "#/components/schemas/Withdrawal"}
         to_withdrawal: {$ref: "#/components/schemas/Withdrawal"}
     Verification:

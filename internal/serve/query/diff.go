@@ -47,6 +47,9 @@ type Diff struct {
 	ToQuality      snapshot.Quality    `json:"to_quality,omitzero"`
 	FromWithdrawal snapshot.Withdrawal `json:"from_withdrawal,omitzero"`
 	ToWithdrawal   snapshot.Withdrawal `json:"to_withdrawal,omitzero"`
+	// FromAssumption and ToAssumption are results of Snapshot.GetAssumption.
+	FromAssumption string `json:"from_assumption,omitempty"`
+	ToAssumption   string `json:"to_assumption,omitempty"`
 }
 
 // CheckSameNetwork fails if two snapshots name different networks, or have no mapped peer in common.
@@ -69,6 +72,7 @@ func Compare(from, to *Index) (Diff, error) {
 	}
 	diff := Diff{From: from.Snapshot.Number, To: to.Snapshot.Number, FromWithdrawal: from.Withdrawal, ToWithdrawal: to.Withdrawal}
 	diff.FromQuality, diff.ToQuality = from.Snapshot.Quality, to.Snapshot.Quality
+	diff.FromAssumption, diff.ToAssumption = from.Snapshot.GetAssumption(), to.Snapshot.GetAssumption()
 	diff.Gone, diff.NotMeasured, diff.PeerLeft = subtractLinks(from, to)
 	diff.New, diff.NewlyMeasured, diff.PeerJoined = subtractLinks(to, from)
 	diff.CommonLinkCount = len(from.Snapshot.Links) - len(diff.Gone) - len(diff.NotMeasured) - len(diff.PeerLeft)

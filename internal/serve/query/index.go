@@ -35,6 +35,7 @@ type Neighborhood struct {
 	Peer       snapshot.Peer       `json:"peer"`
 	Neighbors  []Neighbor          `json:"neighbors"`
 	Withdrawal snapshot.Withdrawal `json:"withdrawal,omitzero"`
+	Assumption string              `json:"assumption,omitempty"`
 }
 
 // Neighbor is the other end of a link.
@@ -54,6 +55,7 @@ type Pair struct {
 	// UncertainLink is set for an undecided pair in Snapshot.UncertainLinks.
 	UncertainLink *snapshot.Link      `json:"uncertain_link,omitempty"`
 	Withdrawal    snapshot.Withdrawal `json:"withdrawal,omitzero"`
+	Assumption    string              `json:"assumption,omitempty"`
 }
 
 // Graph is a snapshot without evidence and alias entries. Link i joins Peers[A[i]] and Peers[B[i]].
@@ -64,6 +66,7 @@ type Graph struct {
 	B          []int32             `json:"b"`
 	Delays     []float64           `json:"delay_ms"`
 	Withdrawal snapshot.Withdrawal `json:"withdrawal,omitzero"`
+	Assumption string              `json:"assumption,omitempty"`
 }
 
 // pairKey holds two peer indexes in ascending order.
@@ -163,7 +166,7 @@ func (x *Index) GetNeighborhood(id string) (Neighborhood, error) {
 		}
 		neighbors = append(neighbors, Neighbor{ID: other, Region: x.Peers[x.peerIndexes[other]].Region, Delay: link.Delay})
 	}
-	return Neighborhood{Snapshot: x.Snapshot.Number, Peer: x.Peers[index], Neighbors: neighbors, Withdrawal: x.Withdrawal}, nil
+	return Neighborhood{Snapshot: x.Snapshot.Number, Peer: x.Peers[index], Neighbors: neighbors, Withdrawal: x.Withdrawal, Assumption: x.Snapshot.GetAssumption()}, nil
 }
 
 // GetPair returns the state of the peers with IDs a and b, in either order.
@@ -181,7 +184,7 @@ func (x *Index) GetPair(a, b string) (Pair, error) {
 		return Pair{}, fmt.Errorf("%w, but both are %q", ErrSamePeer, a)
 	}
 	match := x.matchPair(indexA, indexB)
-	pair := Pair{Snapshot: x.Snapshot.Number, A: a, B: b, State: match.State, Withdrawal: x.Withdrawal}
+	pair := Pair{Snapshot: x.Snapshot.Number, A: a, B: b, State: match.State, Withdrawal: x.Withdrawal, Assumption: x.Snapshot.GetAssumption()}
 	if match.State == StateLinked {
 		pair.Link = &x.Snapshot.Links[match.LinkIndex]
 	}
@@ -222,7 +225,7 @@ func (x *Index) isUnreachable(index int32) bool {
 func (x *Index) BuildGraph() Graph {
 	count := len(x.Snapshot.Links)
 	graph := Graph{
-		Snapshot: x.Snapshot.Number, Peers: []snapshot.Peer{}, Withdrawal: x.Withdrawal,
+		Snapshot: x.Snapshot.Number, Peers: []snapshot.Peer{}, Withdrawal: x.Withdrawal, Assumption: x.Snapshot.GetAssumption(),
 		A: make([]int32, count), B: make([]int32, count), Delays: make([]float64, count),
 	}
 	graphIndexes := make([]int32, len(x.Peers))

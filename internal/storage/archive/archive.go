@@ -29,6 +29,8 @@ type Archive struct {
 	node *replica.Node
 	// publication keeps two publications from interleaving their chunks.
 	publication sync.Mutex
+	// assumptions maps the SHA-256 of a document to its snapshot.Manifest.Assumption.
+	assumptions sync.Map
 }
 
 // New returns the archive that node stores.

@@ -91,6 +91,7 @@ func (w *Writer) commitManifest(ctx context.Context, sweep measurement.Sweep, ma
 func (a *Archive) ListManifests(ctx context.Context) ([]snapshot.Manifest, error) {
 	manifests, err := listRecords[snapshot.Manifest](ctx, a, prefixManifest)
 	for index := 0; index < len(manifests) && err == nil; index++ {
+		a.addAssumption(&manifests[index])
 		err = a.addWithdrawal(&manifests[index])
 	}
 	return manifests, a.addHighestLocalNumber(err)
@@ -101,6 +102,7 @@ func (a *Archive) ListManifests(ctx context.Context) ([]snapshot.Manifest, error
 func (a *Archive) GetLatestManifest(ctx context.Context) (snapshot.Manifest, error) {
 	manifest, err := getLastRecord[snapshot.Manifest](ctx, a, prefixManifest)
 	if err == nil {
+		a.addAssumption(&manifest)
 		err = a.addWithdrawal(&manifest)
 	}
 	return manifest, annotateError(a.addHighestLocalNumber(err), "latest snapshot")
@@ -119,6 +121,7 @@ func (a *Archive) addHighestLocalNumber(cause error) error {
 // has answered, so that the manifest may lack a withdrawal.
 func (a *Archive) GetManifest(ctx context.Context, number uint64) (manifest snapshot.Manifest, isConfirmed bool, err error) {
 	if manifest, err = a.getPublishedManifest(ctx, number); err == nil {
+		a.addAssumption(&manifest)
 		isConfirmed = a.confirmWithdrawals(ctx)
 		err = a.addWithdrawal(&manifest)
 	}

@@ -30,6 +30,12 @@ type snapshotColumns struct {
 	UncertainLinkCount int64 `parquet:"uncertain_link_count"`
 	SkippedEntryCount  int64 `parquet:"skipped_entry_count"`
 	OptOutCount        int64 `parquet:"opt_out_count"`
+	assumptionColumn
+}
+
+// assumptionColumn is in every table. It is empty unless the snapshot has an assumption.
+type assumptionColumn struct {
+	Assumption string `parquet:"assumption,dict"`
 }
 
 // withdrawalColumn is in every table. It is empty unless the snapshot is withdrawn.
@@ -56,6 +62,7 @@ func newSnapshotColumns(s *snapshot.Snapshot, withdrawal snapshot.Withdrawal) sn
 		UncertainLinkCount:    int64(len(s.UncertainLinks)),
 		SkippedEntryCount:     int64(s.Coverage.SkippedEntryCount),
 		OptOutCount:           int64(s.Coverage.OptOutCount),
+		assumptionColumn:      assumptionColumn{snapshot.ShortenAssumption(s.GetAssumption())},
 	}
 }
 
@@ -143,6 +150,7 @@ type undecidedRow struct {
 	Snapshot int64 `parquet:"snapshot"`
 	withdrawalColumn
 	IsUncertainLink bool `parquet:"uncertain_link"`
+	assumptionColumn
 }
 
 type evidenceRow struct {
@@ -157,6 +165,7 @@ type evidenceRow struct {
 	Kind          string        `parquet:"kind,dict"`
 	Snapshot      int64         `parquet:"snapshot"`
 	withdrawalColumn
+	assumptionColumn
 }
 
 func mapRows[Value, Row any](values []Value, convert func(Value) Row) iter.Seq[Row] {
@@ -183,7 +192,7 @@ func iterateUndecidedRows(s *snapshot.Snapshot, common snapshotColumns) iter.Seq
 		key := pairColumns{min(a, b), max(a, b)}
 		if _, exists := rowIndexes[key]; !exists {
 			rowIndexes[key] = len(rows)
-			rows = append(rows, undecidedRow{pairColumns{a, b}, common.Snapshot, common.withdrawalColumn, false})
+			rows = append(rows, undecidedRow{pairColumns{a, b}, common.Snapshot, common.withdrawalColumn, false, common.assumptionColumn})
 		}
 		return &rows[rowIndexes[key]]
 	}
@@ -212,6 +221,7 @@ func iterateEvidenceRows(s *snapshot.Snapshot, common snapshotColumns) iter.Seq[
 					Kind:             string(proof.Kind),
 					Snapshot:         common.Snapshot,
 					withdrawalColumn: common.withdrawalColumn,
+					assumptionColumn: common.assumptionColumn,
 				}
 				if !yield(row) {
 					return

@@ -65,7 +65,6 @@ type verification struct {
 	checksums        Checksums
 	observationCount int
 	rulesVersion     int
-	assumption       string
 	contradiction    error
 	// actual is the manifest of what was read.
 	actual snapshot.Manifest
@@ -79,7 +78,7 @@ func runVerification(document []byte, events Events) (*verification, error) {
 	}
 	nextEvent, stop := iter.Pull2(events)
 	defer stop()
-	v := &verification{nextEvent: nextEvent, assumption: published.GetAssumption(), checksums: Checksums{Document: sha256.Sum256(document)}}
+	v := &verification{nextEvent: nextEvent, checksums: Checksums{Document: sha256.Sum256(document)}}
 	v.actual = snapshot.NewManifest(published, len(document), v.checksums.Document)
 	v.rulesVersion, v.contradiction = verify.GetRulesVersion(published), verify.CheckSnapshot(published, v.decodeEvents)
 	v.readRemainingEvents(func([]byte) bool { return true })
@@ -122,7 +121,7 @@ func decodeEvent(data []byte) (measurement.Event, error) {
 func (v *verification) buildReport(recorded *snapshot.Manifest) Report {
 	report := Report{
 		Snapshot: v.actual.Number, Verified: true, LinkCount: v.actual.LinkCount, ObservationCount: v.observationCount,
-		SnapshotSHA256: v.actual.SHA256, EvidenceDigest: v.actual.EvidenceDigest, ProofRulesVersion: v.rulesVersion, Assumption: v.assumption,
+		SnapshotSHA256: v.actual.SHA256, EvidenceDigest: v.actual.EvidenceDigest, ProofRulesVersion: v.rulesVersion, Assumption: v.actual.Assumption,
 	}
 	if recorded != nil {
 		report.Withdrawal = recorded.Withdrawal
@@ -146,6 +145,9 @@ func compareManifests(actual, recorded snapshot.Manifest) error {
 	}
 	if recorded.MappedPeerCount == 0 { // earlier releases recorded none
 		actual.MappedPeerCount = 0
+	}
+	if recorded.Assumption == "" { // earlier releases stated none
+		actual.Assumption = ""
 	}
 	if slices.Equal(actual.Quality.Reasons, recorded.Quality.Reasons) { // one can be nil and the other empty
 		actual.Quality.Reasons = recorded.Quality.Reasons

@@ -4,9 +4,9 @@ import { formatCount, formatTime } from "./format.js";
 import { createBadge } from "./terms.js";
 
 /** Takes a manifest or a point of a trend. */
-export function listLabels({ quality, provenance, withdrawal, withdrawal_unconfirmed }) {
+export function listLabels({ quality, provenance, assumption, withdrawal, withdrawal_unconfirmed }) {
   const withdrawalLabel = withdrawal ? "withdrawn" : withdrawal_unconfirmed && "unconfirmed";
-  return [withdrawalLabel, provenance?.simulated && "simulated", quality?.grade ?? "ungraded"].filter(Boolean);
+  return [withdrawalLabel, provenance?.simulated && "simulated", quality?.grade ?? "ungraded", assumption && "assumes expiry"].filter(Boolean);
 }
 
 export function createLabelBadges(manifest) {
@@ -46,8 +46,9 @@ function describeWeakness(number, { grade, reasons, weakens }) {
   return `Snapshot ${number} is ${grade}: ${reasons.join("; ")}. ${effect}`;
 }
 
-export function createBasisNotices({ number, quality, withdrawal }) {
+export function createBasisNotices({ number, quality, assumption, withdrawal }) {
   const notices = quality?.reasons?.length > 0 ? [createWarning(describeWeakness(number, quality))] : [];
+  if (assumption) notices.push(createWarning(`Snapshot ${number} assumes that ${assumption}.`));
   return withdrawal ? [createWithdrawalNotice(number, withdrawal), ...notices] : notices;
 }
 

@@ -21,6 +21,7 @@ const terms = new Map([
   ["degraded", "warning", "The map has a weakness. The notice above each view of it names the results that this weakens."],
   ["ungraded", "", "The release that published the map did not grade it."],
   ["simulated", "warning", "The map is of an emulated network, not a real one."],
+  ["assumes expiry", "warning", "The sweep used no reused channels, so a hidden peer that keeps channels for longer than reachable ones can appear as a link."],
   ["withdrawn", "error", "An operator has stated that the map must not be relied on."],
   ["bridge", "", "A link whose removal splits a component."],
   ["articulation point", "", "A peer whose removal splits a component."],
