@@ -116,8 +116,8 @@ func TestTablesStateBoundsAndWeaknesses(t *testing.T) {
 	startCluster(t).Publish(&evidencetest.Sweep{Snapshot: source})
 	requireOutput(t, "analyze", `(?s)weakened results +peer counts.*7 invalid entries.*1 of them uncertain.*`+
 		`largest component +at least 4 .*bridges among measured peers +at most 3 .*90% \(ms\) +at most `)
-	requireOutput(t, "what-if --peer b", `disconnected peers +at most 1 \(undecided pairs may connect 1\)`)
-	requireOutput(t, "rank", `\nasia +1 +at most 1 \(undecided pairs may connect 1\) +at least 2 `)
+	requireOutput(t, "what-if --peer b", `disconnected peers +1 \(map only\) \(undecided pairs may connect 1\)`)
+	requireOutput(t, "rank", `\nasia +1 +1 \(map only\) \(undecided pairs may connect 1\) +at least 2 `)
 	requireOutput(t, "cut --from-peer a --to-peer c", `link cut among measured peers +at least 1`)
 	requireOutput(t, "diff 1 1", `weakened results +peer counts, comparisons`)
 	requireOutput(t, "undecided", `uncertain link +a +c`)

@@ -30,9 +30,6 @@ func newBasis(index *query.Index, g *graph) finding.Basis {
 		}
 	}
 	basis.Bounds = listBounds(&basis)
-	if components, _ := findComponents(g); components.Count > 1 { // A removal can cut a hidden path between components.
-		basis.Bounds["disconnection"] = finding.BoundMapOnly
-	}
 	return basis
 }
 
@@ -40,11 +37,14 @@ func newBasis(index *query.Index, g *graph) finding.Basis {
 // mapped peers and links: further peers and links can only add paths between them.
 var incompleteMapBounds = map[finding.Bound][]string{
 	finding.BoundAtMost: {
-		"component_count", "isolated_peer_count", "bridge_count", "articulation_point_count", "broadcast", "disconnection",
+		"component_count", "isolated_peer_count", "bridge_count", "articulation_point_count", "broadcast",
 	},
 	finding.BoundAtLeast: {"mean_degree", "max_degree", "largest_component_size", "max_core_number", "cut"},
 	// Hidden peers of low degree lower robustness, the true degrees give another removal order, and a region's hidden peers are removed with it.
-	finding.BoundMapOnly: {"average_clustering", "transitivity", "assortativity", "mean_betweenness", "robustness_random", "robustness_by_degree", "robustness_by_region"},
+	// They can also make any remaining part the largest, which disconnects all others.
+	finding.BoundMapOnly: {
+		"average_clustering", "transitivity", "assortativity", "mean_betweenness", "robustness_random", "robustness_by_degree", "robustness_by_region", "disconnection",
+	},
 }
 
 // listBounds calls no value exact, because a hidden peer with few links can leave no sign.

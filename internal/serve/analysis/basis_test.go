@@ -18,7 +18,7 @@ func TestRandomRobustnessIsNoLowerBound(t *testing.T) {
 	assert.Equal(t, finding.BoundMapOnly, mapped.Bounds["robustness_random"])
 }
 
-func TestDisconnectionIsBoundOnlyOnConnectedMap(t *testing.T) {
+func TestDisconnectionIsNoBoundOnMapWithSeveralComponents(t *testing.T) {
 	removePeer := func(peers, links string) *finding.WhatIf {
 		analyzer := newTestAnalyzer(t, snapshottest.New(strings.Split(peers, ""), parsePairs(links)...), finding.Options{})
 		result, err := analyzer.ComputeWhatIf(t.Context(), finding.Selection{Peers: []string{"d"}})
@@ -28,5 +28,4 @@ func TestDisconnectionIsBoundOnlyOnConnectedMap(t *testing.T) {
 	mapped, withHiddenPeer := removePeer("abcde", "ab bc de"), removePeer("abcdeh", "ab bc de ch hd")
 	require.Less(t, len(mapped.DisconnectedPeers), len(withHiddenPeer.DisconnectedPeers))
 	assert.Equal(t, finding.BoundMapOnly, mapped.Bounds["disconnection"])
-	assert.Equal(t, finding.BoundAtMost, withHiddenPeer.Bounds["disconnection"])
 }

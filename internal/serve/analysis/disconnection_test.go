@@ -6,12 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gossipmap/internal/platform/knownbug"
 	"gossipmap/internal/serve/finding"
 	"gossipmap/snapshot/snapshottest"
 )
 
-func TestKnownBugDisconnectionBoundFailsOnConnectedMap(t *testing.T) {
+func TestDisconnectionIsNoBoundOnConnectedMap(t *testing.T) {
 	removePeer := func(peers, links string) *finding.WhatIf {
 		analyzer := newTestAnalyzer(t, snapshottest.New(strings.Split(peers, ""), parsePairs(links)...), finding.Options{})
 		result, err := analyzer.ComputeWhatIf(t.Context(), finding.Selection{Peers: []string{"c"}})
@@ -19,6 +18,8 @@ func TestKnownBugDisconnectionBoundFailsOnConnectedMap(t *testing.T) {
 		return result
 	}
 	mapped, network := removePeer("abcd", "ab bc cd"), removePeer("abcdxy", "ab bc cd dx dy")
-	bound, actual := len(mapped.DisconnectedPeers), len(network.DisconnectedPeers)
-	knownbug.RequireSymptom(t, "client-23", mapped.Bounds["disconnection"] == finding.BoundAtMost && bound < actual, "bound %d, actual %d", bound, actual)
+	require.Less(t, len(mapped.DisconnectedPeers), len(network.DisconnectedPeers))
+	require.Equal(t, finding.BoundMapOnly, mapped.Bounds["disconnection"])
+	require.Equal(t, finding.BoundAtLeast, mapped.Bounds["largest_component_size"])
+	require.LessOrEqual(t, mapped.After.Components.LargestSize, network.After.Components.LargestSize)
 }

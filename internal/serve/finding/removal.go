@@ -37,7 +37,7 @@ type Disconnection struct {
 	PossiblyDisconnectedPeerCount int `json:"possibly_disconnected_peer_count"`
 }
 
-// CountAll returns the highest number of mapped peers that the removal can disconnect.
+// CountAll returns the number of peers that the removal disconnects in the map.
 func (d Disconnection) CountAll() int {
 	return d.DisconnectedPeerCount + d.PossiblyDisconnectedPeerCount
 }

@@ -64,12 +64,12 @@ func TestFindingsStateTheirUncertainty(t *testing.T) {
 
 func TestWhatIf(t *testing.T) {
 	p := openPage(t, startCoordinator(t, newAnnotatedSnapshot()).URL+"/#what-if")
-	p.waitForText("ranking", "europe 2 at most 0 at least 2")
+	p.waitForText("ranking", "europe 2 0 (map only) at least 2")
 	p.selectOption("ranked-attribute", "provider")
-	p.waitForText("ranking", "acme 1 at most 1 at least 2", "Peers without this attribute: 3", "256 sampled sources")
+	p.waitForText("ranking", "acme 1 1 (map only) at least 2", "Peers without this attribute: 3", "256 sampled sources")
 	p.clickControl("ranking", "acme")
 	p.waitForText("removal", "Components at most 1 at most 2", "90% at most 22.8 ms (17.5 over mapped links) at most 13.0 ms (10.0 over",
-		"Disconnected among measured peers: at most 1 An undecided pair may still connect these: Peer leaf")
+		"Disconnected among measured peers: 1 (map only) An undecided pair may still connect these: Peer leaf")
 	p.waitForBasis("what-if-view", "degraded", "7 hidden peers estimated")
 
 	p.typeText("removed-peers", " left \r\r")
