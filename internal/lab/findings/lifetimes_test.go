@@ -11,7 +11,6 @@ import (
 
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/lab/truth"
-	"gossipmap/internal/platform/knownbug"
 	"gossipmap/internal/serve/analysis"
 	"gossipmap/internal/serve/finding"
 	"gossipmap/internal/serve/query"
@@ -58,10 +57,10 @@ func simulateTrend(t *testing.T, gap time.Duration) (_ *finding.Trend, expectedH
 	return trend, exposureHours / endCount
 }
 
-func TestKnownBugLifetimeIsOverstatedByConsecutiveSweeps(t *testing.T) {
+func TestLifetimeOfConsecutiveSweepsEqualsTruth(t *testing.T) {
 	t.Parallel()
 	trend, expectedHours := simulateTrend(t, 0)
-	knownbug.RequireSymptom(t, "client-10", *trend.MeanLifetimeHours > 1.15*expectedHours, "the mean lifetime is %.3f h, and the true one %.3f h", *trend.MeanLifetimeHours, expectedHours)
+	assert.InEpsilon(t, expectedHours, *trend.MeanLifetimeHours, 0.1)
 }
 
 func TestLifetimesEqualTruth(t *testing.T) {

@@ -23,6 +23,9 @@ type churnTracker struct {
 	// previousLifetimes and previousSurvivorCounts are from before the latest step.
 	previousLifetimes      []finding.LifetimeRow
 	previousSurvivorCounts []int
+	// presumedEnds and latestSurvivorCount belong to the latest step.
+	presumedEnds        []presumedEnd
+	latestSurvivorCount int
 	// isLatestMisdated is true if the instant of latest is not later than that of its predecessor. Either can be the wrong one.
 	isLatestMisdated bool
 }
@@ -87,6 +90,7 @@ func (c *churnTracker) addSnapshot(next *query.Index) error {
 			return fmt.Errorf("%w: snapshot %d at %s is not later than snapshot %d at %s", ErrInvalidOptions, b.Number, b.Window.Instant, a.Number, a.Window.Instant)
 		}
 		next = next.WithAliasesOf(c.latest)
+		c.revisePresumedEnds(next)
 		duration := next.Snapshot.Window.Instant.Time().Sub(c.latest.Snapshot.Window.Instant.Time())
 		step := finding.TrendStep{From: c.latest.Snapshot.Number, To: next.Snapshot.Number, Hours: duration.Hours()}
 		if isMisdated {
@@ -109,6 +113,8 @@ func (c *churnTracker) addSnapshot(next *query.Index) error {
 // discardLatestRates removes the results that rest on the duration of the latest step.
 func (c *churnTracker) discardLatestRates() {
 	if count := len(c.steps); count > 0 {
+		c.steps[count-1].PeerUnreachable -= len(c.presumedEnds)
+		c.presumedEnds = nil
 		c.steps[count-1].ChurnRates, c.lifetimes, c.survivorCounts = finding.ChurnRates{}, c.previousLifetimes, c.previousSurvivorCounts
 	}
 }
@@ -117,6 +123,9 @@ func (c *churnTracker) discardLatestRates() {
 func (c *churnTracker) countEnds(next *query.Index, step *finding.TrendStep) {
 	showsDepartures, survivorCount := !lacksPeers(next), 0
 	for index, match := range query.MatchLinks(c.latest, next) {
+		if link := &c.latest.Snapshot.Links[index]; showsDepartures && match.HasUnknownEnd && !match.HasUnreachableEnd {
+			match.HasUnreachableEnd, c.presumedEnds = true, append(c.presumedEnds, presumedEnd{link.A, link.B, c.ages[index]})
+		}
 		countMatch(match, &step.Common, &step.LinkLosses)
 		hasSurvived := isSurvivor(match, next)
 		if hasSurvived {
@@ -135,9 +144,15 @@ func (c *churnTracker) countEnds(next *query.Index, step *finding.TrendStep) {
 		}
 	}
 	step.ClosurePerHour = computeRate(computeRatio(survivorCount, survivorCount+step.Gone), step.Hours)
-	if survival, _ := estimateSurvival(step.Common, survivorCount, step.LinkLosses); showsDepartures {
-		step.ChurnPerHour = computeRate(survival, step.Hours)
+	if c.latestSurvivorCount = survivorCount; showsDepartures {
+		c.updateChurnRate(step)
 	}
+}
+
+// updateChurnRate takes the latest step.
+func (c *churnTracker) updateChurnRate(step *finding.TrendStep) {
+	survival, _ := estimateSurvival(step.Common, c.latestSurvivorCount, step.LinkLosses)
+	step.ChurnPerHour = computeRate(survival, step.Hours)
 }
 
 // countStarts counts the links that only next has, and fills the ages of all its links.

@@ -132,7 +132,10 @@ func TestOnlyDeparturesEndLinksOfMissingPeer(t *testing.T) {
 	}
 	assert.Equal(t, new(math.Ln2), getChurn(func(s *snapshot.Snapshot) { s.Peers = s.Peers[:2] }), "unlisted")
 	assert.Equal(t, new(math.Ln2), getChurn(func(*snapshot.Snapshot) {}), "listed, but did not answer")
-	assert.Equal(t, new(0.0), getChurn(func(s *snapshot.Snapshot) { s.Peers[2].Rules.FloodLimit = 10 }), "answered, but was not measured")
+	assert.Equal(t, new(math.Ln2), getChurn(func(s *snapshot.Snapshot) { s.Peers[2].Rules.FloodLimit = 10 }), "stopped answering during the sweep")
+	assert.Equal(t, new(0.0), getChurn(func(s *snapshot.Snapshot) {
+		s.Peers[2].Status, s.Peers[2].UndecidedByDefault = snapshot.StatusPartial, true
+	}), "answered, but was measured only in part")
 	assert.Nil(t, getChurn(func(s *snapshot.Snapshot) {
 		s.Peers, s.Quality.Weakens = s.Peers[:2], []snapshot.ResultKind{snapshot.ResultChurn}
 	}), "unlisted by a broken directory")

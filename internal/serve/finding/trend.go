@@ -46,7 +46,8 @@ type LinkLosses struct {
 	Gone        int `json:"gone"`
 	NotMeasured int `json:"not_measured"`
 	PeerLeft    int `json:"peer_left"`
-	// PeerUnreachable is the part of NotMeasured with an end that is still listed, but no longer answers.
+	// PeerUnreachable is the part of NotMeasured with an end that is still listed, but no longer answers, or is
+	// unknown after it has answered. The next snapshot can disprove the latter.
 	PeerUnreachable int `json:"peer_unreachable"`
 }
 

@@ -87,6 +87,8 @@ type Match struct {
 	LinkIndex int32
 	// HasUnreachableEnd is true for an undecided pair with an end that is listed, but did not answer.
 	HasUnreachableEnd bool
+	// HasUnknownEnd is true for an undecided pair with an end of StatusUnknown, whether or not that answered.
+	HasUnknownEnd bool
 	// CanBeAbsent is false if the snapshot would not state the pair absent even if it had no link.
 	CanBeAbsent bool
 }
@@ -98,6 +100,16 @@ func MatchLinks(x, other *Index) []Match {
 		matches[index] = other.matchPair(counterparts[key[0]], counterparts[key[1]])
 	}
 	return matches
+}
+
+// MatchPeerIDs returns the state of the peers with IDs a and b, which need not be listed.
+func (x *Index) MatchPeerIDs(a, b string) Match {
+	indexA, hasA := x.peerIndexes[a]
+	indexB, hasB := x.peerIndexes[b]
+	if !hasA || !hasB {
+		return Match{State: StateUnlisted}
+	}
+	return x.matchPair(indexA, indexB)
 }
 
 // matchPeers returns the index in other of each peer of x. Two sweeps can map a peer under different IDs.

@@ -203,7 +203,10 @@ func (x *Index) matchPair(a, b int32) Match {
 	case isLinked:
 		return Match{State: StateLinked, LinkIndex: linkIndex, CanBeAbsent: canBeAbsent}
 	case isListedUndecided || !canBeAbsent:
-		return Match{State: StateUndecided, HasUnreachableEnd: x.isUnreachable(a) || x.isUnreachable(b), CanBeAbsent: canBeAbsent}
+		return Match{
+			State: StateUndecided, CanBeAbsent: canBeAbsent,
+			HasUnreachableEnd: x.isUnreachable(a) || x.isUnreachable(b), HasUnknownEnd: !x.isMapped(a) || !x.isMapped(b),
+		}
 	default:
 		return Match{State: StateAbsent, CanBeAbsent: true}
 	}
