@@ -2,11 +2,10 @@ package budgettest
 
 import (
 	"testing"
-	"testing/synctest"
 )
 
 // In this schedule one prober injects early, another dates its echoes early, and the clock test measures less than their sum.
 func TestBudgetHoldsIfTheClockTestUnderstatesAnAsymmetry(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { runSchedule(t, 180, true, 0, 1) })
+	runSchedule(t, 180, true, 0, 1)
 }

@@ -1,22 +1,19 @@
 package budgettest
 
 import (
-	"context"
 	"flag"
-	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"strconv"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/gossip"
+	"gossipmap/internal/control"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/prober/daemon"
 )
 
 const (
@@ -33,69 +30,45 @@ func TestBudgetHoldsOnRandomFaultSchedules(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runSchedule(t, seed, false, 0, 0) })
+			runSchedule(t, seed, false, 0, 0)
 		})
 		t.Run(strconv.FormatUint(seed, 10)+" exclusive", func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runSchedule(t, seed, true, 0, 0) })
+			runSchedule(t, seed, true, 0, 0)
 		})
 		if seed%2 == 0 {
 			t.Run(strconv.FormatUint(seed, 10)+" asymmetric", func(t *testing.T) {
 				t.Parallel()
-				synctest.Test(t, func(t *testing.T) { runSchedule(t, seed/2, true, []float64{1, 0.5, 0.25}[seed%3], 0) })
+				runSchedule(t, seed/2, true, []float64{1, 0.5, 0.25}[seed%3], 0)
 			})
 		}
 		if seed%3 == 0 {
 			t.Run(strconv.FormatUint(seed, 10)+" asymmetric to peers", func(t *testing.T) {
 				t.Parallel()
-				synctest.Test(t, func(t *testing.T) { runSchedule(t, seed, true, []float64{0, 1, -1}[seed/3%3], 1) })
+				runSchedule(t, seed, true, []float64{0, 1, -1}[seed/3%3], 1)
 			})
 		}
 	}
 }
 
-type testProber struct {
-	config                  daemon.Config
-	stop                    context.CancelFunc
-	peerStall, controlStall stall
-}
-
-func (p *testProber) restart(ctx context.Context, t *testing.T) {
-	if p.stop != nil {
-		p.stop()
-	}
-	prober, err := daemon.New(p.config)
-	require.NoError(t, err)
-	ctx, p.stop = context.WithCancel(ctx)
-	go prober.Run(ctx)
-}
-
-func sleepUntilVirtualTick(interval time.Duration) (lag time.Duration) {
-	time.Sleep(time.Until(time.Now().Truncate(interval).Add(interval)))
-	return 0
-}
-
 // runSchedule gives the control paths of adjacent probers opposite asymmetries, the worst case for their clock estimates.
 // peerAsymmetry does the same to their paths to the peers.
 func runSchedule(t *testing.T, seed uint64, exclusiveChannels bool, asymmetry, peerAsymmetry float64) {
-	ctx, cancel := context.WithCancel(t.Context())
-	defer time.Sleep(time.Hour) // lets delayed deliveries end
-	defer cancel()
+	scheduler := &scheduler{}
 	random := rand.New(rand.NewPCG(seed, 0))
 	limit := []int{3, 4, 5, 7, 10, 10, 13, 30}[seed%8]
 	rules := gossip.Rules{FloodLimit: limit, ReplaceBumpPercent: 1 + random.IntN(50)}
-	network := newTestNetwork(ctx, random, rules)
-	leader := startTestLeader(ctx, t, seed, rules, exclusiveChannels)
+	network := newTestNetwork(scheduler, random, rules)
+	leader := startTestLeader(t, scheduler, seed, rules, exclusiveChannels)
+	incarnations := rand.New(rand.NewPCG(seed, 3))
 	var probers [proberCount]testProber
 	for index := range probers {
 		p := &probers[index]
-		p.config = daemon.Config{
-			Name: strconv.Itoa(index), Region: "europe", Coordinators: []string{"leader"},
-			SpoolDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler), SleepUntilTick: sleepUntilVirtualTick,
-			CoordinatorDialer: leaderDialer{leader, drawDuration(random, time.Millisecond, 150*time.Millisecond), &p.controlStall, asymmetry * float64(1-index%2*2)},
-			PeerDialer:        peerDialer{network, drawDuration(random, time.Millisecond, 150*time.Millisecond), &p.peerStall, peerAsymmetry * float64(1-index%2*2)},
-		}
-		p.restart(ctx, t)
+		p.scheduler, p.incarnations = scheduler, incarnations
+		p.hello = control.Hello{Version: control.ProtocolVersion, Name: strconv.Itoa(index), Region: "europe"}
+		p.leaderDialer = leaderDialer{leader, drawDuration(random, time.Millisecond, 150*time.Millisecond), &p.controlStall, asymmetry * float64(1-index%2*2)}
+		p.peerDialer = peerDialer{network, drawDuration(random, time.Millisecond, 150*time.Millisecond), &p.peerStall, peerAsymmetry * float64(1-index%2*2)}
+		p.restart()
 	}
 
 	// Faults then hit both the wait for the first exclusive channel and its batches.
@@ -111,14 +84,14 @@ func runSchedule(t *testing.T, seed uint64, exclusiveChannels bool, asymmetry, p
 		duration := drawDuration(random, 0, []time.Duration{time.Second, 5 * time.Second, 40 * time.Second}[random.IntN(3)])
 		switch random.IntN(12) {
 		case 0, 1, 2:
-			p.peerStall.start(duration)
+			p.peerStall.until = scheduler.now + duration
 		case 3, 4:
-			p.controlStall.start(duration)
+			p.controlStall.until = scheduler.now + duration
 		case 5, 6, 7: // to everyone else, this is a pause
-			p.peerStall.start(duration)
-			p.controlStall.start(duration)
+			p.peerStall.until = scheduler.now + duration
+			p.controlStall.until = scheduler.now + duration
 		case 8:
-			p.restart(ctx, t)
+			p.restart()
 		case 9, 10:
 			leader.changeLeader()
 		default:
@@ -137,10 +110,8 @@ func runSchedule(t *testing.T, seed uint64, exclusiveChannels bool, asymmetry, p
 	require.NotEmpty(t, results, "batches must complete after the faults")
 	assert.Empty(t, results[len(results)-1].Batch.Unconfirmed)
 	assert.Equal(t, exclusiveChannels, slices.ContainsFunc(results, func(result *measurement.Result) bool { return result.Batch.Members != nil }))
-	network.mutex.Lock()
-	defer network.mutex.Unlock()
 	counters := network.meter.Counters
-	t.Logf("limit %d", limit)
+	t.Logf("limit %d, %d conflict keys, %d messages", limit, len(leader.batchesByKey), counters.MessageCount)
 	assert.Equal(t, exclusiveChannels, len(leader.exclusiveSlots) > 0)
 	for slot := range leader.exclusiveSlots {
 		assert.False(t, network.unlistedRelays[slot], "an unlisted peer relayed the exclusive release %+v", slot)

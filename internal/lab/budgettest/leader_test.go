@@ -6,10 +6,8 @@ import (
 	"flag"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -30,12 +28,11 @@ import (
 
 // testLeader runs the leader's core with random plans, and saves its state in memory.
 type testLeader struct {
-	t       *testing.T
-	ctx     context.Context
-	config  leader.Config
-	runtime leader.Runtime
+	t         *testing.T
+	scheduler *scheduler
+	config    leader.Config
+	runtime   leader.Runtime
 
-	mutex    sync.Mutex
 	core     *leader.Leader
 	jobs     []*leader.Job
 	sessions []testSession
@@ -64,7 +61,7 @@ func (r slotRecorder) SaveState(ctx context.Context, changes map[string][]byte) 
 	return r.Store.SaveState(ctx, changes)
 }
 
-func startTestLeader(ctx context.Context, t *testing.T, seed uint64, rules gossip.Rules, exclusiveChannels bool) *testLeader {
+func startTestLeader(t *testing.T, scheduler *scheduler, seed uint64, rules gossip.Rules, exclusiveChannels bool) *testLeader {
 	config := leader.NewConfig(new(pflag.FlagSet), protocol.Capabilities{ExpiresChannels: true})
 	config.Settings.Rules, config.Settings.MaxLinkDelay, config.Settings.ExclusiveChannels = rules, maxLinkDelay, exclusiveChannels
 	config.SweepInterval = 0
@@ -74,7 +71,7 @@ func startTestLeader(ctx context.Context, t *testing.T, seed uint64, rules gossi
 	for index := range listedPeerCount {
 		directory.Peers = append(directory.Peers, gossip.DirectoryEntry{ID: strconv.Itoa(index), Region: "europe"})
 	}
-	l := &testLeader{t: t, ctx: ctx, config: *config, batchesByKey: map[measurement.Slot]measurement.BatchID{}}
+	l := &testLeader{t: t, scheduler: scheduler, config: *config, batchesByKey: map[measurement.Slot]measurement.BatchID{}}
 	l.exclusiveSlots = map[measurement.Slot]bool{}
 	engine := randomEngine{random: rand.New(rand.NewPCG(seed, 1)), defersMarkers: seed >= firstTimingSeed, isMixed: seed >= firstMixedSeed}
 	l.runtime = leader.Runtime{
@@ -107,37 +104,33 @@ func newLogger(t *testing.T) *slog.Logger {
 
 // changeLeader drops all unsaved state. Commands that are in transit still arrive.
 func (l *testLeader) changeLeader() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	for _, session := range l.sessions {
 		session.Close()
 	}
 	l.runtime.Term++
 	l.jobs, l.sessions = nil, nil
-	l.core = leader.New(l.config, l.runtime, time.Now())
+	l.core = leader.New(l.config, l.runtime, l.scheduler.getWallTime())
 }
 
 // startSweep starts the next sweep immediately, as if the leader had failed before the
 // releases of a cancelled one had settled.
 func (l *testLeader) startSweep() {
-	_, err := l.runtime.Store.CreateSweep(l.ctx, measurement.Sweep{
-		Settings: l.config.Settings, StartedAt: time.Now(), Outcome: measurement.OutcomeRunning, ProofRulesVersion: verify.RulesVersion,
+	_, err := l.runtime.Store.CreateSweep(l.t.Context(), measurement.Sweep{
+		Settings: l.config.Settings, StartedAt: l.scheduler.getWallTime(), Outcome: measurement.OutcomeRunning, ProofRulesVersion: verify.RulesVersion,
 	})
 	require.NoError(l.t, err)
 	l.changeLeader()
 }
 
 func (l *testLeader) runFor(duration time.Duration) {
-	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(timing.LeaderTick) {
+	for deadline := l.scheduler.now + duration; l.scheduler.now < deadline; l.scheduler.advanceTime(timing.LeaderTick) {
 		l.step()
 	}
 }
 
 func (l *testLeader) step() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for l.core.Step(time.Now()); len(l.jobs) > 0; l.jobs = l.jobs[1:] {
-		l.core.FinishJob(l.jobs[0], l.jobs[0].Run(l.ctx), time.Now())
+	for l.core.Step(l.scheduler.getWallTime()); len(l.jobs) > 0; l.jobs = l.jobs[1:] {
+		l.core.FinishJob(l.jobs[0], l.jobs[0].Run(l.t.Context()), l.scheduler.getWallTime())
 	}
 	if err := l.core.Err(); err != nil {
 		l.t.Fatal(err)
@@ -151,7 +144,7 @@ func (l *testLeader) takeResults() []*measurement.Result {
 
 // testSession checks that no two batches share a conflict key.
 type testSession struct {
-	*control.Connection
+	*sessionEnd
 	leader *testLeader
 }
 
@@ -163,43 +156,23 @@ func (s testSession) Send(message any) {
 			l.batchesByKey[key] = watch.Batch
 		}
 	}
-	s.Connection.Send(message)
+	s.sessionEnd.Send(message)
 }
 
-func (l *testLeader) serveProber(socket net.Conn) {
-	session := testSession{control.NewConnection(l.ctx, socket), l}
-	defer session.Close()
-	var hello control.Hello
-	if session.Receive(&hello) != nil {
-		return
+// serveProber passes the messages of connection to the core that is current at their arrival.
+func (l *testLeader) serveProber(connection *sessionEnd) {
+	session := testSession{connection, l}
+	var hello *control.Hello
+	connection.handleMessage = func(data []byte) error {
+		if hello != nil {
+			return l.core.HandleReport(session, hello.Name, decodeMessage[control.Report](l.t, data), l.scheduler.getWallTime())
+		}
+		hello, l.sessions = decodeMessage[control.Hello](l.t, data), append(l.sessions, session)
+		return l.core.OpenSession(session, *hello, l.scheduler.getWallTime())
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.sessions = append(l.sessions, session)
-	for err := l.core.OpenSession(session, hello, time.Now()); err == nil; {
-		var report control.Report
-		l.mutex.Unlock()
-		err = session.Receive(&report)
-		l.mutex.Lock()
-		if err == nil {
-			err = l.core.HandleReport(session, hello.Name, &report, time.Now())
+	connection.handleClose = func() {
+		if hello != nil {
+			l.core.CloseSession(session, hello.Name)
 		}
 	}
-	l.core.CloseSession(session, hello.Name)
-}
-
-// leaderDialer implements daemon.ContextDialer.
-type leaderDialer struct {
-	leader  *testLeader
-	delay   time.Duration
-	blocked *stall
-	// asymmetry, from -1 to 1, moves delay from the leader's direction to the prober's.
-	asymmetry float64
-}
-
-func (d leaderDialer) DialContext(context.Context, string, string) (net.Conn, error) {
-	shift := time.Duration(d.asymmetry * float64(d.delay))
-	near, far := newDelayedPipe(d.leader.ctx, d.delay+shift, d.delay-shift, d.blocked)
-	go d.leader.serveProber(far)
-	return near, nil
 }

@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"gossipmap/internal/measurement"
@@ -18,7 +17,7 @@ func TestBudgetHoldsWithDeferredMarkers(t *testing.T) {
 		for seed := range *seedCount / 4 {
 			t.Run(strconv.FormatUint(firstSeed+seed, 10), func(t *testing.T) {
 				t.Parallel()
-				synctest.Test(t, func(t *testing.T) { runSchedule(t, firstSeed+seed, seed%3 != 0, float64(seed%5/4), 0) })
+				runSchedule(t, firstSeed+seed, seed%3 != 0, float64(seed%5/4), 0)
 			})
 		}
 	}

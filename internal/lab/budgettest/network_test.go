@@ -1,72 +1,17 @@
 package budgettest
 
 import (
-	"context"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"strconv"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"gossipmap/gossip"
 	"gossipmap/internal/lab/peer"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/prober"
 	"gossipmap/protocol"
 )
-
-// stall blocks the paths that share it until a Unix time in nanoseconds.
-type stall struct{ until atomic.Int64 }
-
-func (s *stall) start(duration time.Duration) { s.until.Store(time.Now().Add(duration).UnixNano()) }
-
-// newPath returns a function that runs deliveries in FIFO order, after delay and any stall.
-func newPath(ctx context.Context, delay time.Duration, blocked *stall) func(deliver func()) {
-	queue := make(chan func(), 4096)
-	go func() {
-		for ctx.Err() == nil {
-			select {
-			case deliver := <-queue:
-				deliver()
-			case <-ctx.Done():
-			}
-		}
-	}()
-	return func(deliver func()) {
-		arrival := time.Now().Add(delay)
-		queue <- func() {
-			for wait := time.Until(arrival); ; {
-				time.Sleep(wait)
-				if wait = time.Until(time.Unix(0, blocked.until.Load())); wait <= 0 {
-					break
-				}
-			}
-			deliver()
-		}
-	}
-}
-
-// newDelayedPipe returns the two ends of a byte stream over two paths.
-func newDelayedPipe(ctx context.Context, delay, returnDelay time.Duration, blocked *stall) (net.Conn, net.Conn) {
-	near, nearInner := net.Pipe()
-	far, farInner := net.Pipe()
-	forward := func(source, target net.Conn, delay time.Duration) {
-		send, buffer := newPath(ctx, delay, blocked), make([]byte, 1<<16)
-		for {
-			count, err := source.Read(buffer)
-			if err != nil {
-				send(func() { _ = target.Close() })
-				return
-			}
-			data := slices.Clone(buffer[:count])
-			send(func() { _, _ = target.Write(data) })
-		}
-	}
-	go forward(nearInner, farInner, delay)
-	go forward(farInner, nearInner, returnDelay)
-	return near, far
-}
 
 type testPeer struct {
 	pool       *peer.Peer
@@ -77,9 +22,7 @@ type testPeer struct {
 }
 
 type testNetwork struct {
-	ctx        context.Context
-	startedAt  time.Time
-	mutex      sync.Mutex
+	scheduler  *scheduler
 	meter      *peer.Meter
 	floodLimit int
 	peers      []*testPeer
@@ -88,8 +31,8 @@ type testNetwork struct {
 }
 
 // newTestNetwork returns a random graph in which a third of the links are slow.
-func newTestNetwork(ctx context.Context, random *rand.Rand, rules gossip.Rules) *testNetwork {
-	n := &testNetwork{ctx: ctx, startedAt: time.Now(), floodLimit: rules.FloodLimit, meter: peer.NewMeter(rules.FloodLimit)}
+func newTestNetwork(scheduler *scheduler, random *rand.Rand, rules gossip.Rules) *testNetwork {
+	n := &testNetwork{scheduler: scheduler, floodLimit: rules.FloodLimit, meter: peer.NewMeter(rules.FloodLimit)}
 	n.unlistedRelays = map[measurement.Slot]bool{}
 	for range peerCount {
 		n.peers = append(n.peers, &testPeer{pool: peer.New(rules, false)})
@@ -109,19 +52,17 @@ func newTestNetwork(ctx context.Context, random *rand.Rand, rules gossip.Rules) 
 
 // newSender returns the sending end of target's next connection.
 func (n *testNetwork) newSender(target *testPeer, delay time.Duration) func([]gossip.Message) {
-	send, id, limiter := newPath(n.ctx, delay, &stall{}), len(target.connections), &peer.Limiter{}
+	send, id, limiter := n.scheduler.newPath(delay, &stall{}), len(target.connections), &peer.Limiter{}
 	return func(messages []gossip.Message) {
 		send(func() {
-			n.mutex.Lock()
-			defer n.mutex.Unlock()
-			acceptedCount, _ := n.meter.AdmitLinkMessages(limiter, n.floodLimit, time.Since(n.startedAt), len(messages))
+			acceptedCount, _ := n.meter.AdmitLinkMessages(limiter, n.floodLimit, n.scheduler.now, len(messages))
 			n.receiveFrame(target, id, messages[:acceptedCount])
 		})
 	}
 }
 
 func (n *testNetwork) receiveFrame(target *testPeer, connection int, messages []gossip.Message) {
-	relay := target.pool.Receive(time.Since(n.startedAt), peer.ConnectionID(connection), messages)
+	relay := target.pool.Receive(n.scheduler.now, peer.ConnectionID(connection), messages)
 	if slices.Contains(n.peers[listedPeerCount:], target) {
 		for _, message := range relay.Messages {
 			n.unlistedRelays[measurement.Slot{Channel: message.Channel, ReleaseSequence: message.Sequence}] = true
@@ -134,7 +75,7 @@ func (n *testNetwork) receiveFrame(target *testPeer, connection int, messages []
 	}
 }
 
-// peerDialer implements protocol.Dialer.
+// peerDialer connects the incarnations of one prober to the peers.
 type peerDialer struct {
 	network *testNetwork
 	delay   time.Duration
@@ -147,30 +88,28 @@ type proberConnection struct {
 	network          *testNetwork
 	target           *testPeer
 	id               int
-	handler          protocol.Handler
+	stream           *prober.Stream
+	readClock        func() time.Duration
 	limiter, queries peer.Limiter
 	send, reply      func(func())
-	idleTimer        *time.Timer
+	idleDeadline     time.Duration
 }
 
-func (d peerDialer) Dial(_ context.Context, entry gossip.DirectoryEntry, handler protocol.Handler) (protocol.Connection, error) {
-	time.Sleep(2 * d.delay)
+func (d peerDialer) openConnection(entry gossip.DirectoryEntry, stream *prober.Stream, readClock func() time.Duration) (protocol.Connection, error) {
 	n := d.network
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
 	index, _ := strconv.Atoi(entry.ID)
 	target := n.peers[index]
-	if err := target.gate.AdmitProber(time.Since(n.startedAt), ""); err != nil {
+	if err := target.gate.AdmitProber(n.scheduler.now, ""); err != nil {
 		return nil, err
 	}
 	shift := time.Duration(float64(d.delay) * d.asymmetry)
 	c := &proberConnection{
-		network: n, target: target, id: len(target.connections), handler: handler,
-		send: newPath(n.ctx, d.delay-shift, d.blocked), reply: newPath(n.ctx, d.delay+shift, d.blocked),
+		network: n, target: target, id: len(target.connections), stream: stream, readClock: readClock, idleDeadline: n.scheduler.now + gossip.IdleTimeout,
+		send: n.scheduler.newPath(d.delay-shift, d.blocked), reply: n.scheduler.newPath(d.delay+shift, d.blocked),
 	}
-	c.idleTimer = time.AfterFunc(gossip.IdleTimeout, c.closeAtPeer)
+	c.enforceIdleTimeout()
 	target.connections = append(target.connections, func(frame []gossip.Message) {
-		c.reply(func() { handler.HandleEcho(frame, protocol.Timestamp{At: time.Now()}) })
+		c.reply(func() { stream.HandleEcho(frame, prober.Timestamp{At: c.readClock()}) })
 	})
 	return c, nil
 }
@@ -179,13 +118,11 @@ func (c *proberConnection) Send(request protocol.Request) error {
 	request.Messages, request.Query = slices.Clone(request.Messages), slices.Clone(request.Query)
 	c.send(func() {
 		n := c.network
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
 		if c.target.connections[c.id] == nil {
 			return
 		}
-		now := time.Since(n.startedAt)
-		c.idleTimer.Reset(gossip.IdleTimeout)
+		now := n.scheduler.now
+		c.idleDeadline = now + gossip.IdleTimeout
 		acceptedCount, _ := n.meter.AdmitProberMessages(&c.limiter, &c.target.injections, n.floodLimit, now, len(request.Messages))
 		n.receiveFrame(c.target, c.id, request.Messages[:acceptedCount])
 		n.meter.AdmitQuery(&c.queries, now)
@@ -193,7 +130,7 @@ func (c *proberConnection) Send(request protocol.Request) error {
 		for _, version := range request.Query {
 			held = append(held, c.target.pool.Has(now, &version))
 		}
-		c.reply(func() { c.handler.HandleAnswer(request.ID, held, protocol.Timestamp{At: time.Now()}) })
+		c.reply(func() { c.stream.HandleAnswer(request.ID, held, prober.Timestamp{At: c.readClock()}) })
 	})
 	return nil
 }
@@ -204,13 +141,19 @@ func (c *proberConnection) Close() error {
 	return nil
 }
 
+func (c *proberConnection) enforceIdleTimeout() {
+	if s := c.network.scheduler; s.now < c.idleDeadline {
+		s.scheduleAfter(c.idleDeadline-s.now, c.enforceIdleTimeout)
+	} else {
+		c.closeAtPeer()
+	}
+}
+
 func (c *proberConnection) closeAtPeer() {
-	c.network.mutex.Lock()
-	defer c.network.mutex.Unlock()
 	if c.target.connections[c.id] != nil {
 		c.target.connections[c.id] = nil
 		c.target.gate.ReleaseProber()
-		c.reply(func() { c.handler.HandleClose(protocol.ErrClosedByPeer) })
+		c.reply(func() { c.stream.HandleClose(protocol.ErrClosedByPeer) })
 	}
 }
 

@@ -31,8 +31,6 @@ type Config struct {
 	PeerDialer     protocol.Dialer
 	Logger         *slog.Logger
 	Metrics        prometheus.Registerer
-	// SleepUntilTick, unless nil, replaces clock.SleepUntilTick, whose kernel timer ignores virtual time.
-	SleepUntilTick func(interval time.Duration) (lag time.Duration)
 }
 
 // Daemon is one prober process.
@@ -64,9 +62,6 @@ func New(config Config) (*Daemon, error) {
 	if err != nil {
 		return nil, err
 	}
-	if config.SleepUntilTick == nil {
-		config.SleepUntilTick = clock.SleepUntilTick
-	}
 	d := &Daemon{config: config, start: clock.NewAnchor(), wallClock: clock.NewDebouncer(clock.NewAnchor()), spool: spool}
 	indexer, _ := config.PeerDialer.(protocol.VersionIndexer)
 	configurer, _ := config.PeerDialer.(protocol.SweepConfigurer)
@@ -85,7 +80,7 @@ func (d *Daemon) Run(ctx context.Context) {
 		d.background.Go(func() { d.followCoordinator(address) })
 	}
 	for ctx.Err() == nil {
-		lag := d.config.SleepUntilTick(timing.ProberTick)
+		lag := clock.SleepUntilTick(timing.ProberTick)
 		d.runLocked(func() { d.core.HandleTick(lag) })
 	}
 	d.runLocked(d.core.Stop)
