@@ -63,14 +63,14 @@ func writeHubGraph(t *testing.T, hubCount, leafCount int) string {
 	return path
 }
 
-func TestKnownBugDelayBoundsMissLinksOfHubs(t *testing.T) {
+func TestDelayBoundsCoverLinksOfHubs(t *testing.T) {
 	t.Parallel()
 	document := fmt.Sprintf(`{mapper: {probers: 6}, network: {topology: {model: file, path: %q}}}`, writeHubGraph(t, 3, 300))
 	options := simulator.Options{Machines: virtual.Machines{Count: 2, PacketRate: 8000}}
-	sweep, isFound := findMapSymptom(t, document, options, func(sweep *simulator.Sweep) bool {
-		return sweep.Snapshot.Quality.Grade == snapshot.GradeGood && sweep.Score.Delay.Coverage.GetFraction() < 0.95
-	})
-	knownbug.RequireSymptom(t, "map-11", isFound, "the bounds of a %s map cover %s", sweep.Snapshot.Quality.Grade, sweep.Score.Delay.Coverage)
+	for seed := range uint64(5) {
+		coverage := requirePublished(t, simulateSeed(t, document, seed, options)).Score.Delay.Coverage
+		require.GreaterOrEqual(t, coverage.GetFraction(), 0.95, "seed %d", seed)
+	}
 }
 
 func TestKnownBugClusteredNetworkWithChurnHasLowRecall(t *testing.T) {

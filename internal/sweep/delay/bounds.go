@@ -49,6 +49,7 @@ type boundsCalculator struct {
 	noise      [classCount]*noiseModel
 	backlog    float64
 	sizeFactor float64
+	hubMargin  float64
 }
 
 // computeDelay requires a link with at least one sample. Without a direct one, the
@@ -137,9 +138,11 @@ func (c boundsCalculator) combineSamples(link *linkSamples, samples []*sample) (
 		values, minLevel = append(values, noisyValue{timing.transit - c.jitter, deviation}), min(minLevel, level)
 	}
 	lower, mean, upper := summarizePosterior(values, c.jitter)
-	estimate, backlog := mapToPositive(mean, (upper-lower)/widthPerPositiveThreshold), 0.0
+	estimate, backlog, hubMargin := mapToPositive(mean, (upper-lower)/widthPerPositiveThreshold), 0.0, 0.0
 	if samples[0].class == waveClass {
-		backlog = c.backlog * minLevel
+		if backlog = c.backlog * minLevel; c.hubs.isHub[link.peers[0]] || c.hubs.isHub[link.peers[1]] {
+			hubMargin = c.hubMargin
+		}
 	}
 	// No equation determines the rate error that all clocks share.
 	offsetMargin = math.Hypot(offsetMarginPerDeviation*c.computeOffsetDeviation(samples), minMargin+clockRateDeviation*estimate)
@@ -154,7 +157,7 @@ func (c boundsCalculator) combineSamples(link *linkSamples, samples []*sample) (
 		estimate:    estimate,
 		lowerMargin: math.Hypot(c.sizeFactor*(estimate-lower), lowerMarginPerBacklog*backlog),
 		upperMargin: math.Hypot(c.sizeFactor*(upper-mean+jitterError), upperMarginPerBacklog*c.excludeJitter(backlog)),
-	}, c.sizeFactor * offsetMargin
+	}.addMargin(hubMargin), c.sizeFactor * offsetMargin
 }
 
 // excludeJitter returns the part of backlog that a queue has caused. Jitter alone shows as a backlog of up to its mean.

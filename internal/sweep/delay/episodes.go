@@ -121,7 +121,13 @@ func (e *episodeFinder) refineLevels() (quietNoise float64) {
 	}
 	noises := make([]float64, len(e.levels))
 	parallel.ProcessIndexes(len(noises), func(period int) { noises[period] = computeQuantile(e.residuals[period], periodNoiseFraction) })
-	quietNoise = max(computeQuantile(noises, quietPeriodFraction), minJitter)
+	var measured []float64
+	for period, noise := range noises {
+		if len(e.residuals[period]) > 0 { // the samples of a hub share its echo, whose equal times give periods of length 0
+			measured = append(measured, noise)
+		}
+	}
+	quietNoise = max(computeQuantile(measured, quietPeriodFraction), minJitter)
 	for period, noise := range noises {
 		e.levels[period] = float32(max(1, noise/quietNoise))
 	}

@@ -63,6 +63,7 @@ func (e *Estimator) AddResult(result *measurement.Result) {
 	builder := batchBuilder{registry: &e.registry, batch: &batchReadings{
 		ordinaryLayerCount: result.Batch.CountOrdinaryLayers(), hasDeferredLayers: result.Batch.HasDeferredLayers(), isExclusive: result.Batch.Members != nil, hasDelayedRelease: result.Batch.Receipts != nil,
 		releasedAt: result.Batch.ReleasedAt, unconfirmed: slices.Clone(result.Batch.Unconfirmed),
+		releaseLag: computeReleaseLag(result.Observations),
 		peerCount: int32(result.Batch.PeerCount), echoes: make([]echo, result.Batch.PeerCount),
 	}}
 	builder.reserveCapacity(result.Observations)

@@ -38,6 +38,7 @@ type offsetFit struct {
 	batchSamples [][]*sample
 	model        *offsetModel
 	relay        relayModel
+	hubs         hubSet
 	jitter       float64
 	// roundTripMargin is the least margin for noise, or 0 in a large map.
 	roundTripMargin float64
@@ -56,7 +57,7 @@ func (e *Estimator) fitOffsets(links []linkSamples) (*offsetFit, error) {
 	if len(links) < MinGradedLinkCount {
 		fit.roundTripMargin = estimateRoundTripMargin(e.roundTripChanges)
 	}
-	fit.batchSamples = groupSamplesByBatch(links, len(e.batches))
+	fit.batchSamples, fit.hubs = groupSamplesByBatch(links, len(e.batches)), fit.findHubs()
 	fit.alignSamples()
 	for round := range fitRoundCount {
 		if round == fitRoundCount-1 {
@@ -86,8 +87,8 @@ func (f *offsetFit) refineOffsets() error {
 	gaps, gapChanges := f.sampleEchoGaps()
 	f.limitJitter(gapChanges)
 	echoDeviations := estimateClassDeviations(gaps, math.Sqrt2*f.jitter)
-	// Precise echoes dominate the diagonal, and would hide an error that both legs of a peer share.
-	f.system.toleranceFactor = min(1, math.Pow(slices.Min(echoDeviations), 2)/4)
+	// Precise echoes dominate the diagonal, and would hide an error that both legs of a peer share. So do the links of a hub.
+	f.system.toleranceFactor = min(1, math.Pow(slices.Min(echoDeviations), 2)/4) * f.hubs.linkCountRatio
 	linkDeviations := f.estimateLinkDeviations()
 	f.system.replaceEquations(func(block *equationBlock) {
 		f.addEchoEquations(block, echoDeviations)

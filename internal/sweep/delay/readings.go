@@ -61,6 +61,8 @@ type batchReadings struct {
 	isExclusive, hasDeferredLayers bool
 	// hasDelayedRelease is true if the release does not travel with the markers.
 	hasDelayedRelease bool
+	// releaseLag is the result of computeReleaseLag.
+	releaseLag float64
 	// epochs holds Observation.Epoch, relative to clock.origin, by clock index.
 	epochs []float64
 	// echoes holds the relay of the release by each of peerCount peers, and then one echo

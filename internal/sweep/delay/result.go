@@ -117,7 +117,7 @@ func selectCalculator(fit *offsetFit, instant time.Time) (func(int) (snapshot.De
 	pairs := slices.AppendSeq(make([]samplePair, 0, countPairs(fit.links)), fit.iteratePairs(fit.links, 1))
 	noise := newNoiseModels(fit, pairs)
 	backlog, err := estimateBacklog(noise[waveClass])
-	calculator, statuses := boundsCalculator{fit, noise, backlog, computeSizeFactor(len(fit.links))}, classifyLinks(noise[waveClass], instant)
+	calculator, statuses := boundsCalculator{fit, noise, backlog, computeSizeFactor(len(fit.links)), fit.computeHubMargin()}, classifyLinks(noise[waveClass], instant)
 	return func(index int) (snapshot.Delay, Status) {
 		return calculator.computeDelay(&fit.links[index]), statuses[index]
 	}, err

@@ -1,6 +1,7 @@
 package delay
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -44,6 +45,8 @@ type sweepModel struct {
 	announcedShare float64
 	// The last timingBatchCount batches are timing batches, whose markers meet no release work.
 	timingBatchCount int
+	// The first hubCount peers, unless that is 0, are the only first sources.
+	hubCount int
 }
 
 func newSweepModel() sweepModel {
@@ -76,7 +79,7 @@ func generateSweep(model sweepModel, seed uint64) *syntheticSweep {
 	proofs := make([][][2]int, s.batchCount) // link index and proof index, by batch
 	isLinked := map[[2]int]bool{}
 	for len(s.links) < s.linkCount {
-		source, sink := s.random.IntN(s.peerCount), s.random.IntN(s.peerCount)
+		source, sink := s.random.IntN(cmp.Or(s.hubCount, s.peerCount)), s.random.IntN(s.peerCount)
 		if source == sink || isLinked[[2]int{source, sink}] {
 			continue
 		}
