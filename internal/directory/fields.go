@@ -112,9 +112,11 @@ func (m fieldMapping) buildRecord(fields []field) (r record, err error) {
 				}
 				r.id = f.value
 			case nameAddress:
-				hosts = append(hosts, f)
+				for _, host := range splitAddresses(f.value) {
+					hosts = append(hosts, field{f.path, host, f.indexes, f.array})
+				}
 			case nameAlternates:
-				alternates = append(alternates, f.value)
+				alternates = append(alternates, splitAddresses(f.value)...)
 			case namePort:
 				ports = append(ports, f)
 			case nameRegion:

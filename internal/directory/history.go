@@ -80,7 +80,9 @@ func (h *History) updateBaseline(manifest snapshot.Manifest, peerCount int) {
 
 // ReplaceWithdrawnBaseline selects the baseline again from manifests, in ascending order, if its map is withdrawn.
 func (h *History) ReplaceWithdrawnBaseline(manifests []snapshot.Manifest) {
-	if !slices.ContainsFunc(manifests, func(m snapshot.Manifest) bool { return m.Withdrawal.Reason != "" && m.Window.End.Time().Equal(h.BaselineAt) }) {
+	if !slices.ContainsFunc(manifests, func(m snapshot.Manifest) bool {
+		return m.Withdrawal.Reason != "" && m.Window.End.Time().Equal(h.BaselineAt)
+	}) {
 		return
 	}
 	h.BaselinePeerCount = 0

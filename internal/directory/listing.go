@@ -113,10 +113,11 @@ func (b *listingBuilder) matchSkippedEntry(id string, addresses []string) {
 	if b.OptOutPath == "" || id == "" || isOversized(id) {
 		return
 	}
-	for _, address := range addresses {
-		address = resolveName(strings.TrimSpace(address), b.ResolveAddress)
-		if len(b.skippedOptOuts[id]) < maxAddressCount && b.optOut.contains(address) {
-			b.skippedOptOuts[id] = append(b.skippedOptOuts[id], address)
+	for _, value := range addresses {
+		for _, address := range splitAddresses(strings.TrimSpace(value)) {
+			if address = resolveName(address, b.ResolveAddress); len(b.skippedOptOuts[id]) < maxAddressCount && b.optOut.contains(address) {
+				b.skippedOptOuts[id] = append(b.skippedOptOuts[id], address)
+			}
 		}
 	}
 }

@@ -43,6 +43,7 @@ var (
 	bracketedHostPattern = regexp.MustCompile(`^\[[^\[\]]*\]:\d+`)
 	rangeStartPattern    = regexp.MustCompile(`(\.0|:0|::)$`)
 	rangeEndPattern      = regexp.MustCompile(`(\.255|:ffff)$`)
+	obfuscationPattern   = regexp.MustCompile(`\p{Cf}|\[([.:])\]`)
 	embeddedIPPattern    = regexp.MustCompile(`(?:^|[^\d.])(\d{1,3}(?:\.\d{1,3}){3}(?:[:/]\d+)?)(?:$|[^\w.-])`)
 )
 
@@ -62,8 +63,17 @@ type parsedAddress struct {
 	ip       netip.Addr
 }
 
+// removeObfuscation removes what a pasted text adds to a name: invisible format characters, and the brackets of 192[.]0[.]2[.]7.
+// It keeps invalid UTF-8.
+func removeObfuscation(text string) string {
+	if !strings.ContainsFunc(text, func(r rune) bool { return r == '[' || r >= utf8.RuneSelf }) {
+		return text
+	}
+	return obfuscationPattern.ReplaceAllString(text, "$1")
+}
+
 func parseAddress(address string) (parsed parsedAddress) {
-	address, port := attribute.Fold(address), ""
+	address, port := attribute.Fold(removeObfuscation(address)), ""
 	if parsed.host = address; strings.HasPrefix(address, "/") {
 		if match := multiaddrPattern.FindStringSubmatch(address); match != nil {
 			parsed.host, port, parsed.key = match[1], match[2], match[3]
@@ -104,7 +114,7 @@ func readOptOutList(path string, resolveAddress func(string) (string, error)) (o
 		return list, err
 	}
 	for index, line := range strings.Split(string(text), "\n") {
-		line = strings.Trim(line, "\ufeff\u200b") // a concatenated or pasted text can have these
+		line = removeObfuscation(line)
 		if err := checkOptOutLine(line); err != nil {
 			return list, fmt.Errorf("line %d of %s: %w", index+1, path, err)
 		}

@@ -47,3 +47,22 @@ func TestSkippedRowOptsOutItsIDAndAliases(t *testing.T) {
 		assert.Regexp(t, `^kept [^;]*$`, formatEntries(history.RemoveOptedOut(later)), text)
 	}
 }
+
+func TestOptOutNameIgnoresInvisibleAndDefangingCharacters(t *testing.T) {
+	location := writeFile(t, "id,address\na\u200d1,node.example:9\na\u200d1,192.0.2.7:9\nb,h:9\n")
+	for _, line := range []string{
+		"\u200ea1", "a\u200d1", "\u202anode.example\u202c", "192.0.2.7\u2060:9", "192[.]0[.]2[.]7", "node[.]example[:]9", "[node.example]", "192.0.2.7%eth0", "ip:192.0.2.7",
+		"Please exclude 192.0.2.7:9.",
+	} {
+		assert.Equal(t, "b [h:9] map[]", formatEntries(readListing(t, Reader{Location: location, OptOutPath: writeFile(t, line)})), line)
+	}
+}
+
+func TestEachAddressOfOneValueIsDialedAndMatched(t *testing.T) {
+	for _, cell := range []string{`"h:2,[::1]:3"`, `"h:2; [::1]:3"`, `h:2 [::1]:3`, `h:2|[::1]:3`, `"['h:2', '[::1]:3']"`, `"[""h:2"",""[::1]:3""]"`, `[h:2 [::1]:3]`, `"{h:2,[::1]:3}"`} {
+		location := writeFile(t, "id,address,alternate_addresses\na,h:1,"+cell+"\nb,"+cell+"\nc,\"ws://h:4/?x=y:1,z:2\",[]\n")
+		const kept = "c [ws://h:4/?x=y:1,z:2] map[]"
+		assert.Equal(t, "a [h:1 h:2 [::1]:3] map[]; b [h:2 [::1]:3] map[]; "+kept, formatEntries(readListing(t, Reader{Location: location})), cell)
+		assert.Equal(t, kept, formatEntries(readListing(t, Reader{Location: location, OptOutPath: writeFile(t, "::1")})), cell)
+	}
+}
