@@ -64,7 +64,7 @@ func (e *Estimator) AddResult(result *measurement.Result) {
 		ordinaryLayerCount: result.Batch.CountOrdinaryLayers(), hasDeferredLayers: result.Batch.HasDeferredLayers(), isExclusive: result.Batch.Members != nil, hasDelayedRelease: result.Batch.Receipts != nil,
 		releasedAt: result.Batch.ReleasedAt, unconfirmed: slices.Clone(result.Batch.Unconfirmed),
 		releaseLag: computeReleaseLag(result.Observations),
-		peerCount: int32(result.Batch.PeerCount), echoes: make([]echo, result.Batch.PeerCount),
+		peerCount:  int32(result.Batch.PeerCount), echoes: make([]echo, result.Batch.PeerCount),
 	}}
 	builder.reserveCapacity(result.Observations)
 	for _, observation := range result.Observations {
