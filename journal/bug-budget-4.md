@@ -16,6 +16,10 @@
 | The frame always waits for the beacon | Small networks start about 11 s later. | Two tests of gap frames failed, and so did two [fault schedules](bug-budget-9.md#unexplained). |
 | `CountOverlap` adds up all batches within the reserve | No drop on the 200 seeds, nor on 60 of the expected-to-fail test | With reused channels, 3 of 4 sweeps of this case were refused, against 1. The two tests of gap frames failed. |
 
+**No mapper can prevent every case.** A path through hidden peers can take any time, and nothing shows it if it ends at a hidden peer. Each faster link that opens at that peer
+delivers later messages beside those still on the older paths. For any schedule of more than `budget` gossiped messages, some delays and openings therefore put them all into one second
+of an outgoing link. A reserve only covers an assumed delay and number of new links. The sum in the table covers 10 s, so the remaining drops within that time are a choice against refused sweeps.
+
 **Tests.** `TestTruncationFrameSharesNoWindowWithALateBeacon` (lab/budgettest) fails on 4 of its 6 seeds without the fix. `TestBudgetHoldsAtPeersThatJoinOrGainLinks` runs with exclusive channels again.
 `TestKnownBugNewLinkOfHiddenPeerCausesDrops` (lab/audittest) shows what remains.
 

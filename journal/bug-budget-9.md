@@ -14,6 +14,9 @@
 
 Both tests of removed assumptions fail without their change.
 
+No mapper can prevent the drops after a rise of jitter. It chooses the spacing of two bursts from past delays, and cannot recall the first. If that one is then delayed by the spacing
+and the second is not, they arrive together. With unbounded delays, that holds for any schedule of more than `budget` messages on a link.
+
 ## Cost of each change by itself
 
 Simulated seconds to a map, on one seed, without reused channels. `observatory` and `living` had 1,000 peers and 8,000 links. Recall of stable links was 100% unless stated.
@@ -30,10 +33,11 @@ Simulated seconds to a map, on one seed, without reused channels. `observatory` 
 
 Of 80 "asymmetric to peers" schedules, number 180 had 30 drops, in 2 of 6 repetitions. In its trace, one prober injected a release 93 ms early, the previous echoes were dated 41 ms early,
 and the measured margin was 111 ms. A margin above 50 ms now counts as untested, so the spacing follows from causality alone. That lengthens each period on such paths.
-`TestBudgetHoldsIfTheClockTestUnderstatesAnAsymmetry` runs that schedule. Like all of them, it depends on the order of goroutines. A test that misses an asymmetry entirely remains possible.
+`TestBudgetHoldsIfTheClockTestUnderstatesAnAsymmetry` runs that schedule. A test that misses an asymmetry entirely remains possible.
 
 ## Unexplained
 
 In a discarded build that had the first three changes, and in which the first test frame always waited for the beacon, two "asymmetric to peers" schedules of `TestBudgetHoldsOnRandomFaultSchedules` failed.
 Schedule 15 had 30 drops once, and none in 24 repetitions. Schedule 18 repeatably left three peers out of all later batches. Neither was traced. That wait only shifts the timing, so both causes probably remain.
+With [deterministic schedules](bug-test-4.md), both pass with that wait, with and without the limit on the clock margin.
 The excess at cc6b0f4 was not examined.

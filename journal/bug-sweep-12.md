@@ -22,8 +22,10 @@
 
 **Cause.** The answer is lost, and the frame expires before any query. Nothing then tells whether the peer dropped a part of it.
 
-**No fix.** A second frame could give a peer with a lower limit a second second with drops in one sweep, which the exemption forbids. Refusing the sweep
-and starting another would keep that rule, but the promises prefer a slower sweep to a refusal.
+**No mapper can prevent it within the exemption.** Take two networks that differ only in that peer's limit: 10 in one, and 3 in the other. The frame is staged, so it has no echo.
+Once the answer is lost and the channel has expired, both networks are in the same state, and answer every later query alike. The second has had its one second with drops,
+so any further second with over 3 messages to that peer breaks promise 4 there. A mapper cannot tell the two apart, and so must keep to 3 in both until the sweep ends.
+The answer cannot be saved before it arrives, so some outage always loses it. A new sweep has a new exemption, but the promises prefer a slower sweep to a refusal.
 
 **Test.** `TestKnownBugLongOutageLeavesTheLowestBudget` (lab/audittest).
 

@@ -107,6 +107,9 @@ func (h *host) IsAvailable(peer measurement.PeerIndex) bool {
 	return h.connections[peer] != nil && h.config.Roster.Listed[peer] && !h.offline.Test(uint(peer))
 }
 
+// CountConnections includes that of a witness, which sends no exchange and so is not modeled.
+func (*host) CountConnections(measurement.PeerIndex) int { return 2 }
+
 func (h *host) IsConnecting() bool { return h.network.GetTime() < time.Second }
 
 func (h *host) MayHaveOccupiedSlots() bool { return h.hasFailedProber }

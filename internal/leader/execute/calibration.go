@@ -105,6 +105,10 @@ func (h *calibrationHost) IsAvailable(peer measurement.PeerIndex) bool {
 	return h.placement.Available.Test(uint(peer))
 }
 
+func (h *calibrationHost) CountConnections(peer measurement.PeerIndex) int {
+	return len(h.placement.ListSenders(peer))
+}
+
 func (h *calibrationHost) IsConnecting() bool { return !h.placement.IsStable(h.now) }
 
 func (h *calibrationHost) MayHaveOccupiedSlots() bool { return h.placement.MayHaveOccupiedSlots(h.now) }

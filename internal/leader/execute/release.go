@@ -72,6 +72,10 @@ func (s *releaseSchedule) getLead(originDelay time.Duration) time.Duration {
 }
 
 func (r *releaser) releaseIfDue(b *batch, now time.Time) {
+	if b.isSeed() && !r.rules.isReady && !r.calibrator.CanBeaconShareWindow() {
+		b.enteredAt = now // the beacon has no staged version that could expire
+		return
+	}
 	startAt := now.Add(r.getReleaseLead())
 	earliest, isKnown := r.guard.GetBurstTime()
 	earliest = earliest.Add(r.getJoinerWait(b))

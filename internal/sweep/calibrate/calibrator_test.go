@@ -21,6 +21,7 @@ type mockPeer struct {
 }
 
 func (*mockPeer) IsAvailable(measurement.PeerIndex) bool     { return true }
+func (*mockPeer) CountConnections(measurement.PeerIndex) int { return 1 }
 func (*mockPeer) IsConnecting() bool                         { return false }
 func (*mockPeer) MayHaveOccupiedSlots() bool                 { return false }
 func (*mockPeer) HasSentBeacon() bool                        { return true }

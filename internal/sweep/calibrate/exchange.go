@@ -34,6 +34,8 @@ const (
 type Host interface {
 	// IsAvailable reports whether a prober has a working connection to peer.
 	IsAvailable(peer measurement.PeerIndex) bool
+	// CountConnections returns the number of working connections to peer.
+	CountConnections(peer measurement.PeerIndex) int
 	// IsConnecting reports whether many peers are expected to become available soon.
 	IsConnecting() bool
 	// MayHaveOccupiedSlots reports whether the connections of failed probers can keep others from a peer.

@@ -40,6 +40,7 @@ type identityTest struct {
 	openClaimCount int
 	// occupiedUntil is when failed claims have left the flood windows of their unknown peers.
 	occupiedUntil time.Duration
+	quota         claimQuota
 }
 
 type entryIdentity struct {
@@ -126,7 +127,7 @@ func (c *Calibrator) stepIdentity(e *entry) {
 
 func (c *Calibrator) sendClaim(e *entry) {
 	claim, generation := []gossip.Message{c.newIdentityMessage(claimKey, int(e.Peer))}, c.state.Generation
-	if c.sendExchange(e, claim, claim, func(answer Answer) {
+	if c.reserveClaim(e) && c.sendExchange(e, claim, claim, func(answer Answer) {
 		c.identity.openClaimCount--
 		if answer.isHeld(0) {
 			if generation == 1 && !e.identity.hasUnknownClaim {

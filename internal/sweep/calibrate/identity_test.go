@@ -8,7 +8,6 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/platform/knownbug"
 )
 
 // countingPeer is a mockPeer that counts the marked messages of all its entries.
@@ -22,7 +21,7 @@ func (p *countingPeer) SendExchange(_ measurement.PeerIndex, messages, _ []gossi
 	return true
 }
 
-func TestKnownBugClaimsOfFourIDsExceedTheLowestBudget(t *testing.T) {
+func TestClaimsOfFourIDsFitTheLowestBudget(t *testing.T) {
 	const budget, idCount = 3, 4
 	config := Config{Sweep: measurement.Sweep{ID: 1, StartedAt: time.Unix(0, 0)}, MinBudget: budget, Roster: &measurement.Roster{}}
 	config.Sweep.Settings.Budget = budget
@@ -33,5 +32,6 @@ func TestKnownBugClaimsOfFourIDsExceedTheLowestBudget(t *testing.T) {
 		_, refusal := c.Step(config.Sweep.StartedAt.Add(elapsed))
 		require.Nil(t, refusal)
 	}
-	knownbug.RequireSymptom(t, "budget-10", peer.messageCount > budget, "one step sent %d messages to the peer, and the budget is %d", peer.messageCount, budget)
+	require.Positive(t, peer.messageCount)
+	require.LessOrEqual(t, peer.messageCount, budget)
 }
