@@ -7,7 +7,7 @@ and `trend` failed from then on.
 
 **Fix.** `trend` keeps the order of the numbers. Either snapshot can be the misdated one, so the steps from and to both have
 counts, but no rates or lifetimes. The instants stay out of order: a floor would date every later map wrongly until the real time
-has caught up, which is map-12. Files are still sorted by instant.
+has caught up, which is map-12. The order of files is client-28.
 
 **Tests.** `TestTrendTakesNoRateFromSnapshotsWhoseInstantsAreOutOfOrder` failed before.
 `TestKnownBugSweepIsDatedBeforeItsPredecessorAfterAClockCorrection` shows the rest.

@@ -16,6 +16,12 @@ func ReadWindow(document io.Reader) (window Window, err error) {
 	return window, err
 }
 
+// ReadNumber returns the snapshot number of a JSON document, without reading what follows it.
+func ReadNumber(document io.Reader) (number uint64, err error) {
+	err = readMember(document, "number", &number)
+	return number, err
+}
+
 // ReadAssumption returns the result of Snapshot.GetAssumption, and reads no further than the settings.
 func ReadAssumption(document io.Reader) (string, error) {
 	var s Snapshot

@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"maps"
 	"os"
 	"slices"
 	"strconv"
@@ -43,7 +46,7 @@ func newTrendCommand() *cobra.Command {
 	return command
 }
 
-// listTrendReferences returns the snapshots of the arguments that are in period, in chronological order.
+// listTrendReferences returns the snapshots of the arguments that are in period, in the order of publication.
 func listTrendReferences(ctx context.Context, call *invocation, period query.Period) ([]string, error) {
 	arguments := call.arguments
 	if len(arguments) == 0 {
@@ -64,8 +67,11 @@ func listTrendReferences(ctx context.Context, call *invocation, period query.Per
 	return references, err
 }
 
+// selectFiles returns the paths whose snapshots are in period, ordered by snapshot number, because wrong clocks
+// can misdate an instant. Duplicate numbers belong to different histories, which only the instants can order.
 func selectFiles(paths []string, period query.Period) ([]string, error) {
-	instants := map[string]snapshot.Time{}
+	var selected []string
+	instants, numbers := map[string]snapshot.Time{}, map[string]uint64{}
 	for _, path := range paths {
 		if _, isRemote := parseSnapshotNumber(path); isRemote {
 			return nil, fmt.Errorf("argument %q is no file name: expected two snapshot numbers, or only files", path)
@@ -74,14 +80,23 @@ func selectFiles(paths []string, period query.Period) ([]string, error) {
 		if err != nil {
 			return nil, err
 		}
-		window, err := snapshot.ReadWindow(file)
-		if err := cmp.Or(err, file.Close()); err != nil {
+		var header bytes.Buffer
+		window, windowErr := snapshot.ReadWindow(io.TeeReader(file, &header))
+		number, numberErr := snapshot.ReadNumber(io.MultiReader(&header, file))
+		if err := cmp.Or(windowErr, numberErr, file.Close()); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
-		instants[path] = window.Instant
+		if period.Contains(window.Instant.Time()) {
+			selected, instants[path], numbers[path] = append(selected, path), window.Instant, number
+		}
 	}
-	paths = slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !period.Contains(instants[path].Time()) })
-	return slices.SortedFunc(slices.Values(paths), func(a, b string) int { return cmp.Compare(instants[a], instants[b]) }), nil
+	if distinctNumbers := slices.Compact(slices.Sorted(maps.Values(numbers))); len(distinctNumbers) < len(numbers) {
+		clear(numbers)
+	}
+	slices.SortFunc(selected, func(a, b string) int {
+		return cmp.Or(cmp.Compare(numbers[a], numbers[b]), cmp.Compare(instants[a], instants[b]))
+	})
+	return selected, nil
 }
 
 func formatOptional(format string, value *float64, factor float64) string {
