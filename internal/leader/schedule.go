@@ -39,8 +39,7 @@ func decideSchedule(history []measurement.Sweep, interval time.Duration, now tim
 	last := slices.MaxFunc(scheduled, func(a, b measurement.Sweep) int { return int(a.ID) - int(b.ID) })
 	nextSlot := last.ScheduledFor.Truncate(interval).Add(interval)
 	if !slot.Before(nextSlot) {
-		longest := max(interval, last.SweepInterval) // the time of a change is unknown, so only these slots were certainly due
-		return scheduleDecision{slot: slot, startAt: slot, missedCount: max(0, int(slot.Sub(last.ScheduledFor.Truncate(longest))/longest)-1)}
+		return scheduleDecision{slot: slot, startAt: slot, missedCount: countMissedSlots(scheduled, &last, interval, slot)}
 	}
 	if last.Outcome == measurement.OutcomeRefused {
 		attempts := slices.DeleteFunc(scheduled, func(s measurement.Sweep) bool { return !s.ScheduledFor.Equal(last.ScheduledFor) })
@@ -49,6 +48,19 @@ func decideSchedule(history []measurement.Sweep, interval time.Duration, now tim
 		}
 	}
 	return scheduleDecision{slot: nextSlot, startAt: nextSlot}
+}
+
+// countMissedSlots returns the number of slots between slot and the latest one up to it that has a record
+// in scheduled. That is the slot of last, the newest record, unless last was written under slow clocks.
+func countMissedSlots(scheduled []measurement.Sweep, last *measurement.Sweep, interval time.Duration, slot time.Time) int {
+	recordedSlot := last.ScheduledFor
+	for _, record := range scheduled {
+		if !record.ScheduledFor.After(slot) {
+			recordedSlot = clock.GetLater(recordedSlot, record.ScheduledFor)
+		}
+	}
+	longest := max(interval, last.SweepInterval) // the time of a change is unknown, so only these slots were certainly due
+	return max(0, int(slot.Sub(recordedSlot.Truncate(longest))/longest)-1)
 }
 
 // getLeadTime returns how long before its slot a sweep starts.

@@ -1,0 +1,17 @@
+# sweep-30: Slow clocks double two slots, and record a served slot as missed (partly fixed)
+
+Found by a model-run tester of the maps. After the slots 06:00, 12:00 and 18:00, all clocks were 12 h behind for 28 s. A second
+sweep ran for 06:00. After the correction, 12:00 was recorded as missed, and a second sweep ran for 18:00.
+
+**Cause.** `decideSchedule` continued from the record with the highest id, which had the slot 06:00.
+
+**Fix.** Missed slots are counted from the latest slot that has a record, up to the current one.
+
+**Open.** The two extra sweeps. Continuing from the latest recorded slot would prevent the second, but the same history arises if
+the sweeps for 12:00 and 18:00 ran under fast clocks, and the step back was the correction. Those slots must then be served
+(`TestSlotOfASweepUnderFastClocksIsServedAfterTheCorrection`). The history cannot tell which clocks were right, and an extra
+sweep is safer than a skipped one.
+
+**Tests.** `TestSweepUnderSlowClocksAddsNoMissedSlot` failed before. `TestKnownBugSlotIsServedTwiceAfterASweepUnderSlowClocks` shows the rest.
+
+**Cost.** If an outage covers a slot that an earlier sweep took under fast clocks, the outage's slots up to that one are not recorded as missed.
