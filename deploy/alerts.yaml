@@ -16,7 +16,10 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "A sweep was stopped on signs of harm to the network. See gossipmap sweep list."}
       - alert: GossipmapMapStale
-        expr: min(gossipmap_map_age_seconds) > 6.5 * 3600
+        # The age is +Inf until the first map, and then counts only if the series is older than the limit.
+        expr: >-
+          min(gossipmap_map_age_seconds) > 6.5 * 3600
+          and (min(gossipmap_map_age_seconds) < +Inf or count(last_over_time(gossipmap_map_age_seconds[1d] offset 6h30m)))
         for: 30m
         labels: {severity: critical}
         annotations: {summary: "No map is as recent as the default sweep interval requires."}

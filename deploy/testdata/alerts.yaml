@@ -62,3 +62,13 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 5m
         exp_samples: [{labels: '{alertname="GossipmapNoLeader"}', value: 1}]
+  - name: a new cluster has no map, and one scrape fails
+    interval: 1m
+    input_series:
+      - {series: 'gossipmap_map_age_seconds', values: Inf+0x20 stale Inf+0x480}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="GossipmapMapStale",alertstate="firing"}', eval_time: 80m, exp_samples: []}
+      - {expr: 'ALERTS{alertname="GossipmapMapStale",alertstate="firing"}', eval_time: 419m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertname="GossipmapMapStale",alertstate="firing"})
+        eval_time: 421m
+        exp_samples: [{labels: '{alertname="GossipmapMapStale"}', value: 1}]
