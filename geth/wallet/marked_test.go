@@ -1,0 +1,140 @@
+package wallet
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/eth/ethconfig"
+	"github.com/ethereum/go-ethereum/ethclient"
+	"github.com/ethereum/go-ethereum/p2p"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/geth/testnet"
+	"gossipmap/internal/platform/knownbug"
+)
+
+const (
+	markerRank        = 1 << 20
+	successResponse   = `"result":null`
+	rateLimitResponse = `"error":{"code":-32005,"message":"limit exceeded"}`
+)
+
+// startGateway puts a proxy between the wallet and node. getResponse returns the JSON member that answers
+// a transfer, or "" to forward it. pollCount is the number of times that a settlement has read the chain ID.
+func (f *fixture) startGateway(t *testing.T, node *testnet.Node, getResponse func(transfer *types.Transaction, pollCount int64) string) {
+	t.Helper()
+	var pollCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body) // the node rejects a truncated body
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		if bytes.Contains(body, []byte("eth_chainId")) {
+			pollCount.Add(1)
+		}
+		if bytes.Contains(body, []byte("eth_sendRawTransaction")) {
+			var call struct{ Params [1]hexutil.Bytes }
+			var transfer types.Transaction
+			assert.NoError(t, json.Unmarshal(body, &call))
+			assert.NoError(t, transfer.UnmarshalBinary(call.Params[0]))
+			if response := getResponse(&transfer, pollCount.Load()); response != "" {
+				_, _ = fmt.Fprintf(writer, `{"jsonrpc":"2.0","id":1,%s}`, response)
+				return
+			}
+		}
+		node.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(server.Close)
+	f.wallet.config.URL = server.URL
+}
+
+// countMinedMarkedTransactions counts the transactions in blocks whose recipient is not an account of the wallet.
+func (f *fixture) countMinedMarkedTransactions(t *testing.T) (markedCount int) {
+	t.Helper()
+	client, err := ethclient.Dial(f.server.URL)
+	require.NoError(t, err)
+	defer client.Close()
+	headNumber, err := client.BlockNumber(t.Context())
+	require.NoError(t, err)
+	for number := range headNumber {
+		block, err := client.BlockByNumber(t.Context(), new(big.Int).SetUint64(number+1))
+		require.NoError(t, err)
+		for _, transaction := range block.Transactions() {
+			if !slices.Contains(f.wallet.addresses, *transaction.To()) {
+				markedCount++
+			}
+		}
+	}
+	return markedCount
+}
+
+// settleWithPriceBump settles a batch of markers through a default node, blockCount empty blocks after
+// its preparation. It returns how many of them a miner with priceBump has mined.
+func settleWithPriceBump(t *testing.T, priceBump uint64, blockCount int) int {
+	t.Helper()
+	f := newFixture(t, 1, func(_ *p2p.Config, config *ethconfig.Config) { config.TxPool.PriceBump = priceBump })
+	rpcNode, err := testnet.StartNode(f.faucet.Genesis)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, rpcNode.Close()) })
+	f.followers, f.wallet.config.SettlementTip = []*testnet.Node{rpcNode}, defaultMinerTip
+	require.NoError(t, f.node.Transfer(f.faucet.Keyring.GetKey(1), f.wallet.addresses[0], params.Ether/20))
+	require.NoError(t, f.node.ProduceBlock(t.Context(), rpcNode))
+	preparation := f.prepareSweep(t)
+	require.NoError(t, f.wallet.RecordUsage(preparation, map[uint64]int{1: keyCount}))
+	f.addMessages(t, preparation, 1, 0, markerRank)
+	batch, _ := f.node.Pool.ContentFrom(f.wallet.addresses[0])
+	require.NoError(t, errors.Join(rpcNode.Pool.Add(batch, true)...))
+	for range blockCount {
+		require.NoError(t, f.node.ProduceBlock(t.Context(), rpcNode))
+	}
+	f.startGateway(t, rpcNode, func(transfer *types.Transaction, _ int64) string {
+		if rpcNode.Pool.Add(types.Transactions{transfer}, true)[0] != nil {
+			return "" // the node repeats its rejection
+		}
+		f.node.Pool.Add(types.Transactions{transfer}, true)
+		return successResponse
+	})
+	require.NoError(t, f.finishSweep(t))
+	return f.countMinedMarkedTransactions(t)
+}
+
+func TestKnownBugMinerWithHighPriceBumpMinesMarkers(t *testing.T) {
+	markedCount := settleWithPriceBump(t, 200, 0)
+	knownbug.RequireSymptom(t, "geth-22", markedCount > 0, "blocks contain %d marked transactions, expected 0", markedCount)
+}
+
+func TestKnownBugMarkersAreMinedAfterBaseFeeDecrease(t *testing.T) {
+	markedCount := settleWithPriceBump(t, 50, 4)
+	knownbug.RequireSymptom(t, "geth-22", markedCount > 0, "blocks contain %d marked transactions, expected 0", markedCount)
+}
+
+func TestKnownBugMarkersAreMinedAfterGatewayFault(t *testing.T) {
+	t.Parallel()
+	for name, response := range map[string]string{"lost": successResponse, "rate limited": rateLimitResponse} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1)
+			f.fundAccount(t, 1, params.Ether/20)
+			f.addMessages(t, f.prepareSweep(t), 1, 0, markerRank)
+			f.startGateway(t, f.node, func(transfer *types.Transaction, pollCount int64) string {
+				if pollCount == 1 && transfer.Nonce() == 2 {
+					return response
+				}
+				return ""
+			})
+			require.NoError(t, f.finishSweep(t))
+			markedCount := f.countMinedMarkedTransactions(t)
+			knownbug.RequireSymptom(t, "geth-22", markedCount > 0, "blocks contain %d marked transactions, expected 0", markedCount)
+		})
+	}
+}
