@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -22,6 +23,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/geth/chain"
 	"gossipmap/geth/testnet"
 	"gossipmap/internal/platform/knownbug"
 )
@@ -119,7 +121,7 @@ func TestKnownBugMarkersAreMinedAfterBaseFeeDecrease(t *testing.T) {
 	knownbug.RequireSymptom(t, "geth-22", markedCount > 0, "blocks contain %d marked transactions, expected 0", markedCount)
 }
 
-func TestKnownBugMarkersAreMinedAfterGatewayFault(t *testing.T) {
+func TestNoMarkerIsMinedAfterGatewayFault(t *testing.T) {
 	t.Parallel()
 	for name, response := range map[string]string{"lost": successResponse, "rate limited": rateLimitResponse} {
 		t.Run(name, func(t *testing.T) {
@@ -133,8 +135,58 @@ func TestKnownBugMarkersAreMinedAfterGatewayFault(t *testing.T) {
 				return ""
 			})
 			require.NoError(t, f.finishSweep(t))
-			markedCount := f.countMinedMarkedTransactions(t)
-			knownbug.RequireSymptom(t, "geth-22", markedCount > 0, "blocks contain %d marked transactions, expected 0", markedCount)
+			require.Zero(t, f.countMinedMarkedTransactions(t))
+			require.Equal(t, keyCount*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
 		})
 	}
+}
+
+// A node relays no transfer behind a nonce gap, and a release at the settlement's price lets miners include the markers.
+func TestStagedBatchIsReleasedAtMinTipAfterGatewayFault(t *testing.T) {
+	t.Parallel()
+	for name, response := range map[string]string{"lost": successResponse, "rate limited": rateLimitResponse} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1)
+			f.wallet.releaseInterval = 0
+			f.fundAccount(t, 1, params.Ether/20)
+			preparation := f.prepareSweep(t)
+			require.NoError(t, f.wallet.RecordUsage(preparation, map[uint64]int{1: keyCount}))
+			f.addMessages(t, preparation, 1, 1, markerRank)
+			f.startGateway(t, f.node, func(transfer *types.Transaction, pollCount int64) string {
+				isRelease := transfer.GasTipCap().Uint64() == f.wallet.config.MinTip
+				if isRelease && pollCount == 1 {
+					return response
+				}
+				assert.True(t, isRelease || f.node.Pool.PoolNonce(f.wallet.addresses[0]) > 0, "the transfer with nonce %d precedes the release", transfer.Nonce())
+				return ""
+			})
+			require.NoError(t, f.finishSweep(t))
+			require.Zero(t, f.countMinedMarkedTransactions(t))
+		})
+	}
+}
+
+func TestSettlementTimesOutIfAllTransfersAreLost(t *testing.T) {
+	f := newFixture(t, 1)
+	f.wallet.miningTimeout = 2 * pollInterval
+	f.fundAccount(t, 1, params.Ether/20)
+	f.addMessages(t, f.prepareSweep(t), 1, 0, markerRank)
+	f.startGateway(t, f.node, func(*types.Transaction, int64) string { return successResponse })
+	require.ErrorContains(t, f.finishSweep(t), "none of the 4 pending transactions was mined")
+}
+
+func TestSettlementEndsWithoutTransactionLookup(t *testing.T) {
+	f := newFixture(t, 1)
+	f.wallet.miningTimeout = 30 * time.Second
+	f.fundAccount(t, 1, params.Ether/20)
+	f.addMessages(t, f.prepareSweep(t), 1, 0, markerRank)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body) // the node rejects a truncated body
+		request.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(body, []byte("eth_getTransactionByHash"), []byte("eth_unsupportedMethod"))))
+		f.node.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(server.Close)
+	f.wallet.config.URL = server.URL
+	require.NoError(t, f.finishSweep(t))
+	require.Zero(t, f.countMinedMarkedTransactions(t))
 }

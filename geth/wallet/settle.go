@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/big"
+	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/rpc"
 
 	"gossipmap/geth/chain"
 )
@@ -34,8 +36,8 @@ type settlement struct {
 	// steps maps an account number to the progress of its current attempt, which started at attemptedAt or later.
 	steps       map[uint32]*accountSteps
 	attemptedAt time.Time
-	// nextNonces maps an account number to the nonce after its highest replaced transaction in any attempt.
-	nextNonces map[uint32]uint64
+	// acceptedTransfers holds the transfers that the node has accepted in any attempt.
+	acceptedTransfers map[transferKey]bool
 	// pendingCount is the number of unmined transactions, which last changed at progressAt.
 	pendingCount uint64
 	progressAt   time.Time
@@ -44,9 +46,20 @@ type settlement struct {
 	tipCap     *big.Int
 }
 
+// transferKey identifies a transfer and its repetitions. isRelease marks the one that closes a nonce gap at the minimum tip.
+type transferKey struct {
+	accountNumber uint32
+	nonce         uint64
+	isRelease     bool
+}
+
 // accountSteps records which transfers of an account the node has answered.
 type accountSteps struct {
-	isReleased, areVersionsReplaced, isReleaseReplaced bool
+	isReleased, isReleaseReplaced bool
+	// replacedNonces holds the nonces at which the node has shown a transfer in place of the version.
+	replacedNonces map[uint64]bool
+	// unconfirmedHashes maps a nonce to the hash of a transfer that the node has accepted, but not yet shown.
+	unconfirmedHashes map[uint64]common.Hash
 	// nextStepAt is when the transfers of the previous step have reached all nodes.
 	nextStepAt time.Time
 }
@@ -63,7 +76,7 @@ func (w *Wallet) runSettlement(ctx context.Context, spreadTime time.Duration) er
 		return err
 	}
 	defer w.settlementSlot.Release(1)
-	s := settlement{Wallet: w, steps: map[uint32]*accountSteps{}, nextNonces: map[uint32]uint64{}, progressAt: time.Now(), releasedAt: time.Now()}
+	s := settlement{Wallet: w, steps: map[uint32]*accountSteps{}, acceptedTransfers: map[transferKey]bool{}, progressAt: time.Now(), releasedAt: time.Now()}
 	for {
 		hasSpread := !time.Now().Before(spreadAt)
 		node, err := w.openSession(ctx)
@@ -124,70 +137,103 @@ func (s *settlement) settleAccounts(ctx context.Context, node *session) error {
 	return failure
 }
 
-// settleAccount replaces the versions of a batch with transfers, and its release only after those have
-// spread. So no block contains a marked message, which nodes would relay again after a reorganization.
-func (s *settlement) settleAccount(ctx context.Context, node *session, account *accountState, template types.DynamicFeeTx) (err error) {
-	steps, first := cmp.Or(s.steps[account.number], new(accountSteps)), uint64(account.nonce)
-	s.steps[account.number], steps.isReleased = steps, steps.isReleased || account.hasPendingTransaction()
+// settleAccount replaces the versions of a batch with transfers, and its release only after those have spread and the
+// node has shown them. So no block contains a marked message, which nodes would relay again after a reorganization.
+func (s *settlement) settleAccount(ctx context.Context, node *session, account *accountState, template types.DynamicFeeTx) error {
+	steps := s.steps[account.number]
+	if steps == nil || steps.isReleased && !account.hasPendingTransaction() { // the node has lost the release, and relays nothing behind it
+		steps = &accountSteps{replacedNonces: map[uint64]bool{}, unconfirmedHashes: map[uint64]common.Hash{}}
+	}
+	s.steps[account.number], steps.isReleased, template.Nonce = steps, account.hasPendingTransaction(), uint64(account.nonce)
 	switch {
 	case steps.isReleaseReplaced, time.Now().Before(steps.nextStepAt), !steps.isReleased && time.Since(s.releasedAt) < s.releaseInterval:
 		return nil
 	case !steps.isReleased: // nodes relay no transfer behind a gap; closing it causes a burst, which counts against the budget
 		release := template
 		release.GasTipCap, release.GasFeeCap = node.prices.MinTip, node.prices.MinTip
-		if err = s.replaceNonces(ctx, node, account, release, first, first+1); isRejection(err) {
-			err = s.replaceNonces(ctx, node, account, template, first, first+1)
+		_, err := s.replaceNonce(ctx, node, account, release)
+		if isPriceRejection(err) {
+			_, err = s.replaceNonce(ctx, node, account, template)
 		}
-		if steps.isReleased = err == nil; !isRejection(err) {
+		if !isRejection(err) {
 			s.releasedAt = time.Now()
 		}
-		return err
-	case !steps.areVersionsReplaced: // a rejection usually means that an earlier attempt has replaced the version
-		err = s.replaceNonces(ctx, node, account, template, first+1, account.endNonce)
-		steps.areVersionsReplaced, steps.nextStepAt = err == nil || isRejection(err), time.Now().Add(s.spreadTime)
-	default:
-		err = s.replaceNonces(ctx, node, account, template, first, first+1)
-		steps.isReleaseReplaced = err == nil
+		return ignoreDuplicate(err)
 	}
-	return err
+	if err := s.confirmTransfers(ctx, node, steps); err != nil {
+		return err
+	}
+	if err := s.replaceVersions(ctx, node, account, steps, template); err != nil || time.Now().Before(steps.nextStepAt) {
+		return err
+	}
+	_, err := s.replaceNonce(ctx, node, account, template)
+	steps.isReleaseReplaced = ignoreDuplicate(err) == nil
+	return ignoreDuplicate(err)
 }
 
-// replaceNonces sends a transfer for each nonce from first up to but excluding end. It continues after a rejection.
-func (s *settlement) replaceNonces(ctx context.Context, node *session, account *accountState, transfer types.DynamicFeeTx, first, end uint64) (rejection error) {
-	for transfer.Nonce = first; transfer.Nonce < end; transfer.Nonce++ {
-		err := s.sendTransfer(ctx, node, account, transfer)
-		if isRejection(err) {
-			rejection = err
-			continue
-		}
-		if err := cmp.Or(err, waitFor(ctx, settlementInterval)); err != nil {
+// confirmTransfers moves the nonces of the transfers that the node holds from steps.unconfirmedHashes to steps.replacedNonces.
+// It discards the other hashes, so that replaceVersions sends those transfers again.
+func (s *settlement) confirmTransfers(ctx context.Context, node *session, steps *accountSteps) error {
+	for _, nonce := range slices.Sorted(maps.Keys(steps.unconfirmedHashes)) {
+		transfer, err := callNode(ctx, s.callTimeout, func(ctx context.Context) (transfer *struct{}, err error) {
+			err = node.Client.Client().CallContext(ctx, &transfer, "eth_getTransactionByHash", steps.unconfirmedHashes[nonce])
+			return transfer, err
+		})
+		if err != nil {
 			return err
 		}
-		if s.attemptedAt.IsZero() || transfer.Nonce >= s.nextNonces[account.number] { // a repetition is no progress
-			s.nextNonces[account.number], s.progressAt = max(s.nextNonces[account.number], transfer.Nonce+1), time.Now()
+		steps.replacedNonces[nonce] = transfer != nil
+		delete(steps.unconfirmedHashes, nonce)
+	}
+	return nil
+}
+
+// replaceVersions sends a transfer for each nonce behind the release that is not in steps.replacedNonces.
+func (s *settlement) replaceVersions(ctx context.Context, node *session, account *accountState, steps *accountSteps, transfer types.DynamicFeeTx) error {
+	for transfer.Nonce++; transfer.Nonce < account.endNonce; transfer.Nonce++ {
+		if steps.replacedNonces[transfer.Nonce] {
+			continue
+		}
+		hash, err := s.replaceNonce(ctx, node, account, transfer)
+		steps.nextStepAt = time.Now().Add(s.spreadTime)
+		switch {
+		case err == nil:
+			steps.unconfirmedHashes[transfer.Nonce] = hash
+		case hasRejectionText(err, duplicateText, replacementText): // the node holds the transfer of an earlier attempt
+			steps.replacedNonces[transfer.Nonce] = true
+		default:
+			return err
 		}
 	}
-	return rejection
+	return nil
 }
 
-func isRejection(err error) bool {
-	_, isRejected := errors.AsType[rpc.Error](err)
-	return isRejected
+// replaceNonce sends transfer, records the progress and waits for settlementInterval.
+func (s *settlement) replaceNonce(ctx context.Context, node *session, account *accountState, transfer types.DynamicFeeTx) (common.Hash, error) {
+	hash, err := s.sendTransfer(ctx, node, account, transfer)
+	if err != nil {
+		return hash, err
+	}
+	err = waitFor(ctx, settlementInterval)
+	if key := (transferKey{account.number, transfer.Nonce, transfer.GasTipCap.Cmp(node.prices.MinTip) == 0}); !s.acceptedTransfers[key] { // a repetition is no progress
+		s.acceptedTransfers[key], s.progressAt = true, time.Now()
+	}
+	return hash, err
 }
 
-// sendTransfer tries each offer until the node accepts one. It returns the rejection of the first.
-func (w *Wallet) sendTransfer(ctx context.Context, node *session, account *accountState, transfer types.DynamicFeeTx) (rejection error) {
+// sendTransfer tries the next offer while the node rejects the price. If it rejects all, the result is the rejection of the first.
+func (w *Wallet) sendTransfer(ctx context.Context, node *session, account *accountState, transfer types.DynamicFeeTx) (_ common.Hash, rejection error) {
 	gas := new(big.Int).SetUint64((account.endNonce - uint64(account.nonce)) * chain.GasPerKey)
 	transfer.To = &w.addresses[account.number-1]
 	for _, offer := range listOffers(transfer, new(big.Int).Div(account.balance.ToInt(), gas)) {
 		signed := types.MustSignNewTx(w.keyring.GetKey(account.number), types.NewLondonSigner(transfer.ChainID), &offer)
 		_, err := callNode(ctx, w.callTimeout, func(ctx context.Context) (any, error) { return nil, node.SendTransaction(ctx, signed) })
-		if !isRejection(err) {
-			return err
+		if !isPriceRejection(err) {
+			return signed.Hash(), err
 		}
 		rejection = cmp.Or(rejection, err)
 	}
-	return rejection
+	return common.Hash{}, rejection
 }
 
 // listOffers doubles the fee cap of transfer up to maxFeeCap, because the version to replace can date from a far
