@@ -91,6 +91,9 @@ type deployment struct {
 	network    *testnet.Network
 	session    *measure.Session
 	api        client.Config
+	processes  *cluster.Cluster
+	// stateDirectory, unless empty, holds the disks of the next cluster.
+	stateDirectory string
 	// ctx is cancelled, with the end of its log as the cause, if a process exits.
 	ctx context.Context
 }
@@ -175,7 +178,7 @@ func (d *deployment) startCluster(t *testing.T, secret string, coordinatorFlags 
 		flags = append(flags, "--max-link-stall=0", "--min-receipt-layers=16")
 	}
 	processes, ctx, err := cluster.New(t.Context(), cluster.Config{
-		Scenario: d.config, LogDirectory: t.ArtifactDir(), StateDirectory: t.TempDir(),
+		Scenario: d.config, LogDirectory: t.ArtifactDir(), StateDirectory: cmp.Or(d.stateDirectory, t.TempDir()),
 		Launch: cluster.Launch{
 			Programs:         cluster.Programs{Mapper: writeProgram(t, d.genesisPath, secret)},
 			CoordinatorFlags: append(flags, coordinatorFlags...),
@@ -191,7 +194,7 @@ func (d *deployment) startCluster(t *testing.T, secret string, coordinatorFlags 
 	t.Cleanup(session.Close)
 	err = session.WaitForProbers(ctx, d.config.Mapper.Probers)
 	require.NoError(t, cmp.Or(context.Cause(ctx), err))
-	d.session, d.api, d.ctx = session, api, ctx
+	d.session, d.api, d.processes, d.ctx = session, api, processes, ctx
 }
 
 func (d *deployment) runSweep() (measure.SweepResult, error) {
