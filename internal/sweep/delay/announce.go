@@ -18,6 +18,11 @@ const (
 	typicalProcessingFactor = 4
 	// maxPushRunLength is the largest number of samples that may all be pushes. A node pushes to about a third of its neighbors.
 	maxPushRunLength = 4
+	// A link has a hidden path beside it if at least minExcessCount of its transits, and minExcessShare
+	// of them, are too long for an announcement. Stalls cause fewer.
+	minExcessCount, minExcessShare = 2, 0.1
+	// maxLinkDelay is that of the slowest link on which go-ethereum's handshake succeeds.
+	maxLinkDelay = 2500
 )
 
 // announceCalculator computes delays under RelayPushOrAnnounce, in which
@@ -114,7 +119,18 @@ func (c announceCalculator) interpretTransits(transits []float64, margin float64
 			best = c.mergeAlternative(best, pushed, transits)
 		}
 	}
-	return best
+	return c.coverHiddenPath(best, transits)
+}
+
+// coverHiddenPath raises the upper bound to maxLinkDelay unless delay explains the longest transits. No transit
+// exceeds an announcement over the link, so the link is then slower than delay, and a faster path can
+// have carried every marker.
+func (c announceCalculator) coverHiddenPath(delay snapshot.Delay, transits []float64) snapshot.Delay {
+	firstExcessIndex, _ := slices.BinarySearch(transits, announcedCrossingCount*delay.Upper+c.relay.maxRequestWait+c.maxProcessing)
+	if count := len(transits) - firstExcessIndex; count < minExcessCount || float64(count) < minExcessShare*float64(len(transits)) {
+		return delay
+	}
+	return newDelay(delay.Lower, delay.Estimate, max(delay.Upper, maxLinkDelay))
 }
 
 func (c announceCalculator) mergeAlternative(best, alternative snapshot.Delay, transits []float64) snapshot.Delay {

@@ -97,3 +97,19 @@ func TestTransitsAreInterpreted(t *testing.T) {
 		assert.LessOrEqual(t, actual.Upper-actual.Lower, test.maxWidth, test.name)
 	}
 }
+
+// A hidden node is 20 ms from each end. A marker takes 44 ms, or about 540 ms more for each of its links that announces.
+func TestTransitsWithTwoAnnouncementsWidenBounds(t *testing.T) {
+	calculator := announceCalculator{
+		offsetFit: &offsetFit{relay: getRelayModel(RelayPushOrAnnounce)}, medianProcessing: 2, maxProcessing: 50, medianWait: 500, maxWait: 700,
+	}
+	for linkDelay, transits := range map[float64][]float64{
+		700:  {44, 45, 582, 584, 585, 586, 702, 1122, 1125},
+		2000: {44, 582, 584, 585, 586, 1121, 1122, 1125},
+	} {
+		actual := calculator.interpretTransits(transits, 1)
+		assert.True(t, actual.Lower <= linkDelay && linkDelay <= actual.Upper, "delay %g: %+v", linkDelay, actual)
+	}
+	stalled := append(slices.Repeat([]float64{44}, 10), append(slices.Repeat([]float64{630}, 20), 3000, 9000)...)
+	assert.Less(t, calculator.interpretTransits(stalled, 1).Upper, 100.0, "two stalls among 32 transits")
+}
