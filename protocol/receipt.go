@@ -25,6 +25,9 @@ type ReceiptQuerier interface {
 const (
 	// DelayableRank is the rank of the release of a batch with a receipt test, and of no other release.
 	DelayableRank = 1 << 20
+	// SentinelRank is the rank of a version that each peer keeps staged in a sweep with receipts, and that
+	// is queried every few seconds. A Connection can make it the first one that a full pool evicts.
+	SentinelRank = 1
 	// ReleaseDelaySetupTime is the time from ReceiptQuerier.DelayRelease to the release at the origins.
 	ReleaseDelaySetupTime = 700 * time.Millisecond
 	// ReleaseDelay is the time from that call to the release at all other peers.

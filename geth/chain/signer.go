@@ -86,6 +86,11 @@ func (c *Chain) NewSigner(encoded []byte) (*Signer, error) {
 // IsFar reports whether message tests a single node, and so never becomes pending.
 func IsFar(message gossip.Message) bool { return message.Sequence >= minFarSequence }
 
+// IsSentinel reports whether message is the staged version that a full pool evicts first.
+func IsSentinel(message gossip.Message) bool {
+	return IsFar(message) && message.Rank == protocol.SentinelRank
+}
+
 // FindAccount returns the account of message, with the nonce of its channel's sequence 0.
 func (s *Signer) FindAccount(message gossip.Message) (Account, error) {
 	batchNumber, count, isFar := uint64(uint32(message.Channel)), uint64(len(s.Accounts)), IsFar(message)
@@ -105,14 +110,15 @@ func (s *Signer) FindAccount(message gossip.Message) (Account, error) {
 // channel and tag. Signatures are deterministic (RFC 6979), so all probers compute the same hash.
 //
 // A release has the lowest price that pools accept, whatever its rank. No block can include
-// it, and so none can include the versions behind it before they have been checked.
+// it, and so none can include the versions behind it before they have been checked. A sentinel has
+// that price too, and among equal prices a pool evicts the highest nonce first.
 func (s *Signer) SignMessage(message gossip.Message) (*types.Transaction, error) {
 	account, err := s.FindAccount(message)
 	if err != nil {
 		return nil, err
 	}
 	tipCap, feeCap := s.Prices.MinTip, s.Prices.MinTip
-	if message.Sequence > 0 {
+	if message.Sequence > 0 && !IsSentinel(message) {
 		tipCap, feeCap = s.Prices.getFeeCaps(message.Rank)
 	}
 	recipient := common.BytesToAddress(crypto.Keccak256(binary.BigEndian.AppendUint64(nil, message.Channel), message.Tag.Bytes()))

@@ -32,6 +32,7 @@ type connection struct {
 	// queries maps the ID of an unanswered request, a uint64, to its *pendingQuery.
 	queries  sync.Map
 	overflow overflowDetector
+	decoys   decoyGuard
 	// delayedRelease is the hash of the latest call of DelayRelease, or nil.
 	delayedRelease atomic.Pointer[common.Hash]
 	// receiptSlot admits one receipt query at a time, and receiptQuery is that query or nil.
@@ -72,6 +73,7 @@ func (c *connection) Send(request protocol.Request) error {
 		}
 	}
 	requestID, query := uint64(request.ID), c.overflow.newQuery(request, listHashes(transactions[messageCount:]))
+	c.decoys.extendQuery(query)
 	c.queries.Store(requestID, query)
 	return c.writePacket(codeQuery, &eth.GetPooledTransactionsPacket{RequestId: requestID, GetPooledTransactionsRequest: query.hashes})
 }
@@ -155,11 +157,13 @@ func (c *connection) reportAnswer(answer answerPacket, receivedAt time.Time) err
 	if !found {
 		return fmt.Errorf("request ID %d matches no query", answer.RequestID)
 	}
-	held, err := c.overflow.listHeld(query.(*pendingQuery), listHashes(answer.Transactions))
+	returned := listHashes(answer.Transactions)
+	held, err := c.overflow.listHeld(query.(*pendingQuery), returned)
 	if err != nil {
 		c.index.Load().fullPools.Store(c.address, true)
 		return err
 	}
+	c.decoys.filterHeld(query.(*pendingQuery), returned, held)
 	c.handler.HandleAnswer(uint32(answer.RequestID), held, protocol.Timestamp{At: receivedAt})
 	return nil
 }

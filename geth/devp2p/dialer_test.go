@@ -115,6 +115,7 @@ func TestStageReleaseAndReplace(t *testing.T) {
 	owner, witnesses := clients[0], clients[1:]
 
 	require.Empty(t, owner.sendRequest(t, nil))
+	owner.storeSentinel(t, 1)
 	require.Equal(t, []bool{false, true}, owner.sendRequest(t, []gossip.Message{decoy}, release, decoy))
 	require.Equal(t, []bool{true, true}, owner.sendRequest(t, []gossip.Message{release}, release, decoy))
 	for _, witness := range witnesses {

@@ -32,21 +32,6 @@ func addTransfers(t *testing.T, node *testnet.Node, transferCount uint32) {
 	}
 }
 
-func TestKnownBugBrieflyFullPoolShowsAbsence(t *testing.T) {
-	rules, slot, node := gossip.Rules{ReplaceBumpPercent: 10}, measurement.Slot{Channel: 1}, startSmallPoolNode(t)
-	prober, neighbor := connectClient(t, node, newDialer(t, "a")), connectClient(t, node, newDialer(t, "a"))
-	batch := []gossip.Message{slot.NewRelease(), slot.NewVersion(rules, 0, 0, measurement.RoleSink, 0)}
-	require.Equal(t, []bool{false, true}, prober.sendRequest(t, batch[1:], batch...))
-	neighbor.sendRequest(t, []gossip.Message{measurement.Slot{Channel: 2}.NewRelease()}) // a cheap transaction that the prober does not know
-	addTransfers(t, node, smallPoolSize-2)
-	neighbor.sendRequest(t, []gossip.Message{batch[0], slot.NewVersion(rules, 0, 1, measurement.RoleSource, 0)})
-	require.NoError(t, node.ProduceBlock(t.Context()))
-	prober.sendRequest(t, batch[:1], batch...)
-
-	held := prober.sendRequest(t, nil, batch...)
-	knownbug.RequireSymptom(t, "geth-9", !slices.Contains(held, false), "after a neighbor's marker, the sink shows its release and its decoy as %v", held)
-}
-
 // The two connections stand for the listed neighbors of a hidden node.
 func TestKnownBugEvictingHiddenNodeCarriesBothReceipts(t *testing.T) {
 	slot, hidden := measurement.Slot{Channel: 1}, startSmallPoolNode(t)

@@ -15,6 +15,16 @@ import (
 
 // A sink that shows its release and its decoy gives an absence.
 func TestSinkThatRefusedMarkerInFullPoolDoesNotShowDecoy(t *testing.T) {
+	checkOverflowDeniesVersion(t, measurement.RoleSink)
+}
+
+// decoyGuard denies no blocker, so only overflowDetector passes this test.
+func TestNodeWithFullPoolDoesNotShowBlocker(t *testing.T) {
+	checkOverflowDeniesVersion(t, measurement.RoleBlocker)
+}
+
+func checkOverflowDeniesVersion(t *testing.T, role measurement.Role) {
+	t.Helper()
 	const poolSize = 8
 	rules, keyring := gossip.Rules{ReplaceBumpPercent: 10}, generateChain(t, "a").Keyring
 	node := startNode(t, func(_ *p2p.Config, config *ethconfig.Config) {
@@ -23,7 +33,7 @@ func TestSinkThatRefusedMarkerInFullPoolDoesNotShowDecoy(t *testing.T) {
 	prober, source := connectClient(t, node, newDialer(t, "a")), connectClient(t, node, newDialer(t, "a"))
 	newBatch := func(channel uint64) []gossip.Message {
 		slot := measurement.Slot{Channel: channel}
-		return []gossip.Message{slot.NewRelease(), slot.NewVersion(rules, 0, 0, measurement.RoleSink, 0)}
+		return []gossip.Message{slot.NewRelease(), slot.NewVersion(rules, 0, 0, role, 0)}
 	}
 	earlier, batch, later := []gossip.Message{newBatch(1)[0], newBatch(4)[0]}, newBatch(2), newBatch(3)
 	require.Equal(t, []bool{true, true}, prober.sendRequest(t, earlier, earlier...))
@@ -35,10 +45,13 @@ func TestSinkThatRefusedMarkerInFullPoolDoesNotShowDecoy(t *testing.T) {
 	marker := measurement.Slot{Channel: 2}.NewVersion(rules, 0, 1, measurement.RoleSource, 0)
 	require.Equal(t, []bool{false, false}, source.sendRequest(t, []gossip.Message{batch[0], marker}, batch[0], marker))
 	require.NoError(t, node.ProduceBlock(t.Context()))
-	require.Equal(t, []bool{true, true}, connectClient(t, node, newDialer(t, "a")).sendRequest(t, batch[:1], batch...), "the pool's content")
+	connectClient(t, node, newDialer(t, "a")).sendRequest(t, batch[:1])
+	require.True(t, prober.holdsVersion(t, node.Pool, batch[0]) && prober.holdsVersion(t, node.Pool, batch[1]), "the pool's content")
 
 	require.Equal(t, []bool{true, false}, prober.sendRequest(t, nil, batch...))
-	require.Equal(t, []bool{true, true, false}, prober.sendRequest(t, later, later[0], later[1], batch[1]), "a later check with a horizon")
+	prober.storeSentinel(t, 100)
+	require.Equal(t, []bool{false, true}, prober.sendRequest(t, later[1:], later...))
+	require.Equal(t, []bool{true, true, false}, prober.sendRequest(t, later[:1], later[0], later[1], batch[1]), "a later check with a horizon")
 
 	detector := &prober.Connection.(*connection).overflow
 	detector.firstAt = detector.firstAt.Add(-2 * maxOverflowTime)

@@ -82,9 +82,10 @@ type entry struct {
 	// frameAbsentAt is when the frame had certainly not arrived. The next query for it is due at nextRecoveryAt.
 	frameAbsentAt, nextRecoveryAt time.Duration
 
-	bump    bumpSearch
-	expiry  entryExpiry
-	storage entryStorage
+	bump     bumpSearch
+	expiry   entryExpiry
+	storage  entryStorage
+	sentinel stagedSentinel
 }
 
 // isAwaited reports whether e is untested, and has failed no test.
@@ -226,12 +227,14 @@ func (c *Calibrator) stepEntry(e *entry) {
 		case e.stage == stageBump:
 			if !c.hasUnattributedMessages() {
 				c.rewriteIdentity(e)
+				c.stepSentinel(e)
 				c.stepBump(e)
 			} else if e.identity.stored != c.state.Generation {
 				c.current.missingIdentityCount++
 			}
 		default:
 			c.rewriteIdentity(e)
+			c.stepSentinel(e)
 			c.stepExpiry(e)
 			c.stepStorage(e)
 		}
