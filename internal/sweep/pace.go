@@ -32,6 +32,8 @@ type pace struct {
 	lastReleasedAt         time.Time
 	// outageTime is the rest of the time between those batches.
 	outageTime time.Duration
+	// periods holds the whole time between the latest of those batches, oldest first.
+	periods []time.Duration
 	// first is the first survey for the current objective, and recent the latest ones, oldest first.
 	first  workSample
 	recent []workSample
@@ -52,6 +54,7 @@ func (p *pace) addBatch(batch *measurement.Batch, needsExclusiveBatch bool) {
 	period := min(maxBatchPeriod, batch.ReleasedAt.Sub(p.lastReleasedAt))
 	if p.hasProbed() {
 		p.outageTime += batch.ReleasedAt.Sub(p.lastReleasedAt) - period
+		p.periods = append(p.periods[max(0, len(p.periods)+1-trendBatchCount):], batch.ReleasedAt.Sub(p.lastReleasedAt))
 	}
 	p.lastReleasedAt = batch.ReleasedAt
 	p.maxLayerCount = max(p.maxLayerCount, len(batch.Layers))

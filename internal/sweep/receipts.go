@@ -2,8 +2,10 @@ package sweep
 
 import (
 	"math"
+	"slices"
 
 	"gossipmap/internal/sweep/receipt"
+	"gossipmap/internal/timing"
 )
 
 // maxIdleReceiptBatchCount results without a gain end a receiptPhase. Up to 4 of them were planned before the latest gain.
@@ -48,4 +50,29 @@ func (*receiptPhase) listDemand(s *sequencer) demand {
 		}
 	}
 	return needed
+}
+
+// addReceiptTime converts probingSeconds, the estimate for the proofs, to the remaining time of the sweep. With
+// receipts, the spacing for fetches exceeds maxBatchPeriod, and each batch has only one receipt layer.
+func (s *sequencer) addReceiptTime(probingSeconds float64) float64 {
+	if !s.record.Settings.Receipts {
+		return probingSeconds
+	}
+	period := timing.MaxFetchDelay + s.record.Settings.MaxLinkStall
+	if count := len(s.pace.periods); count > 0 {
+		period = slices.Sorted(slices.Values(s.pace.periods))[(count-1)/2] // the median omits outages
+	}
+	scale, layerCount := max(1, period.Seconds()/maxBatchPeriod.Seconds()), 0
+	for _, link := range listCandidates(&s.state) {
+		if s.work.awaited.Contains(link.A) && s.work.awaited.Contains(link.B) && !s.receipts.IsRejected(link.A, link.B) {
+			layerCount = max(layerCount, s.receipts.CountMissingLayers(link.A, link.B))
+		}
+	}
+	layerSeconds := float64(layerCount) * period.Seconds()
+	if !s.hasInstant() || layerCount == 0 {
+		return scale*probingSeconds + layerSeconds
+	}
+	// The second proofs share those batches. probingSeconds counts no link as finished before its last layer.
+	passTime := s.estimatePassTime() - (s.pace.probingTime - s.pace.first.at)
+	return max(layerSeconds, scale*passTime.Seconds()) + scale*(s.estimateRediscoverySeconds()+resultDelay.Seconds())
 }

@@ -75,3 +75,22 @@ func TestHiddenPathsDoNotCountAsClosedLinks(t *testing.T) {
 		require.Less(t, result.Coverage.ExpectedFalseLinks, 0.001)
 	})
 }
+
+func TestRemainingTimeIncludesReceiptLayersAndSpacing(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		record := sweeptest.NewRecord()
+		record.Settings.Receipts, record.Settings.ExclusiveChannels, record.Settings.RelayModel = true, false, "push-or-announce"
+		record.Settings.MinReceiptLayers, record.Settings.MaxLinkStall = 64, 30*time.Second
+		run, err := sweeptest.NewRun(sweeptest.NewRandomNetwork(24, 60, seed), record, nil, seed)
+		require.NoError(t, err)
+		const period = 45 * time.Second
+		for !run.AdvanceUntil(run.Elapsed + 1) {
+			run.Elapsed = time.Duration(len(run.Progress)) * period
+			require.Less(t, run.Elapsed, 6*time.Hour)
+		}
+		for index, progress := range run.Progress[1:] {
+			actual := (run.Elapsed - time.Duration(index+1)*period).Seconds()
+			require.InDelta(t, actual, progress.RemainingSeconds, actual/4+10*period.Seconds(), "after batch %d", index+1)
+		}
+	})
+}
