@@ -18,7 +18,7 @@
 - **Low delay bounds.**
   - *Fix.* No transit exceeds an announcement over the link. If a tenth of them are too long for the estimate, as when both links of a hidden path announce, the upper bound is 2.5 s.
   - *Test.* `TestTransitsWithTwoAnnouncementsWidenBounds`: links of 700 and 2,000 ms had an upper bound of 52 ms. The transits are constructed.
-  - *Cost.* A link that stalls in a tenth of its samples gets that bound too.
+  - *Cost.* A link that stalls for up to 8 s in a tenth of its samples gets that bound too. While longer transits also counted, a stall of 20 s on all links of 6 real nodes gave a median half-width of 1,250 ms.
 - **Tests against their reverted fixes.** Without them, a second cluster released its batch and a link carried 14 marked transactions in a second, exhausted accounts gave `peers_unreachable`, a prober exited without `--rpc-url`, and `--max-gas` was 0.
   `TestRestoredClusterRepeatsNoNonce` restores a backup beside unsettled batches. Its sweep is refused if the wallet ignores pending nonces.
 - **Open.**

@@ -126,8 +126,12 @@ func (c announceCalculator) interpretTransits(transits []float64, margin float64
 // exceeds an announcement over the link, so the link is then slower than delay, and a faster path can
 // have carried every marker.
 func (c announceCalculator) coverHiddenPath(delay snapshot.Delay, transits []float64) snapshot.Delay {
-	firstExcessIndex, _ := slices.BinarySearch(transits, announcedCrossingCount*delay.Upper+c.relay.maxRequestWait+c.maxProcessing)
-	if count := len(transits) - firstExcessIndex; count < minExcessCount || float64(count) < minExcessShare*float64(len(transits)) {
+	countExplainable := func(linkDelay float64) int {
+		count, _ := slices.BinarySearch(transits, announcedCrossingCount*linkDelay+c.relay.maxRequestWait+c.maxProcessing)
+		return count
+	}
+	// A transit that is too long for any link has stalled.
+	if count := countExplainable(maxLinkDelay) - countExplainable(delay.Upper); count < minExcessCount || float64(count) < minExcessShare*float64(len(transits)) {
 		return delay
 	}
 	return newDelay(delay.Lower, delay.Estimate, max(delay.Upper, maxLinkDelay))

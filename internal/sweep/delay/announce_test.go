@@ -112,4 +112,5 @@ func TestTransitsWithTwoAnnouncementsWidenBounds(t *testing.T) {
 	}
 	stalled := append(slices.Repeat([]float64{44}, 10), append(slices.Repeat([]float64{630}, 20), 3000, 9000)...)
 	assert.Less(t, calculator.interpretTransits(stalled, 1).Upper, 100.0, "two stalls among 32 transits")
+	assert.Less(t, calculator.interpretTransits([]float64{44, 45, 630, 631, 18000, 18500}, 1).Upper, 100.0, "stalls above any link's announcement")
 }
