@@ -50,6 +50,16 @@ func (p Prices) GetSettlementCaps(minerTip *big.Int) (tipCap, feeCap *big.Int) {
 	return tipCap, feeCap.Add(feeCap, new(big.Int).Lsh(tipCap, 1))
 }
 
+// GetReplacementFeeCap returns twice the highest fee cap that a marker can have, if its sweep started at these prices or
+// lower ones, and its account had balance.
+func (p Prices) GetReplacementFeeCap(balance *big.Int) *big.Int {
+	if balance.Cmp(p.GetRequiredBalance()) < 0 { // a sweep at these prices would have omitted the account
+		return new(big.Int).Div(balance, big.NewInt(maxKeyCount*int64(GasPerKey)))
+	}
+	_, feeCap := p.getFeeCaps(maxRank)
+	return feeCap
+}
+
 // GetRequiredBalance returns the balance with which a pool accepts the largest batch.
 func (p Prices) GetRequiredBalance() *big.Int {
 	_, feeCap := p.getFeeCaps(maxRank)

@@ -116,9 +116,15 @@ func TestKnownBugMinerWithHighPriceBumpMinesMarkers(t *testing.T) {
 	knownbug.RequireSymptom(t, "geth-22", markedCount > 0, "blocks contain %d marked transactions, expected 0", markedCount)
 }
 
-func TestKnownBugMarkersAreMinedAfterBaseFeeDecrease(t *testing.T) {
-	markedCount := settleWithPriceBump(t, 50, 4)
-	knownbug.RequireSymptom(t, "geth-22", markedCount > 0, "blocks contain %d marked transactions, expected 0", markedCount)
+func TestNoMarkerIsMinedAfterBaseFeeDecrease(t *testing.T) {
+	t.Parallel()
+	for _, priceBump := range []uint64{50, 100} {
+		for _, blockCount := range []int{4, 60} {
+			t.Run(fmt.Sprintf("price bump %d, %d blocks", priceBump, blockCount), func(t *testing.T) {
+				require.Zero(t, settleWithPriceBump(t, priceBump, blockCount))
+			})
+		}
+	}
 }
 
 func TestNoMarkerIsMinedAfterGatewayFault(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
@@ -28,6 +29,8 @@ const (
 	defaultMiningTimeout = 2 * time.Minute
 	// defaultSettlementWait covers a large sweep whose batches the node has lost, at one in each release interval.
 	defaultSettlementWait = 30 * time.Minute
+	// feeHistoryBlockCount is the most blocks that go-ethereum's eth_feeHistory returns by default.
+	feeHistoryBlockCount = 1024
 )
 
 // settlement is one call of Wallet.runSettlement.
@@ -44,6 +47,8 @@ type settlement struct {
 	// releasedAt is the latest time at which a staged batch can have been released.
 	releasedAt time.Time
 	tipCap     *big.Int
+	// maxBaseFee is the highest base fee of the last feeHistoryBlockCount blocks, or nil until the node has returned them.
+	maxBaseFee *big.Int
 }
 
 // transferKey identifies a transfer and its repetitions. isRelease marks the one that closes a nonce gap at the minimum tip.
@@ -114,6 +119,7 @@ func (s *settlement) settleAccounts(ctx context.Context, node *session) error {
 	if err != nil {
 		return err
 	}
+	s.readMaxBaseFee(ctx, node)
 	if min(time.Since(s.progressAt), time.Since(s.attemptedAt)) > max(s.miningTimeout/3, 2*(s.spreadTime+pollInterval)) {
 		clear(s.steps)
 		s.attemptedAt = time.Now()
@@ -125,7 +131,13 @@ func (s *settlement) settleAccounts(ctx context.Context, node *session) error {
 			continue
 		}
 		pendingCount += account.endNonce - uint64(account.nonce)
-		if err := s.settleAccount(ctx, node, &account, *template); err != nil {
+		transfer := *template
+		// The node accepts a lower fee cap if it holds a decoy, or has a lower price bump than the miners.
+		prices := chain.Prices{MinTip: node.prices.MinTip, BaseFee: cmp.Or(s.maxBaseFee, node.prices.BaseFee)}
+		if feeCap := prices.GetReplacementFeeCap(account.balance.ToInt()); feeCap.Cmp(transfer.GasFeeCap) > 0 {
+			transfer.GasFeeCap = feeCap
+		}
+		if err := s.settleAccount(ctx, node, &account, transfer); err != nil {
 			if failure = fmt.Errorf("settle account %d: %w", account.number, err); !isRejection(err) {
 				return failure
 			}
@@ -135,6 +147,20 @@ func (s *settlement) settleAccounts(ctx context.Context, node *session) error {
 		s.pendingCount, s.progressAt = pendingCount, time.Now()
 	}
 	return failure
+}
+
+// readMaxBaseFee sets s.maxBaseFee once. It bounds the base fee at which the versions to replace were signed.
+// After an error the next poll tries again, so that a node without eth_feeHistory can still settle.
+func (s *settlement) readMaxBaseFee(ctx context.Context, node *session) {
+	if s.maxBaseFee != nil {
+		return
+	}
+	history, err := callNode(ctx, s.callTimeout, func(ctx context.Context) (*ethereum.FeeHistory, error) {
+		return node.FeeHistory(ctx, feeHistoryBlockCount, nil, []float64{}) // the node rejects null percentiles
+	})
+	if err == nil {
+		s.maxBaseFee = slices.MaxFunc(append(history.BaseFee, node.prices.BaseFee), (*big.Int).Cmp)
+	}
 }
 
 // settleAccount replaces the versions of a batch with transfers, and its release only after those have spread and the
