@@ -13,7 +13,7 @@ var (
 	numberSignPattern = regexp.MustCompile(`^# \d+\s*([,;\t|]|$)`)
 	// These match around the # of a comment within a value.
 	addressCommentPattern = regexp.MustCompile(`(^|\s|:\d+|^\d+)#|#\s`)
-	regionCommentPattern  = regexp.MustCompile(`(^|\s)#(\D|$)`)
+	regionCommentPattern  = regexp.MustCompile(`\s#(\D|$)|^#([^\dA-Z]|$)`) // a spreadsheet writes errors such as #N/A
 )
 
 // commentScanner finds the comments of a CSV document that show without the meaning of its columns.
@@ -97,7 +97,7 @@ func (m fieldMapping) removeRowComment(paths, row []string) []string {
 		case paths[index] == "":
 		case paths[index] == m.pathsByName[nameAddress], paths[index] == m.pathsByName[namePort]:
 			match = addressCommentPattern.FindStringIndex(value)
-		case paths[index] == m.pathsByName[nameRegion]:
+		case paths[index] == m.pathsByName[nameRegion] && (len(row) != len(paths) || index == len(row)-1 || value[0] == '#'): // otherwise later values are data
 			match = regionCommentPattern.FindStringIndex(value)
 		}
 		if match != nil {

@@ -44,3 +44,13 @@ func TestNumberSignInValueIsData(t *testing.T) {
 		assert.Equal(t, expected, formatEntries(readListing(t, Reader{Location: writeFile(t, text)})), text)
 	}
 }
+
+func TestNumberSignHidesNoOptOut(t *testing.T) {
+	for _, row := range []string{"a,h:1,#N/A,192.0.2.2:1,geth", "a,h:1,#N/A,192.0.2.2:1", `a,h:1,"eu #west",192.0.2.2:1,geth`} {
+		location := writeFile(t, "id,address,region,alternate_addresses,client\nb,h:2,,,\n"+row)
+		assert.Equal(t, "b [h:2] map[]", formatEntries(readListing(t, Reader{Location: location, OptOutPath: writeFile(t, "192.0.2.2")})), row)
+	}
+	for _, line := range []string{"ticket #12: a", "ticket #12. a", "ticket #12-3 a"} {
+		assert.Equal(t, "b [h:2] map[]", formatEntries(readListing(t, Reader{Location: writeFile(t, "a,h:1\nb,h:2"), OptOutPath: writeFile(t, line)})), line)
+	}
+}

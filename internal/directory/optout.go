@@ -37,7 +37,7 @@ var (
 	// hostSuffixPattern matches a host name or an endpoint that ends in a slash or a transport.
 	hostSuffixPattern = regexp.MustCompile(`(?i)^([^/]*[.:][^/]*)/(tcp|udp)?$`)
 	// optOutContentPattern matches a line up to its comment.
-	optOutContentPattern = regexp.MustCompile(`^\s*(?:(?:"[^"#][^"]*"|[^#\s])(?:"[^"]*"|#\d+(?:[\s,;|)\]]|$)|[^#])*)?`)
+	optOutContentPattern = regexp.MustCompile(`^\s*(?:(?:"[^"#][^"]*"|[^#\s])(?:"[^"]*"|#\d+(?:-\d+)*(?:[,;|)\]]|[.:]?(?:\s|$))|[^#])*)?`)
 	// labelPattern matches LABEL=NAME and LABEL:NAME, but not HOST:PORT or a URL.
 	labelPattern         = regexp.MustCompile(`(?i)^[a-z][\w-]*(?:=(.+)|:(\d*[^\d/].*))$`)
 	bracketedHostPattern = regexp.MustCompile(`^\[[^\[\]]*\]:\d+`)
