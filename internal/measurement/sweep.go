@@ -53,7 +53,7 @@ type Settings struct {
 	// Calibrated is true if the sweep relies only on the rules in its Calibration events.
 	// Otherwise every peer is assumed to follow Rules.
 	Calibrated bool `json:"calibrated,omitempty"`
-	// StrictProofs requires every second proof to be strict. It is off because rechecked stars need
+	// StrictProofs requires every cited proof to be strict. It is off because rechecked stars need
 	// far fewer layers at hubs. Turn it on to compare the two (journal/rechecked-stars.md).
 	StrictProofs bool `json:"strict_proofs,omitempty"`
 	// Receipts requires each link to pass the peer protocol's receipt test.

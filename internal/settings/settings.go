@@ -55,7 +55,7 @@ func (b *binder) defineAll(s *measurement.Settings, capabilities protocol.Capabi
 		"prove links on channels that have expired at hidden relays; false waives that defense where peers expire no channel")
 	f.BoolVar(&s.ReusedChannels, "reused-channels", s.ExclusiveChannels,
 		"with exclusive channels, also exclude hidden relays that keep channels; false saves 12 to 40 minutes, and assumes that hidden peers expire channels")
-	f.BoolVar(&s.StrictProofs, "strict-proofs", false, "accept no rechecked star as a link's second proof")
+	f.BoolVar(&s.StrictProofs, "strict-proofs", false, "accept no rechecked star as a link's proof")
 	f.StringVar(&s.Planner, "planner", "", "planning strategy (default: adaptive)")
 	f.StringVar(&s.RelayModel, "relay-model", capabilities.RelayModel, "how peers relay, for delay estimates (default: immediately)")
 	s.Receipts = capabilities.Receipts

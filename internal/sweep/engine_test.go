@@ -67,7 +67,10 @@ func TestSilentPeerIsUnknownAndIsolatedPeerIsMeasured(t *testing.T) {
 	assert.Equal(t, 1.0, checkMap(t, network, result))
 	assert.Equal(t, snapshot.StatusUnknown, findPeer(t, result, silent).Status)
 	assert.Equal(t, snapshot.StatusMeasured, findPeer(t, result, isolated).Status)
-	assert.Less(t, run.Elapsed, 90*time.Second, "the sweep waited for the stall timeout")
+	network.Peers[silent].Silent = false
+	control := startRun(t, network, 1)
+	finishRun(t, control)
+	assert.Less(t, run.Elapsed, control.Elapsed+10*time.Second, "the sweep waited for the stall timeout")
 }
 
 func TestSweepWaitsForBrieflyDisconnectedPeers(t *testing.T) {

@@ -103,7 +103,7 @@ func (p *refreshPhase) chooseNext(s *sequencer) phase {
 	switch {
 	case s.channelWait > 2*passTime: // the channel expiry is longer than estimated
 		return &waitPhase{}
-	case s.channelWait <= instantLeadTime && (!s.forecast.isRiskHigh(s) || p.hasRiskSettled(s) || s.pace.probingTime-p.startedAt > passTime):
+	case s.channelWait <= instantLeadTime && (!s.needsCitableProofs() || !s.forecast.isRiskHigh(s) || p.hasRiskSettled(s) || s.pace.probingTime-p.startedAt > passTime):
 		return choosePhaseAfterFirstProofs(s)
 	default:
 		return nil

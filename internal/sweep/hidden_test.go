@@ -57,20 +57,20 @@ func advanceToInstant(t *testing.T, run *sweeptest.Run) {
 	}
 }
 
-// The relay's pairs first fail after the instant. One of them then becomes a real link.
-func TestRelayDetectedAfterTheInstantCausesANewInstant(t *testing.T) {
+// The relay's pairs pass in all open batches. One of them becomes a real link after the instant.
+func TestRelayedPairThatOpensAfterTheInstantIsNotPublished(t *testing.T) {
 	t.Parallel()
 	network := sweeptest.NewRandomNetwork(120, 600, 1)
 	relay := network.AddPeer(sweeptest.Peer{Hidden: true}, 400*time.Millisecond, 25, 35, 45, 65, 85)
 	network.Links = append(network.Links,
 		sweeptest.Link{A: 10, B: relay, Delay: 10 * time.Millisecond},
-		sweeptest.Link{A: 10, B: 25, Delay: 30 * time.Millisecond, Closed: sweeptest.Interval{End: sweeptest.Forever}})
+		sweeptest.Link{A: 10, B: 35, Delay: 30 * time.Millisecond, Closed: sweeptest.Interval{End: sweeptest.Forever}})
 	run := startRun(t, network, 1)
 	advanceToInstant(t, run)
 	network.Links[len(network.Links)-1].Closed.End = run.Elapsed
 	result := finishRun(t, run)
 	assert.InDelta(t, 1, checkMap(t, network, result), 0)
-	assert.True(t, slices.ContainsFunc(run.Events[slices.IndexFunc(run.Events, hasInstant)+1:], hasInstant))
+	assert.Contains(t, result.UndecidedPairs, [2]string{"10", "35"})
 
 	require.NoError(t, run.ReplaceEngine())
 	assert.Equal(t, result, finishRun(t, run))
@@ -202,15 +202,21 @@ func TestRepetitionRemovesRelaysThatCopyDifferentPeers(t *testing.T) {
 	})
 }
 
-// The relay has two links, so its pair looks like a link that closed at the instant.
-func TestFirstProofThroughAnUndetectedRelayRaisesTheExpectedFalseLinks(t *testing.T) {
+// The relay has two links, so it is not detected. A link with the delay of its path opens after the instant.
+func TestUndetectedRelayCarriesNoFirstProof(t *testing.T) {
 	t.Parallel()
 	network := sweeptest.NewRandomNetwork(60, 180, 1)
-	baseline := finishRun(t, startRun(t, network, 1)).Coverage
-	network.AddPeer(sweeptest.Peer{Hidden: true}, 20*time.Millisecond, 10, 25)
-	coverage := finishRun(t, startRun(t, network, 1)).Coverage
-	assert.Zero(t, coverage.EstimatedHiddenRelays)
-	assert.Greater(t, coverage.ExpectedFalseLinks, 3*baseline.ExpectedFalseLinks)
+	relay := network.AddPeer(sweeptest.Peer{Hidden: true}, 400*time.Millisecond, 25)
+	network.Links = append(network.Links,
+		sweeptest.Link{A: 10, B: relay, Delay: time.Millisecond}, sweeptest.Link{A: 10, B: 25, Delay: 401 * time.Millisecond, Closed: wholeSweep})
+	run := startRun(t, network, 1)
+	advanceToInstant(t, run)
+	instant := run.Events[slices.IndexFunc(run.Events, hasInstant)].Instant.Sub(sweeptest.NewRecord().StartedAt)
+	network.Links[len(network.Links)-1].Closed.End = instant + time.Millisecond
+	result := finishRun(t, run)
+
+	assert.Zero(t, result.Coverage.EstimatedHiddenRelays)
+	assert.InDelta(t, 1, checkMap(t, network, result), 0)
 }
 
 func TestRelayCountIsEstimatedUpToAHiddenMajority(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep"
 	"gossipmap/internal/sweep/sweeptest"
 	"gossipmap/snapshot"
 )
@@ -34,6 +35,23 @@ func countRecheckedStars(result *snapshot.Snapshot) (count int) {
 	return count
 }
 
+// countPlannedStars counts the targets after instant that share their source with an earlier one of their layer.
+func countPlannedStars(events []measurement.Event, instant time.Time) (count int) {
+	for _, event := range events {
+		if event.Result == nil || event.Result.Batch.ReleasedAt.Before(instant) {
+			continue
+		}
+		for _, layer := range event.Result.Batch.Layers {
+			sources := map[measurement.PeerIndex]bool{}
+			for _, target := range layer.Targets {
+				sources[target.Source] = true
+			}
+			count += len(layer.Targets) - len(sources)
+		}
+	}
+	return count
+}
+
 func getMeanFirstProofAge(result *snapshot.Snapshot) (age time.Duration) {
 	for _, link := range result.Links {
 		age += result.Window.Instant.Time().Sub(link.Evidence[0].ObservedAt.Time()) / time.Duration(len(result.Links))
@@ -44,7 +62,9 @@ func getMeanFirstProofAge(result *snapshot.Snapshot) (age time.Duration) {
 func TestStarsAreUsedOnlyForHubs(t *testing.T) {
 	t.Parallel()
 	network := sweeptest.NewRandomNetwork(400, 800, 1)
-	assert.Zero(t, countRecheckedStars(finishRun(t, startRunWithSettings(t, network, keepSettings))))
+	plainRun := startRunWithSettings(t, network, keepSettings)
+	instant := finishRun(t, plainRun).Window.Instant.Time()
+	assert.Zero(t, countPlannedStars(plainRun.Events, instant))
 
 	network.AddPeer(sweeptest.Peer{Region: "region-0"}, 20*time.Millisecond, rand.New(rand.NewPCG(1, 1)).Perm(400)[:350]...)
 	run, strictRun := startRunWithSettings(t, network, keepSettings), startRunWithSettings(t, network, func(s *measurement.Settings) { s.StrictProofs = true })
@@ -88,7 +108,8 @@ func TestHighChurnRefreshesTheFirstProofs(t *testing.T) {
 		network.Links[2*index].Closed = sweeptest.Interval{Start: time.Duration(20+index) * time.Second, End: sweeptest.Forever}
 	}
 	result := finishRun(t, startRunWithSettings(t, network, raiseLimit))
-	assert.Less(t, getMeanFirstProofAge(result), min(20*time.Second, getMeanFirstProofAge(static)))
+	assert.Less(t, getMeanFirstProofAge(result), 20*time.Second)
+	assert.Greater(t, result.Window.Instant, static.Window.Instant, "the refresh follows the pass of exclusive proofs")
 }
 
 func TestSweepEndsIfAnAbsenceIsAlwaysRetracted(t *testing.T) {
@@ -119,10 +140,11 @@ func TestOutageAfterTheInstantRepeatsItOnlyIfTheRiskRequires(t *testing.T) {
 		advanceToInstant(t, run)
 		run.Elapsed += 3 * time.Minute
 		eventCount := len(run.Events)
-		require.False(t, run.AdvanceUntil(run.Elapsed+20*time.Second))
+		require.False(t, run.AdvanceUntil(run.Elapsed+10*time.Second))
 
-		assert.Equal(t, isRepeated, slices.ContainsFunc(run.Events[eventCount:], hasInstant), "limit of %g times the usual risk", limitFactor)
+		assert.Equal(t, isRepeated, run.Progress[len(run.Progress)-1].Phase == sweep.PhaseProve, "limit of %g times the usual risk", limitFactor)
 		assert.Empty(t, finishRun(t, run).UncertainLinks)
+		assert.Equal(t, isRepeated, slices.ContainsFunc(run.Events[eventCount:], hasInstant), "limit of %g times the usual risk", limitFactor)
 	}
 }
 

@@ -70,6 +70,11 @@ func (s *sequencer) estimateSecondsLeft() float64 {
 		if s.channelWait > 0 && s.needsExclusiveProofs() {
 			waitSeconds += passSeconds
 		}
+		if !s.needsCitableProofs() {
+			passSeconds *= 2
+		} else if s.areOpenProofsOver {
+			discoverySeconds = min(discoverySeconds, passSeconds)
+		}
 		return max(discoverySeconds, waitSeconds, stallSeconds) + passSeconds + resultDelay.Seconds()
 	}
 	// A star that awaits its rechecks is half done. The usual duration counts less as the pass goes on.

@@ -22,23 +22,6 @@ func (e *Engine) isExclusionDoubtful(proved *provedMap) bool {
 	return e.record.Settings.ExclusiveChannels && !e.record.Settings.ReusedChannels && e.state.IsRelayDetected() && proved.churn.hasExcessReturns
 }
 
-// estimateLateOpenings returns the expected number of links that opened after the instant, and
-// whose first proof an undetected relay carried. Such a pair is assumed to open as often as a
-// closed link reopens, and all of them together no more often than links close.
-func (e *Engine) estimateLateOpenings(proved *provedMap) float64 {
-	linkSeconds := float64(proved.candidateCount) * e.state.GetTime().Sub(e.state.GetInstant()).Seconds()
-	estimateCount := func(churn churnRates) float64 {
-		churn.redialRate = 0 // the pair had no link to redial
-		return reopenedCountMargin * min(churn.convertOdds(churn.odds.getMeanOdds())*e.state.SumRefutationSeconds(), churn.closureRate*linkSeconds)
-	}
-	if upperBound := estimateCount(proved.churn); upperBound < negligibleRisk {
-		return upperBound
-	}
-	// The closures among exclusively proved links explain their share of the refuted pairs.
-	exclusive := estimateChurnRates(&e.state, e.receipts, true)
-	return estimateCount(exclusive) * max(0, 1-exclusive.closureRate/estimateChurnRates(&e.state, e.receipts, false).closureRate)
-}
-
 func (e *Engine) selectMappedPeers() pairs.Set {
 	return e.state.SelectPeers(func(peer measurement.PeerIndex) bool { return e.state.IsMeasurable(peer) && e.state.HasEchoed(peer) })
 }
@@ -47,9 +30,6 @@ func (e *Engine) selectMappedPeers() pairs.Set {
 func (e *Engine) estimateRisk(proved *provedMap) (snapshot.Coverage, error) {
 	relayCount := e.state.EstimateRelayCount(e.selectMappedPeers())
 	relayedCount, reopenedCount := e.receipts.EstimateFalseLinks(), sumRisks(proved.links)
-	if e.record.Settings.ExclusiveChannels && !e.state.IsRelayDetected() {
-		relayedCount += e.estimateLateOpenings(proved)
-	}
 	if e.isDefenseWaived() || e.isExclusionDoubtful(proved) {
 		// A relay that always copies one neighbor links it to each of the others.
 		relayedCount = relayCount * max(minFalseLinksPerRelay, e.getMeanDegree())

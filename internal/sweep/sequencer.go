@@ -35,8 +35,8 @@ type demand struct {
 // objective determines which proofs the links need. The phases restart when it changes.
 type objective struct {
 	// instant is zero before the second proofs.
-	instant         time.Time
-	isRelayDetected bool
+	instant                               time.Time
+	isRelayDetected, needsExclusiveProofs bool
 }
 
 // sequencer follows the remaining work and runs the phases.
@@ -51,6 +51,8 @@ type sequencer struct {
 	rejectionCount  int
 	// knownClosureRate is the estimate at that time. The exclusive passes alone would not show it yet.
 	knownClosureRate float64
+	// areOpenProofsOver is true once the phases before the instant have run in open batches. They then run in exclusive ones.
+	areOpenProofsOver bool
 	// The next four fields are up to date while work is not nil.
 	objective objective
 	phase     phase
@@ -80,7 +82,7 @@ func (s *sequencer) applyEvent(event measurement.Event) {
 }
 
 func (s *sequencer) getObjective() objective {
-	current := objective{isRelayDetected: s.state.IsRelayDetected()}
+	current := objective{isRelayDetected: s.state.IsRelayDetected(), needsExclusiveProofs: s.needsExclusiveProofs()}
 	if s.hasInstant() {
 		current.instant = s.state.GetInstant()
 	}
@@ -122,6 +124,9 @@ func (s *sequencer) advancePhase() {
 		if next == nil {
 			return
 		}
+		if next == (instantPhase{}) && s.record.Settings.ExclusiveChannels && !s.needsExclusiveProofs() {
+			s.areOpenProofsOver, s.work = true, nil
+		}
 		s.phase = next
 	}
 }
@@ -145,6 +150,7 @@ func (s *sequencer) rejectInstant() bool {
 	if s.knownClosureRate = s.forecast.rates.closureRate; s.proved != nil {
 		s.knownClosureRate = s.proved.churn.closureRate
 	}
+	s.areOpenProofsOver = true
 	s.rejectedInstant, s.rejectionCount, s.work = s.state.GetInstant(), s.rejectionCount+1, nil
 	return true
 }

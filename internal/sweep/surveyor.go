@@ -125,7 +125,11 @@ func (v *surveyor) surveyWork(s *sequencer, isNewObjective bool) *work {
 	}
 	if _, areRechecksDeferred := s.phase.(*starPhase); !areRechecksDeferred {
 		for _, link := range survey.recheckLinks {
-			state.RequestRechecks(link, survey.usable)
+			if s.hasInstant() {
+				state.RequestRechecks(link, survey.usable)
+			} else {
+				state.RequestFirstRechecks(link, survey.usable)
+			}
 		}
 	}
 	return &work{

@@ -161,14 +161,14 @@ func (t *timingTask) extendPhasePlan(e *Engine, slot batchSlot) (measurement.Pla
 	return planned, true
 }
 
-// buildRequest serves only strict requests after the instant, where a star would need rechecks.
+// buildRequest serves only strict requests for exclusive proofs, where a star would need rechecks.
 func (t *timingTask) buildRequest(e *Engine, slot batchSlot) *deferred.Request {
 	// The guard sees no hit at a peer that relays without being staged, and counts its roles for longer.
 	messageCount, proofs := messagesPerDeferredLayer, slot.proofs
 	if !slot.IsExclusive || e.state.GetTime().Sub(t.lastDepartureAt) < e.record.Settings.AbsenceHorizon {
 		messageCount++
 	}
-	if e.hasInstant() {
+	if e.needsExclusiveProofs() {
 		proofs = slices.DeleteFunc(slices.Clone(proofs), func(proof plan.Proof) bool { return !proof.Strict })
 	}
 	var isSuspect func(a, b measurement.PeerIndex) bool
@@ -180,7 +180,7 @@ func (t *timingTask) buildRequest(e *Engine, slot batchSlot) *deferred.Request {
 	}
 	return &deferred.Request{
 		Constraints: slot.Constraints, Table: e.state.GetTable(), Usable: slot.usable, EstimateDelay: e.timing.EstimateDelay,
-		Proofs: proofs, IsStrict: e.hasInstant(), IsSuspect: isSuspect,
+		Proofs: proofs, IsStrict: e.needsExclusiveProofs(), IsSuspect: isSuspect,
 		Samples: &t.samples, InFlight: listDeferredPlans(e.inFlight), LayerTime: t.lag.GetLayerTime(),
 		MaxLayerCount: max(1, (e.planner.budget-1)/messageCount),
 	}

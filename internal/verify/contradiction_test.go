@@ -10,6 +10,7 @@ import (
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/sweeptest"
 	"gossipmap/internal/verify"
+	"gossipmap/snapshot"
 )
 
 func TestDeletedLinkNeverVerifiesAsAbsent(t *testing.T) {
@@ -44,6 +45,21 @@ func TestAbsentPairNeedsAnAbsenceOnEachSideOfTheInstant(t *testing.T) {
 		"only after":                {withBatches(nil, separate), "shows that before the instant"},
 		"horizon after the instant": {withBatches([]modification{separate}, separate), "shows that before the instant"},
 	})
+}
+
+func TestFirstProofMustBeStrictOrRechecked(t *testing.T) {
+	claimStar := func(kind snapshot.ProofKind) []modification {
+		return []modification{func(f *linkFixture) {
+			f.first.Batch.Layers[0].Sinks, f.Links[0].Evidence[0].Kind = []measurement.PeerIndex{sink, peerX}, kind
+			addHit(f.first, peerX)
+		}}
+	}
+	runVersionTests(t, ruleTests{
+		"plain star":     {claimStar(snapshot.ProofStar), "its first proof is neither strict nor"},
+		"rechecked star": {claimStar(snapshot.ProofRecheckedStar), ""},
+		"strict_proofs":  {append(claimStar(snapshot.ProofRecheckedStar), func(f *linkFixture) { f.Settings.StrictProofs = true }), "its first proof is not strict"},
+		"version 3":      {append(claimStar(snapshot.ProofStar), func(f *linkFixture) { f.ProofRulesVersion = 3 }), ""},
+	}, rebuildFixture(nil, showAbsent(sink, peerX)))
 }
 
 func TestBaselineRules(t *testing.T) {

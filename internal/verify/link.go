@@ -33,8 +33,8 @@ func (c *proofChecker) checkLink(link claimedLink, refutation *batch) error {
 		return err
 	}
 	for index := range link.Evidence {
-		// An open batch suffices only for a first proof on a network without a sign of a hidden relay.
-		needsExclusive := c.settings.ExclusiveChannels && (index == len(link.Evidence)-1 || c.settings.Calibrated && c.hasHiddenRelays())
+		// In earlier versions an open batch suffices for a first proof on a network without a sign of a hidden relay.
+		needsExclusive := c.settings.ExclusiveChannels && (c.version >= firstProofRulesVersion || index == len(link.Evidence)-1 || c.settings.Calibrated && c.hasHiddenRelays())
 		if cited := &link.Evidence[index]; cited.Source != link.A && cited.Source != link.B {
 			return fmt.Errorf("source %q is not an end of the link", cited.Source)
 		} else if err := c.checkProof(link, cited, needsExclusive); err != nil {
@@ -63,6 +63,10 @@ func (c *proofChecker) checkIndependence(evidence []snapshot.Evidence) error {
 		return errors.New("its last proof is neither strict nor a rechecked star")
 	case last.Kind != snapshot.ProofStrict && c.settings.StrictProofs:
 		return errors.New("its last proof is not strict, but strict_proofs is true")
+	case first.Kind == snapshot.ProofStar && c.version >= firstProofRulesVersion:
+		return errors.New("its first proof is neither strict nor a rechecked star")
+	case first.Kind != snapshot.ProofStrict && c.settings.StrictProofs && c.version >= firstProofRulesVersion:
+		return errors.New("its first proof is not strict, but strict_proofs is true")
 	case first.ObservedAt > c.Window.Instant || last.ReleasedAt < c.Window.Instant:
 		return fmt.Errorf("its proofs are not on both sides of the instant %s", c.Window.Instant)
 	default:

@@ -38,8 +38,10 @@ const (
 	firstRulesVersion = 1
 	// fillRulesVersion is the first that does not take ChannelHistory.Fill on trust.
 	fillRulesVersion = 3
+	// firstProofRulesVersion is the first with the same rules for both proofs of a link.
+	firstProofRulesVersion = 4
 	// RulesVersion is the version under which the leader publishes.
-	RulesVersion = 3
+	RulesVersion = 4
 )
 
 // maxPeerCount bounds the time and memory that an untrusted archive can take.

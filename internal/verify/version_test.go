@@ -132,6 +132,9 @@ func TestMembershipIsDerivedFromTheChannel(t *testing.T) {
 			Slot: measurement.Slot{Channel: 1, ReleaseSequence: 1}, RelayedUntil: getTime(f, 70),
 			Renewals: []measurement.Renewal{{StartedAt: getTime(f, 30), EndedAt: getTime(f, 29), Peers: members}},
 		}
+		f.first.Batch.Members, f.first.Batch.Channel = &members, new(*f.last.Batch.Channel)
+		f.first.Batch.Channel.Slot.Channel = 2
+		removeResponse(peerX)(f)
 	}
 	renewAtX := func(age int) modification {
 		return func(f *linkFixture) {
@@ -146,15 +149,16 @@ func TestMembershipIsDerivedFromTheChannel(t *testing.T) {
 		"renewed at x":                  {[]modification{renewAtX(15)}, `through peer "x"`},
 		"renewed at x after its expiry": {[]modification{renewAtX(5)}, ""},
 		"x lacks the channel":           {[]modification{renewAtX(15), findXLacking}, ""},
+		"open first proof":              {[]modification{func(f *linkFixture) { f.first.Batch.Channel = nil }}, notExclusive},
 		"no history":                    {[]modification{func(f *linkFixture) { f.last.Batch.Channel = nil }}, notExclusive},
 		"young channel":                 {[]modification{func(f *linkFixture) { f.last.Batch.Channel.RelayedUntil = getTime(f, 59) }}, notExclusive},
 		"longer expiry":                 {[]modification{func(f *linkFixture) { f.events[1].Calibration.LongestExpiry *= 2 }}, notExclusive},
 		"unknown expiry":                {[]modification{func(f *linkFixture) { f.events[1].Calibration.LongestExpiry = 0 }}, notExclusive},
 		"x relays":                      {[]modification{func(f *linkFixture) { f.last.Observations[0].Peers[peerX].EchoAt = 1 }}, notExclusive},
 		"recent open batch on it": {[]modification{func(f *linkFixture) {
-			f.first.Batch.Channel = &measurement.ChannelHistory{Slot: measurement.Slot{Channel: 1}}
+			f.events[2].Result.Batch.Channel = &measurement.ChannelHistory{Slot: measurement.Slot{Channel: 1}}
 		}}, notExclusive},
-	}, rebuildFixture(nil), makeExclusive)
+	}, rebuildFixture([]modification{showAbsent(peerX, peerY)}), makeExclusive)
 }
 
 func TestUnknownRulesVersionIsNoMismatch(t *testing.T) {

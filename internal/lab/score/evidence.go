@@ -6,6 +6,9 @@ import (
 	"gossipmap/snapshot"
 )
 
+// recheckedFirstProofVersion is the first proof_rules_version that allows no plain star.
+const recheckedFirstProofVersion = 4
+
 // evidenceChecker restates the independence rule without the mapper's inference
 // code, so that a defect there cannot hide itself.
 type evidenceChecker struct {
@@ -66,6 +69,8 @@ func (c *evidenceChecker) checkIndependence(first, second *snapshot.Evidence) er
 		return errors.New("both proofs are from the same batch")
 	case first.Prober == second.Prober:
 		return errors.New("the same prober observed both proofs")
+	case first.Kind == snapshot.ProofStar && c.published.ProofRulesVersion >= recheckedFirstProofVersion:
+		return errors.New("the first proof is neither strict nor a rechecked star")
 	case second.Kind == snapshot.ProofStar:
 		return errors.New("the second proof is neither strict nor a rechecked star")
 	}

@@ -101,6 +101,8 @@ func TestEachDefectFailsOnlyItsCondition(t *testing.T) {
 		{evidence, func(f *fixture) { f.published.Links[0].Evidence = f.published.Links[0].Evidence[:1] }},
 		{evidence, func(f *fixture) { f.second.BatchID = 1 }},
 		{evidence, func(f *fixture) { f.second.Prober = "p0" }},
+		{evidence, func(f *fixture) { f.published.ProofRulesVersion = 4 }}, // the first proofs are plain stars
+		{"", func(f *fixture) { f.published.ProofRulesVersion = 3 }},
 		{evidence, func(f *fixture) { f.first.Kind, f.second.Kind = snapshot.ProofStrict, snapshot.ProofStar }},
 		{"", func(f *fixture) { f.second.Kind = snapshot.ProofRecheckedStar }},
 		{evidence, func(f *fixture) { f.second.Kind = "timing" }},

@@ -20,13 +20,12 @@ func (s *State) SelectCitations(confirmed []Proof) (citations [2]Citation, found
 }
 
 // selectIndependent returns a proof on each side of the instant, as close to it as possible.
-// The second is strict, or a star with its rechecks in the first layerCount layers.
+// Each is strict, or a star with its rechecks in the first layerCount layers.
 //
-// A plain star cannot be second: every link that closed before the instant gets a second
-// probe, and a new link from its sink to any other holder would make that probe pass.
+// A plain star cannot be cited: a new link from its sink to any other holder would make that probe pass.
 func (s *State) selectIndependent(proofs []Proof, layerCount int) (citations [2]Citation, found bool) {
 	for index, second := range proofs {
-		if citations, found = s.selectFirstProof(proofs[:index], second); found && (second.IsStrict() || s.isRechecked(second.trial, layerCount)) {
+		if citations, found = s.selectFirstProof(proofs[:index], second, layerCount); found && s.isCitable(second, layerCount) {
 			return citations, true
 		}
 	}
@@ -35,12 +34,12 @@ func (s *State) selectIndependent(proofs []Proof, layerCount int) (citations [2]
 
 // selectFirstProof pairs second with the latest of earlier that is independent of it. It
 // fails unless second follows the instant and, with exclusive channels, is exclusive.
-func (s *State) selectFirstProof(earlier []Proof, second Proof) (citations [2]Citation, found bool) {
-	if !s.HasInstant() || !second.IsAfter(s.instant) || s.settings.ExclusiveChannels && !second.isExclusive() {
+func (s *State) selectFirstProof(earlier []Proof, second Proof, layerCount int) (citations [2]Citation, found bool) {
+	if !s.HasInstant() || !second.IsAfter(s.instant) || !s.hasRequiredChannel(second) {
 		return citations, false
 	}
 	for _, first := range slices.Backward(earlier) {
-		if s.canBeFirst(first) {
+		if s.canBeFirst(first, layerCount) {
 			if citations, found = selectProbers(first, second); found {
 				return citations, true
 			}
@@ -64,11 +63,9 @@ func selectProbers(first, second Proof) (citations [2]Citation, found bool) {
 // BuildEvidence returns the published form of citation. The echo causally follows the
 // release and precedes the check, so its estimated time is clamped to that interval.
 func (s *State) BuildEvidence(citation Citation) snapshot.Evidence {
-	applied, kind := citation.getBatch(), snapshot.ProofStar
+	applied, kind := citation.getBatch(), snapshot.ProofRecheckedStar
 	if citation.IsStrict() {
 		kind = snapshot.ProofStrict
-	} else if citation.IsAfter(s.instant) {
-		kind = snapshot.ProofRecheckedStar
 	}
 	releasedAt := snapshot.NewTime(applied.releasedAt)
 	return snapshot.Evidence{

@@ -74,14 +74,14 @@ func TestProofsRestOnConfirmedAbsencesOnly(t *testing.T) {
 	} {
 		for expected, confirmedSinks := range map[infer.ProofStatus]peers{infer.ProvedTwice: {2}, infer.ProvedOnce: nil} {
 			f := newHorizonFixture(t, 3)
-			f.showAbsent(1, 2)
 			runFirstProbe(f)
+			f.showAbsent(1, 2)
 			f.commitInstant()
 			f.passProbe(1, 0)
 			require.Equal(t, infer.ProvedTwice, f.getStatus(0, 1), name)
 			assert.False(t, f.IsConfirmed(f.GetHistory(0, 1)), name)
 
-			f.passHorizon(1, confirmedSinks...)
+			f.passHorizon(2, confirmedSinks...)
 			assert.Equal(t, expected, f.getStatus(0, 1), name)
 			assert.Equal(t, expected == infer.ProvedTwice, f.IsConfirmed(f.GetHistory(0, 1)), name)
 		}

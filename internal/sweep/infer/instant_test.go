@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/platform/knownbug"
 )
 
 func TestOnlyAnAbsenceSeparatesAPassFromTheInstant(t *testing.T) {
@@ -21,14 +20,25 @@ func TestOnlyAnAbsenceSeparatesAPassFromTheInstant(t *testing.T) {
 	}
 }
 
-// The link 1-2 opens after its absence, and carries the marker of 0 to 2. The link 0-2 opens after the instant.
-func TestKnownBugStarWithoutRecheckIsFirstProof(t *testing.T) {
+// Without the recheck, a link 1-2 that opened after its absence can have carried the marker of 0 to 2.
+func TestStarIsFirstProofOnlyWithRecheck(t *testing.T) {
 	f := newConfiguredFixture(t, 3, measurement.Settings{ExclusiveChannels: true})
 	f.showAbsent(1, 2)
 	f.runLayer(peers{0}, peers{1, 2}, holders{1: 0, 2: 0}, makeExclusive())
 	f.commitInstant()
 	f.passProbe(0, 2, makeExclusive())
 
-	_, isPublished := f.SelectCitations(f.AppendConfirmedProofs(nil, f.GetHistory(0, 2)))
-	knownbug.RequireSymptom(t, "map-8", isPublished, "the link 0-2 has two citations: %t", isPublished)
+	assert.False(t, f.IsConfirmed(f.GetHistory(0, 2)))
+
+	f.showAbsent(1, 2)
+	f.showAbsent(1, 2)
+	assert.True(t, f.IsConfirmed(f.GetHistory(0, 2)))
+}
+
+func TestOpenBatchGivesNoFirstProofWithExclusiveChannels(t *testing.T) {
+	f := newConfiguredFixture(t, 3, measurement.Settings{ExclusiveChannels: true})
+	f.passProbe(0, 2)
+	f.commitInstant()
+	f.passProbe(0, 2, makeExclusive())
+	assert.False(t, f.IsConfirmed(f.GetHistory(0, 2)))
 }

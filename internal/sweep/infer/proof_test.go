@@ -185,7 +185,8 @@ func TestTwoProofsMustBeIndependent(t *testing.T) {
 		expected bool
 	}{
 		"strict, then star":       {[]func(*fixture){strict, instant, star}, false},
-		"star, then strict":       {[]func(*fixture){star, instant, strict}, true},
+		"star, then strict":       {[]func(*fixture){star, instant, strict}, false},
+		"rechecked star first":    {[]func(*fixture){star, func(f *fixture) { f.showAbsent(1, 2) }, instant, strict}, true},
 		"witness saw one":         {[]func(*fixture){ownerOnly, instant, strict}, true},
 		"two stars":               {[]func(*fixture){star, instant, star}, false},
 		"one prober":              {[]func(*fixture){ownerOnly, instant, ownerOnly}, false},

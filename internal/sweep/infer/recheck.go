@@ -51,7 +51,20 @@ func (s *State) CountMissingRechecks(link *History, usable pairs.Set) (count int
 // so that the planner tests them again, and reports whether that is possible. It changes no
 // conclusion. It must be repeated after each event, which can retract a recheck.
 func (s *State) RequestRechecks(link *History, usable pairs.Set) bool {
-	star := s.findRecheckableStar(link, usable)
+	return s.requestRechecks(s.findRecheckableStar(link, usable))
+}
+
+// CanRecheckFirstProof reports whether absences among usable peers can make a star of link citable.
+func (s *State) CanRecheckFirstProof(link *History, usable pairs.Set) bool {
+	return s.findFirstStar(link, usable) != nil
+}
+
+// RequestFirstRechecks is RequestRechecks for a first proof.
+func (s *State) RequestFirstRechecks(link *History, usable pairs.Set) {
+	s.requestRechecks(s.findFirstStar(link, usable))
+}
+
+func (s *State) requestRechecks(star *trial) bool {
 	if star == nil {
 		return false
 	}
@@ -78,14 +91,26 @@ func (s *State) cancelRequest(a, b measurement.PeerIndex) {
 	}
 }
 
-func (s *State) findRecheckableStar(link *History, usable pairs.Set) (best *trial) {
+func (s *State) findFirstStar(link *History, usable pairs.Set) *trial {
+	return s.findStar(link, usable, func(_ []Proof, star Proof) bool { return s.hasRequiredChannel(star) })
+}
+
+func (s *State) findRecheckableStar(link *History, usable pairs.Set) *trial {
+	return s.findStar(link, usable, func(earlier []Proof, star Proof) bool {
+		_, found := s.selectFirstProof(earlier, star, len(s.layers))
+		return found
+	})
+}
+
+// findStar returns the eligible star of link that lacks the fewest rechecks, or nil.
+func (s *State) findStar(link *History, usable pairs.Set, isEligible func(earlier []Proof, star Proof) bool) (best *trial) {
 	if s.settings.StrictProofs {
 		return nil
 	}
 	isUnusable := func(peer measurement.PeerIndex) bool { return !usable.Contains(peer) }
 	proofs := s.AppendExpectedProofs(make([]Proof, 0, usualProofCount), link, usable)
 	for index, star := range proofs {
-		if _, found := s.selectFirstProof(proofs[:index], star); !found || star.IsStrict() {
+		if star.IsStrict() || !isEligible(proofs[:index], star) {
 			continue
 		}
 		missing := s.updateRecheck(star.trial).missing

@@ -191,18 +191,3 @@ func (s *State) measureOpenShare(peers []measurement.PeerIndex) float64 {
 	}
 	return float64(1+testedCount) / float64(1+sampleCount)
 }
-
-// SumRefutationSeconds sums the time from the instant to the refutation, over the pairs that had
-// passed in open batches before the instant and were refuted after it. An undetected relay may have
-// carried those passes, and a link that opened in that time would have been published.
-func (s *State) SumRefutationSeconds() float64 {
-	var sum time.Duration
-	for history := range s.failedPairs {
-		for _, failed := range history.failedRuns {
-			if failed.getFirstBatch().releasedAt.Before(s.instant) && !failed.hasExclusivePass() {
-				sum += max(0, failed.refutedBy.checkedAt.Sub(s.instant))
-			}
-		}
-	}
-	return sum.Seconds()
-}
