@@ -218,6 +218,16 @@ func TestStoresOfEarlierReleasesOpenWhole(t *testing.T) {
 	}
 }
 
+// The first proofs of this map are from open batches, which version 4 of the rules rejects.
+func TestArchiveOfRulesVersion3Verifies(t *testing.T) {
+	t.Parallel()
+	r := release{directory: "testdata/f7c0453"}
+	report, err := evidence.VerifyArchive(bytes.NewReader(r.readFile(t, "snapshot-1-evidence.tar.zst")))
+	require.NoError(t, err)
+	r.requireReport(t, report)
+	require.Equal(t, 3, report.ProofRulesVersion)
+}
+
 func TestDownloadsOfEarlierReleasesOpen(t *testing.T) {
 	t.Parallel()
 	for _, r := range releases {

@@ -30,7 +30,7 @@ func (*discoveryPhase) chooseNext(s *sequencer) phase {
 	}
 	missingCount := s.pace.estimateMissedLinks(s.work, s.stall.isSlow()) + float64(s.work.unfinishedCount-s.work.expectedCount) - s.work.falseCandidateCount
 	// A joiner voids recent open proofs, for good if it cannot be mapped.
-	if hasJoiners := s.state.GetPeerCount() > s.surveyor.corePeerCount && !s.needsExclusiveProofs(); hasJoiners || s.work.isSmallNetwork {
+	if s.hasJoiners() && !s.needsExclusiveProofs() || s.work.isSmallNetwork {
 		missingCount = s.work.countUnfinished()
 	}
 	missingCount = max(missingCount, s.work.weighMissingAbsences(s.stall.isSlow()))

@@ -50,11 +50,38 @@ func TestRelayThatAlwaysCopiesOnePeerLeavesNoFalseLink(t *testing.T) {
 
 func hasInstant(event measurement.Event) bool { return event.Instant != nil }
 
+func countInstants(events []measurement.Event) (count int) {
+	for _, event := range events {
+		if hasInstant(event) {
+			count++
+		}
+	}
+	return count
+}
+
 func advanceToInstant(t *testing.T, run *sweeptest.Run) {
 	t.Helper()
 	for !slices.ContainsFunc(run.Events, hasInstant) {
 		require.False(t, run.AdvanceUntil(run.Elapsed+time.Second))
 	}
+}
+
+// Peer 7 stops answering probers at the first instant, and so counts as a relay 60 s later. The link 10-25 opens in between.
+func TestRelayDetectedAfterTheInstantCausesANewInstant(t *testing.T) {
+	t.Parallel()
+	network := sweeptest.NewRandomNetwork(120, 600, 1)
+	network.Links = append(network.Links, sweeptest.Link{A: 10, B: 25, Delay: 30 * time.Millisecond, Closed: wholeSweep})
+	run := startRun(t, network, 1)
+	advanceToInstant(t, run)
+	network.Peers[7].Disconnected = sweeptest.Interval{Start: run.Elapsed, End: run.Elapsed + 65*time.Second}
+	network.Links[len(network.Links)-1].Closed.End = run.Elapsed + 5*time.Second
+	result := finishRun(t, run)
+	assert.InDelta(t, 1, checkMap(t, network, result), 0)
+	assert.Positive(t, result.Coverage.EstimatedHiddenRelays)
+	assert.Equal(t, 2, countInstants(run.Events))
+
+	require.NoError(t, run.ReplaceEngine())
+	assert.Equal(t, result, finishRun(t, run))
 }
 
 // The relay's pairs pass in all open batches. One of them becomes a real link after the instant.

@@ -108,7 +108,7 @@ func TestHighChurnRefreshesTheFirstProofs(t *testing.T) {
 		network.Links[2*index].Closed = sweeptest.Interval{Start: time.Duration(20+index) * time.Second, End: sweeptest.Forever}
 	}
 	result := finishRun(t, startRunWithSettings(t, network, raiseLimit))
-	assert.Less(t, getMeanFirstProofAge(result), 20*time.Second)
+	assert.Less(t, getMeanFirstProofAge(result), 14*time.Second, "the mean age is 15 s without a refresh")
 	assert.Greater(t, result.Window.Instant, static.Window.Instant, "the refresh follows the pass of exclusive proofs")
 }
 
@@ -139,12 +139,16 @@ func TestOutageAfterTheInstantRepeatsItOnlyIfTheRiskRequires(t *testing.T) {
 		run := startRunWithSettings(t, network, func(s *measurement.Settings) { s.MaxFalseLinks = limitFactor * usual.Coverage.ExpectedFalseLinks })
 		advanceToInstant(t, run)
 		run.Elapsed += 3 * time.Minute
-		eventCount := len(run.Events)
-		require.False(t, run.AdvanceUntil(run.Elapsed+10*time.Second))
-
+		eventCount, outageEnd := len(run.Events), run.Elapsed
+		require.False(t, run.AdvanceUntil(outageEnd+10*time.Second))
 		assert.Equal(t, isRepeated, run.Progress[len(run.Progress)-1].Phase == sweep.PhaseProve, "limit of %g times the usual risk", limitFactor)
-		assert.Empty(t, finishRun(t, run).UncertainLinks)
+
+		require.False(t, run.AdvanceUntil(outageEnd+24*time.Second)) // a refresh precedes the new instant
 		assert.Equal(t, isRepeated, slices.ContainsFunc(run.Events[eventCount:], hasInstant), "limit of %g times the usual risk", limitFactor)
+
+		eventCount = len(run.Events)
+		assert.Empty(t, finishRun(t, run).UncertainLinks)
+		assert.Zero(t, countInstants(run.Events[eventCount:]), "limit of %g times the usual risk", limitFactor)
 	}
 }
 
