@@ -16,6 +16,8 @@ const (
 	resultDelay = 3500 * time.Millisecond
 	// settledRiskShare is the relative change of the risk within resultDelay below which a refresh ends.
 	settledRiskShare = 0.08
+	// refreshedRiskMargin allows for the results in flight, which estimateRefreshedRisk counts and estimateRisk does not.
+	refreshedRiskMargin = 1.5
 )
 
 // discoveryPhase decides the pairs and proves each link once. If a relay is detected while no
@@ -38,7 +40,17 @@ func (*discoveryPhase) chooseNext(s *sequencer) phase {
 	if isCalibrating || !s.work.canLeaveOver(missingCount, s.stall.isBlocked()) {
 		return nil
 	}
+	if isRefreshRedundant(s) {
+		return choosePhaseAfterFirstProofs(s)
+	}
 	return &waitPhase{}
+}
+
+// isRefreshRedundant reports whether the pass of exclusive proofs has left about the risk that a refresh would.
+// A refresh would then only use up the reused channels that the second proofs need.
+func isRefreshRedundant(s *sequencer) bool {
+	return s.record.Settings.ReusedChannels && s.areOpenProofsOver && s.channelWait == 0 &&
+		s.forecast.estimateRisk(s) <= refreshedRiskMargin*s.forecast.estimateRefreshedRisk(s)
 }
 
 func (*discoveryPhase) listDemand(s *sequencer) demand {
