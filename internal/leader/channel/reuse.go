@@ -20,7 +20,7 @@ const (
 	// After maxGossipedCount further messages, a peer may have evicted a filled channel.
 	// Fills take at most half of them.
 	maxGossipedCount = gossip.MaxHeldMessages * 3 / 4
-	// maxSeededCount limits the reused channels in the pool.
+	// maxSeededCount limits the buffer, and the reused channels in the pool unless the buffer is large.
 	maxSeededCount = 2 * maxChannelCount
 	// Batches use channels several times faster than seeds provide them, and the risk of a reopened link grows with the number
 	// of links and the time between their proofs. So the engine waits for one seeded channel per linksPerBufferedChannel links.
@@ -141,7 +141,7 @@ func (s *Supply) NeedsFill(interval time.Duration, now time.Time) bool {
 
 // NeedsSeed returns the channel that is due for its second seed, if there is one.
 func (s *Supply) NeedsSeed(now time.Time) (id uint64, isDue bool) {
-	isPoolFull := len(s.Pool.channels) >= maxSeededCount // a later seed would lengthen its wait
+	isPoolFull := len(s.Pool.channels) >= s.getPoolLimit() // a later seed would lengthen its wait
 	for s.GetWait(now) == 0 && (isPoolFull || !s.isWorthSeeding(s.record.Channels[0], now)) {
 		s.removeChannel(s.record.Channels[0].ID, now)
 	}
@@ -150,6 +150,9 @@ func (s *Supply) NeedsSeed(now time.Time) (id uint64, isDue bool) {
 	}
 	return s.record.Channels[0].ID, true
 }
+
+// getPoolLimit leaves room above a large buffer for the seeds that fall due while open batches run.
+func (s *Supply) getPoolLimit() int { return max(maxSeededCount, s.record.BufferSize*3/2) }
 
 // isWorthSeeding reports whether the fill of c has spread, and c would be exclusive sooner than a new fill.
 func (s *Supply) isWorthSeeding(c *filledChannel, now time.Time) bool {
