@@ -16,5 +16,9 @@ The phases before the instant run a second time in exclusive batches. Maps of ea
 | Simulated `first-proof-star.yaml` | 289 s, all stable links | 305 s, all stable links |
 | The fastest sweep of 60 peers in the harness tests, under unequal load | about 90 s | 108 s |
 
+**Reused channels.** The further pass first used up the seeded channels of a clustered network with 26,400 links. Its second proofs ran on remnants of two layers,
+their risk rejected the instant, and the sweep had to wait for new fills. Discovery now ends in open batches, a redundant refresh is omitted,
+and the pool keeps the seeds above a large buffer. Two simulated seeds publish 99.98% of the stable links or more after about 1,535 s. One of them took about 1,405 s before the fix.
+
 **Tests.** `TestUndetectedRelayCarriesNoFirstProof` (sweep), `TestStarIsFirstProofOnlyWithRecheck` and `TestOpenBatchGivesNoFirstProofWithExclusiveChannels` (sweep/infer),
-and `TestFirstProofMustBeStrictOrRechecked` (verify).
+and `TestFirstProofMustBeStrictOrRechecked` (verify). `TestArchiveOfRulesVersion3Verifies` (coordinator) reads an archive that f7c0453 wrote.
