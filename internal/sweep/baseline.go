@@ -24,6 +24,8 @@ const (
 	successorTimeFactor = 1.25
 	// A map is degraded if the baseline allows less than minAllowedShare of its links.
 	minAllowedShare = 0.95
+	// A sweep also measures once more if the control batches could not test over maxUnconfirmedShare of the links.
+	maxUnconfirmedShare = 0.0005
 )
 
 // baselineProgress follows the progress of an engine whose only result is a baseline.
@@ -69,9 +71,10 @@ type baseline struct {
 	passLayerCount int
 	// peers holds those with mostly decided pairs.
 	peers pairs.Set
-	// falseLinkCount caches estimateFalseLinks after estimatedBatchCount later batches.
-	falseLinkCount      float64
-	estimatedBatchCount int
+	// isRelayDetected is true if this baseline or an earlier one has detected a hidden relay.
+	isRelayDetected bool
+	// keeperShare is the result of estimateKeeperShare for the baseline, or 0 if it had no control batch.
+	keeperShare float64
 }
 
 // newBaseline takes over the table of e. A pair that has failed once is absent in it.
@@ -79,6 +82,7 @@ func newBaseline(e *Engine, previous *baseline) *baseline {
 	b := &baseline{
 		previous: previous, endedAt: e.state.GetTime(), table: new(*e.state.GetTable()), timing: e.timing, peers: e.selectDecidedPeers(e.selectMappedPeers()),
 	}
+	b.isRelayDetected = e.state.IsRelayDetected() || previous != nil && previous.isRelayDetected
 	if b.delays = map[measurement.Probe]float64{}; e.state.HasInstant() {
 		if proved, err := e.collectProvedMap(); err == nil { // otherwise timing serves
 			for _, link := range proved.links {
@@ -120,11 +124,34 @@ func (b *baseline) allowsPair(first, second measurement.PeerIndex) bool {
 	return b == nil || b.peers.Contains(first) && b.peers.Contains(second) && b.table.GetState(first, second) != pairs.Absent && b.previous.allowsPair(first, second)
 }
 
+// allowsNewLink reports whether a control probe may replace allowsPair. A false link then needs
+// two keepers between its ends, of which the older one has been neither detected nor seen to carry that pair.
+func (b *baseline) allowsNewLink(e *Engine, first, second measurement.PeerIndex) bool {
+	return b == nil || !b.isRelayDetected && !e.state.IsRelayDetected() && b.peers.Contains(first) && b.peers.Contains(second) && b.previous.allowsNewLink(e, first, second)
+}
+
+// allowsLink reports whether link, which has two proofs, may be published. Without a control probe it needs
+// proofs on the reused channels of b too, because one restart of a keeper cannot follow the fills of both.
+func (b *baseline) allowsLink(e *Engine, control *controlTest, link measurement.Probe, isControlWaived bool) bool {
+	outcome, isAllowed := control.getOutcome(link), b.allowsPair(link.Source, link.Sink)
+	if outcome.hasPassed {
+		return isAllowed || b.allowsNewLink(e, link.Source, link.Sink)
+	}
+	_, wasProved := b.delays[link]
+	return isAllowed && !outcome.isRefuted() && (isControlWaived || b.previous != nil && wasProved)
+}
+
+// isControlWaived reports whether most links of a finished sweep lack a control probe, and a second baseline too.
+func (b *baseline) isControlWaived(e *Engine, control *controlTest) bool {
+	return b.previous == nil && 2*control.countUnconfirmedLinks(e) > len(control.links)
+}
+
 // needsSuccessor reports whether the finished measurement of e should become a further baseline. A false
 // link then needs another keeper that joins between the same peers.
-func (b *baseline) needsSuccessor(e *Engine) bool {
+func (b *baseline) needsSuccessor(e *Engine, control *controlTest) bool {
 	settings, now := &e.record.Settings, e.state.GetTime()
 	hasTime := successorTimeFactor*now.Sub(b.endedAt).Seconds() < (settings.MaxWindow - now.Sub(e.record.StartedAt)).Seconds()
 	return b.previous == nil && e.checkAssumptions() == nil && hasTime &&
-		b.estimateFalseLinks(e) > maxJoinerRiskShare*settings.MaxFalseLinks
+		(float64(control.countUnconfirmedLinks(e)) > maxUnconfirmedShare*float64(len(control.links)) ||
+			b.estimateFalseLinks(e, control) > maxJoinerRiskShare*settings.MaxFalseLinks)
 }

@@ -10,8 +10,8 @@ import (
 	"gossipmap/internal/sweep/pairs"
 )
 
-// A link that the baseline allows is still false if one relay carried it then, and a keeper that
-// has joined since the fills carries it now. This file estimates that risk for each link.
+// A link that the baseline allows is still false if a keeper that has joined since the fills carries its
+// proofs, and other relays carry it in the baseline and on the control channels. This file estimates that risk for each link.
 
 const (
 	// falseLinkShare is the share of a keeper's links that pass as links of the peer that it copies.
@@ -20,7 +20,7 @@ const (
 	priorJoinCount = 0.25
 	// priorLinkCount true links are expected with a change of delay that no other link has.
 	priorLinkCount = 0.1
-	// pairSampleCount is the number of pairs in measureAllowedShare.
+	// pairSampleCount is the number of pairs in sampleAllowedPairs.
 	pairSampleCount = 200000
 )
 
@@ -28,10 +28,18 @@ const (
 // The last is for a pair without both delays.
 var delayChangeShares = [...]float64{0.1, 0.1, 0.15, 0.2, 0.35, 0.1}
 
-// restrictMap returns the links of proved that the baseline allows, with the risk of a joined keeper added.
-func (b *baseline) restrictMap(e *Engine, proved provedMap) *provedMap {
-	links := slices.DeleteFunc(slices.Clone(proved.links), func(link provedLink) bool { return !b.allowsPair(link.A, link.B) })
-	changes, falseCount := make([]int, len(links)), b.estimateFalseLinks(e)
+// restrictMap returns the links of proved that the baseline and control allow, with the risk of a joined keeper added.
+func (b *baseline) restrictMap(e *Engine, control *controlTest, proved provedMap) *provedMap {
+	var links []provedLink
+	isControlWaived := b.isControlWaived(e, control)
+	for _, link := range proved.links {
+		if pair := getProbe(link.History); b.allowsLink(e, control, pair, isControlWaived) {
+			links = append(links, link)
+		} else if !b.allowsPair(link.A, link.B) || !control.isUnconfirmed(e, pair) { // it is not stable, so the grade does not count it as a candidate
+			proved.candidateCount--
+		}
+	}
+	changes, falseCount := make([]int, len(links)), b.estimateFalseLinks(e, control)
 	var linkCounts [len(delayChangeShares)]float64
 	for index, link := range links {
 		changes[index] = len(delayChangeShares) - 1
@@ -45,7 +53,7 @@ func (b *baseline) restrictMap(e *Engine, proved provedMap) *provedMap {
 		expectedCount := falseCount * delayChangeShares[change]
 		links[index].risk += min(1, expectedCount/(linkCounts[change]-1+priorLinkCount))
 	}
-	proved.links, proved.candidateCount = links, proved.candidateCount-len(proved.links)+len(links)
+	proved.links = links
 	return &proved
 }
 
@@ -58,38 +66,43 @@ func (b *baseline) compareDelay(e *Engine, link provedLink) (difference float64,
 	return b.timing.CompareDelay(&e.timing, pair)
 }
 
-// estimateFalseLinks assumes that any hidden peer keeps channels, and that they are replaced as often as listed peers.
-func (b *baseline) estimateFalseLinks(e *Engine) float64 {
-	if batchCount := e.state.GetBatchCount(); batchCount != b.estimatedBatchCount {
-		mapped := e.selectMappedPeers()
-		peerCount, relayCount := float64(max(1, mapped.Count())), max(1, e.state.EstimateRelayCount(mapped))
-		joinCount := float64(e.countPeers(func(peer measurement.PeerIndex) bool {
-			return mapped.Contains(peer) && int(peer) >= b.table.GetPeerCount()
-		}))
-		// A false link that has survived is not among the sampled pairs, so the share counts one more pair.
-		allowedShare := b.measureAllowedShare(e) + 1/max(1, (peerCount-joinCount)*(peerCount-joinCount)/2)
-		b.falseLinkCount = relayCount * (joinCount + priorJoinCount) / peerCount * e.getMeanDegree() * falseLinkShare * allowedShare
-		// A joiner can also take over the neighbors of the relay that it replaces, after each baseline.
-		b.falseLinkCount += relayCount * math.Pow(joinCount/peerCount*falseLinkShare, float64(b.getCount()))
-		b.estimatedBatchCount = batchCount
+// estimateFalseLinks assumes that any hidden peer that joins keeps channels, and that they are replaced as often as listed peers.
+func (b *baseline) estimateFalseLinks(e *Engine, control *controlTest) float64 {
+	mapped := e.selectMappedPeers()
+	peerCount, relayCount := float64(max(1, mapped.Count())), max(1, e.state.EstimateRelayCount(mapped))
+	joinCount := float64(e.countPeers(func(peer measurement.PeerIndex) bool {
+		return mapped.Contains(peer) && int(peer) >= b.table.GetPeerCount()
+	}))
+	allowed, sampleCount := b.sampleAllowedPairs(e)
+	allowed = slices.DeleteFunc(allowed, func(pair measurement.Probe) bool {
+		return control.getOutcome(pair).isRefuted() || !e.isListedPeer(pair.Source) || !e.isListedPeer(pair.Sink)
+	})
+	// A false link that has survived is not among the sampled pairs, so the share counts one more pair.
+	allowedShare := float64(len(allowed))/float64(1+sampleCount) + 1/max(1, (peerCount-joinCount)*(peerCount-joinCount)/2)
+	// A joiner can also take over the neighbors of the relay that it replaces, after each baseline.
+	// An older keeper must then carry the control probe, unless the link is published without one.
+	unconfirmedShare := float64(control.countUnconfirmedLinks(e)) / float64(max(1, len(control.links)))
+	if b.previous == nil && !b.isControlWaived(e, control) { // those links are not published
+		unconfirmedShare = 0
 	}
-	return b.falseLinkCount
+	return relayCount*(joinCount+priorJoinCount)/peerCount*e.getMeanDegree()*falseLinkShare*allowedShare +
+		max(unconfirmedShare, b.keeperShare, control.estimateKeeperShare())*relayCount*math.Pow(joinCount/peerCount*falseLinkShare, float64(b.getCount()))
 }
 
-// measureAllowedShare samples two neighbors of a peer, as those of a keeper would be. It returns the
-// share of the pairs that have no link and that the baseline allows.
-func (b *baseline) measureAllowedShare(e *Engine) float64 {
-	random, count, allowedCount := rand.New(rand.NewPCG(0, 0)), 1.0, 0.0 // a snapshot depends only on the events
+// sampleAllowedPairs samples two neighbors of a peer, as those of a keeper would be. It returns those
+// of the sampleCount pairs that have no link and that the baseline allows, with repetitions.
+func (b *baseline) sampleAllowedPairs(e *Engine) (allowed []measurement.Probe, sampleCount int) {
+	random := rand.New(rand.NewPCG(0, 0)) // a snapshot depends only on the events
 	for index := range pairSampleCount {
 		neighbors := e.state.GetTable().GetNeighbors(measurement.PeerIndex(index % e.state.GetPeerCount()))
 		if len(neighbors) < 2 {
 			continue
 		}
 		if first, second := neighbors[random.IntN(len(neighbors))], neighbors[random.IntN(len(neighbors))]; first != second {
-			if count++; b.allowsPair(first, second) && e.state.GetPairState(first, second) != pairs.Candidate {
-				allowedCount++
+			if sampleCount++; b.allowsPair(first, second) && e.state.GetPairState(first, second) != pairs.Candidate {
+				allowed = append(allowed, measurement.Probe{Source: first, Sink: second})
 			}
 		}
 	}
-	return allowedCount / count
+	return allowed, sampleCount
 }

@@ -28,6 +28,10 @@ type Supervisor struct {
 	// baseline is nil until a sweep that reuses channels may fill them.
 	baseline         *baseline
 	baselineProgress baselineProgress
+	// control holds the control batches since the latest result or instant of the engine.
+	control controlTest
+	// needsControl caches NeedsControlBatches, and is nil after each event.
+	needsControl *bool
 }
 
 // NewSupervisor is New for a Supervisor.
@@ -51,10 +55,18 @@ func NewSupervisor(record measurement.Sweep, previous *snapshot.Snapshot, seed u
 // GetSupervisor returns s, also through the types that embed it.
 func (s *Supervisor) GetSupervisor() *Supervisor { return s }
 
-// Apply is Engine.Apply, and also takes an alarm and the result of a fill.
+// Apply is Engine.Apply, and also takes an alarm and the result of a fill or a control batch.
 func (s *Supervisor) Apply(event measurement.Event) {
 	if event.Result != nil && event.Result.Batch != nil && event.Result.Batch.IsFill {
 		return
+	}
+	s.needsControl = nil
+	if event.Result != nil && s.state.ValidateResult(event.Result) == nil && event.Result.Batch.IsControl {
+		s.control.applyResult(s.state.GetTable(), event.Result)
+		return
+	}
+	if event.Roster == nil && event.Calibration == nil { // a control probe must follow the proofs of its link
+		s.control = controlTest{inFlight: s.control.inFlight}
 	}
 	if event.Alarm == nil {
 		if s.Engine.Apply(event); event.Roster != nil || event.Calibration != nil {
@@ -65,7 +77,11 @@ func (s *Supervisor) Apply(event measurement.Event) {
 		return
 	}
 	if s.record.Settings.ReusedChannels || s.isBaselineComplete(s.countOpenPairs()) {
-		s.baseline = newBaseline(s.Engine, s.baseline)
+		previous := s.baseline
+		if s.baseline = newBaseline(s.Engine, previous); previous != nil && s.control.outcomes != nil {
+			s.control.selectPairs(s.Engine, previous)
+			s.baseline.keeperShare = s.control.estimateKeeperShare()
+		}
 	}
 	record := s.record
 	record.Settings.ReusedChannels, record.AlarmAt = true, event.Alarm.At
@@ -73,7 +89,7 @@ func (s *Supervisor) Apply(event measurement.Event) {
 	for _, peerEvent := range s.peerEvents {
 		s.Engine.Apply(peerEvent)
 	}
-	s.canaries = nil
+	s.canaries, s.control = nil, controlTest{}
 }
 
 func (s *Supervisor) needsBaseline() bool {
@@ -86,7 +102,7 @@ func (s *Supervisor) GetBaselineCount() int { return s.baseline.getCount() }
 // IsBaselineDue reports whether the driver must make the results so far a baseline, with an alarm before any other step.
 func (s *Supervisor) IsBaselineDue() bool {
 	if s.baseline != nil {
-		return s.GetStep() == StepPublish && s.baseline.needsSuccessor(s.Engine)
+		return s.GetStep() == StepPublish && s.baseline.needsSuccessor(s.Engine, &s.control)
 	}
 	return s.needsBaseline() && (s.baselineProgress.isComplete || s.GetStep() == StepCommitInstant)
 }
@@ -99,7 +115,7 @@ func (s *Supervisor) GetSecondProofStart() time.Time {
 	return s.state.GetInstant().Add(infer.InstantGuard)
 }
 
-// BuildSnapshot is Engine.BuildSnapshot, without the links that a baseline does not allow.
+// BuildSnapshot is Engine.BuildSnapshot, without the links that a baseline or the control batches do not allow.
 func (s *Supervisor) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 	if s.baseline == nil {
 		return s.Engine.BuildSnapshot(end)
@@ -108,15 +124,21 @@ func (s *Supervisor) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	restricted := s.baseline.restrictMap(s.Engine, *proved)
+	s.control.selectPairs(s.Engine, s.baseline)
+	restricted := s.baseline.restrictMap(s.Engine, &s.control, *proved)
 	s.proved = restricted
 	result, err := s.Engine.BuildSnapshot(end)
 	if s.proved = proved; err == nil && len(restricted.links) == 0 && len(proved.links) > 0 {
-		return nil, measurement.NewRefusal(measurement.RefusalEvidence, "all %d proved links are newer than the fills of the reused channels", len(proved.links))
+		return nil, measurement.NewRefusal(measurement.RefusalEvidence, "all %d proved links are newer than the fills of the reused channels, or have passed no control probe", len(proved.links))
 	}
 	if err == nil && float64(len(restricted.links)) < minAllowedShare*float64(len(proved.links)) {
-		result.Quality.AddReason(missingLinks, "%d of %d proved links are undecided, because they or their peers are newer than the fills of the reused channels",
+		result.Quality.AddReason(missingLinks, "%d of %d proved links are undecided, because they or their peers are newer than the fills of the reused channels, "+
+			"or they have passed no control probe",
 			len(proved.links)-len(restricted.links), len(proved.links))
+	}
+	if err == nil && s.baseline.isControlWaived(s.Engine, &s.control) {
+		result.Quality.AddReason(falseLinks, "the control channels were lost, and max_window (%s) has no time for another wait, "+
+			"so a path through a hidden peer that has restarted can appear as a link", s.record.Settings.MaxWindow)
 	}
 	return result, err
 }

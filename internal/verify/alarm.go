@@ -16,7 +16,7 @@ func (v *Verifier) applyAlarm() error {
 		v.addBaseline()
 	}
 	v.batches, v.instant, v.channels.hasAlarm = nil, time.Time{}, true
-	v.channels.fills = map[uint64]observedFill{}
+	v.channels.fills, v.channels.controlStarts, v.controlBatches = map[uint64]observedFill{}, map[uint64]measurement.BatchID{}, nil
 	for peer := range v.peers {
 		state := &v.peers[peer]
 		state.passes, state.missingSince, state.hasAnswered = nil, time.Time{}, state.calibration != nil

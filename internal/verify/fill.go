@@ -11,6 +11,7 @@ import (
 // observedFill is what the result of a fill shows.
 type observedFill struct {
 	measurement.Fill
+	id measurement.BatchID
 	// peers have relayed every sequence, so each of their hidden neighbors has got the fill.
 	peers pairs.Set
 }
@@ -27,6 +28,7 @@ func (v *Verifier) applyFill(result *measurement.Result) error {
 	}
 	responses, allLayers := mergeResponses(result, len(v.peers)), measurement.LayerMask(uint64(1)<<len(record.Layers)-1)
 	v.channels.fills[record.Channel.Slot.Channel] = observedFill{
+		id:    record.ID,
 		Fill:  measurement.Fill{SequenceCount: 1 + uint32(len(record.Layers)), ReleasedAt: record.ReleasedAt},
 		peers: selectPeers(len(v.peers), func(peer peerIndex) bool { return responses[peer].held|responses[peer].echoed == allLayers }),
 	}

@@ -21,6 +21,8 @@ type batch struct {
 	// If needsFill, that holds only for the hidden neighbors of filledPeers.
 	needsFill   bool
 	filledPeers pairs.Set
+	// fillID is the batch that filled its channel, or 0.
+	fillID measurement.BatchID
 	// observations and probers are parallel to Result.Observations.
 	observations []measurement.ObservationID
 	probers      []string
@@ -123,7 +125,9 @@ func (v *Verifier) readBatch(result *measurement.Result) *batch {
 	for _, observation := range result.Observations {
 		b.probers = append(b.probers, observation.Prober)
 	}
-	b.filledPeers, b.needsFill = v.findFilledPeers(record)
+	if b.filledPeers, b.needsFill = v.findFilledPeers(record); b.needsFill {
+		b.fillID = v.channels.fills[record.Channel.Slot.Channel].id
+	}
 	reader.required, b.departed = v.selectRequiredPeers(record, members)
 	b.requiredCount = reader.required.Count()
 	parallel.ProcessIndexes(len(b.layers), func(index int) { b.layers[index] = reader.readLayer(index) })

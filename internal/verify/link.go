@@ -47,7 +47,7 @@ func (c *proofChecker) checkLink(link claimedLink, refutation *batch) error {
 	if c.settings.Receipts {
 		return c.receipts.checkLinkAt(link.a, link.b, c.version, c.instant)
 	}
-	return c.checkBaselines(link)
+	return c.checkKeepers(link)
 }
 
 func (c *proofChecker) checkIndependence(evidence []snapshot.Evidence) error {

@@ -19,6 +19,8 @@ type channelTable struct {
 	// hasAlarm is true after a measurement.Alarm. fills holds, by channel, those since the latest.
 	hasAlarm bool
 	fills    map[uint64]observedFill
+	// controlStarts holds, by control channel, the batch that has started it since the latest alarm.
+	controlStarts map[uint64]measurement.BatchID
 }
 
 // channelState describes a channel at its latest batch.

@@ -13,6 +13,7 @@
 //	link.go        a link has two independent proofs
 //	proof.go       a marker had no other path than the link
 //	baseline.go    a link is no newer than the fills of reused channels
+//	control.go     no keeper that has lost a fill can have carried a link
 //	receipts.go    a link passed the receipt test, if the sweep has one
 //	statements.go  absences, peers, statuses and the window
 //
@@ -40,6 +41,8 @@ const (
 	fillRulesVersion = 3
 	// firstProofRulesVersion is the first with the same rules for both proofs of a link.
 	firstProofRulesVersion = 4
+	// controlRulesVersion is the first that requires probes on control channels.
+	controlRulesVersion = 4
 	// RulesVersion is the version under which the leader publishes.
 	RulesVersion = 4
 )
@@ -63,7 +66,9 @@ type Verifier struct {
 	// batches holds the results in order. An index of it is a batch number.
 	batches   []*batch
 	baselines []baseline
-	receipts  receiptChecker
+	// controlBatches holds those since the latest alarm.
+	controlBatches []controlBatch
+	receipts       receiptChecker
 	// instant is the last one in the events.
 	instant    time.Time
 	eventCount int
@@ -147,6 +152,9 @@ func (v *Verifier) applyResult(result *measurement.Result) error {
 	}
 	if err := cmp.Or(v.validateResult(result), v.checkDefenses(result.Batch)); err != nil {
 		return fmt.Errorf("batch %d: %w", result.Batch.ID, err)
+	}
+	if result.Batch.IsControl {
+		return v.applyControlBatch(result)
 	}
 	if result.Batch.IsFill && v.version >= fillRulesVersion {
 		return v.applyFill(result)

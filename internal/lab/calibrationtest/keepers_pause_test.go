@@ -1,13 +1,9 @@
 package calibrationtest
 
 import (
-	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"gossipmap/internal/lab/simulator"
-	"gossipmap/internal/platform/knownbug"
 )
 
 // runPausedSweep pauses all probers from 64.5 s to 70.5 s. expiry is the channel expiry of the hidden peers.
@@ -20,10 +16,6 @@ func TestKeepersThatExpireBeforeAPauseLeaveNoFalseLink(t *testing.T) {
 	requireMapConditions(t, runPausedSweep(t, "63500ms").Sweeps[0])
 }
 
-func TestKnownBugKeepersThatExpireDuringAPauseLowerRecall(t *testing.T) {
-	failures := runPausedSweep(t, "68s").Sweeps[0].Score.ListFailures()
-	for _, failure := range failures {
-		require.True(t, strings.HasPrefix(failure, "recall"), failure)
-	}
-	knownbug.RequireSymptom(t, "test-1", len(failures) > 0, "the failed conditions are %q", failures)
+func TestKeepersThatExpireDuringAPauseLeaveNoFalseLink(t *testing.T) {
+	requireMapConditions(t, runPausedSweep(t, "68s").Sweeps[0])
 }

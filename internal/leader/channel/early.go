@@ -27,10 +27,10 @@ func (p *Pool) recordLoss(peer measurement.PeerIndex) {
 	}
 }
 
-// startEarlyRenewals serves as many channels as a peer has credits for one second.
-func (p *Pool) startEarlyRenewals(now time.Time) {
+// startEarlyRenewals serves as many channels as a peer has credits for one second, of either the control channels or the others.
+func (p *Pool) startEarlyRenewals(isControl bool, now time.Time) {
 	interval, servedCount := p.Expiry.Shortest/earlyRenewalInverse, 0
-	for _, c := range p.channels {
+	for _, c := range p.listChannels(isControl) {
 		if len(p.record.EarlyPeers) == 0 || servedCount == p.Issuer.Ledger.Limit {
 			return
 		}

@@ -60,7 +60,7 @@ func (p *Pool) subtractClockLag(lag time.Duration, now time.Time) {
 func (p *Pool) discardUndatedChannels(now time.Time) {
 	p.Supply.record.Channels = nil
 	for _, c := range slices.Clone(p.channels) {
-		if c.Fill != nil {
+		if c.Fill != nil || c.IsControl && !p.Supply.record.HasSeeded { // new fills follow new control channels
 			p.RemoveChannel(c.NextSlot.Channel, now)
 		}
 	}

@@ -50,6 +50,8 @@ type supplyRecord struct {
 	// IsBuffering is true from the first fill until the pool has had BufferSize channels.
 	BufferSize  int
 	IsBuffering bool
+	// HasSeeded is true once a channel has been seeded again.
+	HasSeeded bool `cbor:",omitempty"`
 }
 
 // Supply prepares reused channels. It fills a channel with blockers, and waits until the peers with
@@ -115,7 +117,7 @@ func (s *Supply) getSeedWait(index int, now time.Time) time.Duration {
 func (s *Supply) GetPreparationTime(now time.Time) time.Duration {
 	switch {
 	case s.record.IsBuffering && len(s.record.Channels) > 0:
-		return max(timing.LeaderTick, s.getSeedWait(max(0, s.record.BufferSize-len(s.Pool.channels)-1), now))
+		return max(timing.LeaderTick, s.getSeedWait(max(0, s.record.BufferSize-s.Pool.countProofChannels()-1), now))
 	case s.isFilling(now):
 		return s.GetWait(now)
 	}
@@ -124,7 +126,7 @@ func (s *Supply) GetPreparationTime(now time.Time) time.Duration {
 
 // IsBufferHalfFull reports whether the sweep buffers channels, and the pool has over half of them.
 func (s *Supply) IsBufferHalfFull() bool {
-	return s.record.BufferSize > 0 && 2*len(s.Pool.channels) > s.record.BufferSize
+	return s.record.BufferSize > 0 && 2*s.Pool.countProofChannels() > s.record.BufferSize
 }
 
 // isFilling reports whether no channel will be exclusive for so long that other batches should wait.
@@ -135,13 +137,13 @@ func (s *Supply) isFilling(now time.Time) bool {
 // NeedsFill reports whether a fill is due, at least interval after the previous one. A supply that is used up starts again.
 func (s *Supply) NeedsFill(interval time.Duration, now time.Time) bool {
 	channels := s.record.Channels
-	return s.isFilling(now) && (len(channels) == 0 ||
-		s.record.GossipedCount-channels[0].GossipedCount < maxGossipedCount/2 && s.Pool.readClock(now)-channels[len(channels)-1].RelayedUntil > interval)
+	return s.isFilling(now) && (len(channels) == 0 && s.Pool.readClock(now)-s.Pool.record.ReservedAt > interval ||
+		len(channels) > 0 && s.record.GossipedCount-channels[0].GossipedCount < maxGossipedCount/2 && s.Pool.readClock(now)-channels[len(channels)-1].RelayedUntil > interval)
 }
 
 // NeedsSeed returns the channel that is due for its second seed, if there is one.
 func (s *Supply) NeedsSeed(now time.Time) (id uint64, isDue bool) {
-	isPoolFull := len(s.Pool.channels) >= s.getPoolLimit() // a later seed would lengthen its wait
+	isPoolFull := s.Pool.countProofChannels() >= s.getPoolLimit() // a later seed would lengthen its wait
 	for s.GetWait(now) == 0 && (isPoolFull || !s.isWorthSeeding(s.record.Channels[0], now)) {
 		s.removeChannel(s.record.Channels[0].ID, now)
 	}
@@ -156,31 +158,31 @@ func (s *Supply) getPoolLimit() int { return max(maxSeededCount, s.record.Buffer
 
 // isWorthSeeding reports whether the fill of c has spread, and c would be exclusive sooner than a new fill.
 func (s *Supply) isWorthSeeding(c *filledChannel, now time.Time) bool {
-	return s.hasSpread(c) && c.GetLongestExpiry(s.Pool.Anchor.Convert(now))-s.Pool.getLongestExpiry() < PreparationTime
+	return s.hasSpread(c.Unfilled) && c.GetLongestExpiry(s.Pool.Anchor.Convert(now))-s.Pool.getLongestExpiry() < PreparationTime
 }
 
-// hasSpread reports whether the result of the fill shows it at most of the relaying peers.
-func (s *Supply) hasSpread(c *filledChannel) bool {
+// hasSpread reports whether a fill has a result, which shows it at most of the relaying peers.
+func (s *Supply) hasSpread(unfilled *bitset.BitSet) bool {
 	relaying := s.Pool.ListRelaying()
-	return c.Unfilled != nil && 2*relaying.IntersectionCardinality(c.Unfilled) < relaying.Count()
+	return unfilled != nil && 2*relaying.IntersectionCardinality(unfilled) < relaying.Count()
 }
 
 // recordFill takes the result of the fill of a channel, and discards the channel unless the fill has spread.
 func (s *Supply) recordFill(id uint64, result *measurement.Result, now time.Time) {
-	c := s.findChannel(id)
-	if c == nil {
-		return
-	}
-	c.Unfilled = s.Pool.Tested.Clone()
+	unfilled := s.Pool.Tested.Clone()
 	for _, observation := range result.Observations {
 		for _, record := range observation.Peers {
 			if (record.Held | record.Echoed).Count() == len(result.Batch.Layers) {
-				c.Unfilled.Clear(uint(record.Peer))
+				unfilled.Clear(uint(record.Peer))
 			}
 		}
 	}
-	if s.saveRecord(now); !s.hasSpread(c) {
-		s.removeChannel(id, now)
+	if c := s.findChannel(id); c != nil {
+		c.Unfilled = unfilled
+		s.saveRecord(now)
+	}
+	if !s.hasSpread(unfilled) {
+		s.Pool.RemoveChannel(id, now)
 	}
 }
 
@@ -203,8 +205,10 @@ func (s *Supply) RecordRelease(slot measurement.Slot, plan *measurement.Plan, no
 	if seeded := s.findChannel(slot.Channel); seeded != nil {
 		s.Pool.AddChannel(measurement.Slot{Channel: slot.Channel, ReleaseSequence: 1}, &seeded.Fill, now)
 		s.Pool.findChannel(slot.Channel).Unfilled = seeded.Unfilled
-		s.record.IsBuffering = s.record.IsBuffering && len(s.Pool.channels) < s.record.BufferSize
+		s.record.HasSeeded, s.record.IsBuffering = true, s.record.IsBuffering && s.Pool.countProofChannels() < s.record.BufferSize
 		s.removeChannel(slot.Channel, now)
+	} else if plan.IsFill && plan.IsControl {
+		s.addControlChannel(slot, plan, now)
 	} else if plan.IsFill {
 		s.record.IsBuffering = s.record.BufferSize > 0
 		fill := measurement.Fill{SequenceCount: 1 + uint32(len(plan.Layers)), ReleasedAt: s.Pool.Anchor.Convert(now)}

@@ -35,10 +35,10 @@ type Choice struct {
 }
 
 // ChooseChannel returns the channel that suits a batch in leadTime best. Without one, it
-// returns an estimate of the further wait.
-func (p *Pool) ChooseChannel(leadTime time.Duration, now time.Time) (best *Choice, wait time.Duration) {
+// returns an estimate of the further wait. isControl selects the control channels instead of the others.
+func (p *Pool) ChooseChannel(leadTime time.Duration, isControl bool, now time.Time) (best *Choice, wait time.Duration) {
 	wait, relaying, releaseAt := p.getLongestExpiry(), p.ListRelaying(), p.readClock(now)+leadTime
-	for _, c := range p.channels {
+	for _, c := range p.listChannels(isControl) {
 		members := c.listHolders(releaseAt, p.getChannelLifetime(c))
 		if idleWait := p.getIdleWait(c, releaseAt); members == nil || p.Expiry.Longest == 0 || idleWait > 0 {
 			if !c.IsRelaying {
@@ -100,7 +100,7 @@ func (p *Pool) NeedsChannel(pendingCount int, now time.Time) bool {
 	if freshCount < minChannelCount || freshCount >= maxChannelCount || age < interval {
 		return freshCount < minChannelCount
 	}
-	best, _ := p.ChooseChannel(interval, now)
+	best, _ := p.ChooseChannel(interval, false, now)
 	// A renewed channel is used about two intervals later, and for one interval. The turn after that is vacant.
 	hasVacantTurn := p.hasVanishedPeers() && age > 2*interval && p.readClock(now)-p.record.RenewedAt > 4*interval
 	isPeerLost := slices.ContainsFunc(p.record.EarlyPeers, func(peer measurement.PeerIndex) bool {
@@ -123,5 +123,5 @@ func (p *Pool) isRedundant(due *Channel, now time.Time) bool {
 		return c == due || c.RenewalCount < max(1, due.RenewalCount) || countMissing(c) > missingCount
 	})
 	isTurnNeeded := p.hasVanishedPeers() || p.Tested.Len() > p.record.InitialPeerCount || p.readClock(now)-p.record.RenewedAt > p.Expiry.Shortest/minChannelCount
-	return due.Fill == nil && len(alternatives) >= minChannelCount && (!isTurnNeeded || int(missingCount) > p.Placement.GetToleratedCount())
+	return due.Fill == nil && !due.IsControl && len(alternatives) >= minChannelCount && (!isTurnNeeded || int(missingCount) > p.Placement.GetToleratedCount())
 }

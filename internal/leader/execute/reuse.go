@@ -49,6 +49,12 @@ func (e *Executor) StartFills(baselineCount, linkCount, passLayerCount int, now 
 	}
 }
 
+// SetControlNeeded selects the control channels for the next batches, or the others. It returns false if they are needed and none is left.
+func (e *Executor) SetControlNeeded(isNeeded bool) bool {
+	e.needsControl = isNeeded
+	return !isNeeded || e.pool.HasControlChannel() || e.AwaitsResult()
+}
+
 // AwaitsResult reports whether a batch can still get a result.
 func (e *Executor) AwaitsResult() bool {
 	return slices.ContainsFunc(e.batches, func(b *batch) bool { return b.state <= batchSaving })
@@ -56,7 +62,7 @@ func (e *Executor) AwaitsResult() bool {
 
 // GetPreparationTime returns the wait for the first reused channel, or for a new supply. It is 0 while the engine gets batches.
 func (e *Executor) GetPreparationTime(now time.Time) time.Duration {
-	if !e.sweep.ReusesChannels() {
+	if !e.sweep.ReusesChannels() || e.needsControl {
 		return 0
 	}
 	return e.pool.Supply.GetPreparationTime(now)
@@ -64,7 +70,7 @@ func (e *Executor) GetPreparationTime(now time.Time) time.Duration {
 
 // queueSupplyBatch queues a fill or a second seed if one is due. It reports whether the engine gets no batch now.
 func (e *Executor) queueSupplyBatch(request *PlanRequest, queue []*batch, now time.Time) bool {
-	if e.discardBatchesBeforeAlarm(now); !e.sweep.ReusesChannels() {
+	if e.discardBatchesBeforeAlarm(now); !e.sweep.ReusesChannels() || e.needsControl {
 		return false
 	}
 	supply := &e.pool.Supply
@@ -77,7 +83,11 @@ func (e *Executor) queueSupplyBatch(request *PlanRequest, queue []*batch, now ti
 	// A fill has no sinks, and so takes the whole budget. The batch on its channel has one layer fewer.
 	layerCount := min(e.issuer.GetCommonCapacity(e.placement)-1, pacing.MaxLayerCount)
 	if len(queue) == 0 && layerCount > 1 && supply.NeedsFill(e.getChannelInterval(), now) {
-		e.queueOwnBatch(request, e.allocateChannel(), measurement.Plan{Layers: make([]measurement.Layer, layerCount), IsFill: true}, now)
+		if supply.LacksControlChannels() {
+			e.queueOwnBatch(request, e.allocateChannel(), measurement.Plan{Layers: make([]measurement.Layer, 1), IsFill: true, IsControl: true}, now)
+		} else if !slices.ContainsFunc(e.batches, func(b *batch) bool { return b.Batch.IsControl && b.state <= batchSaving }) { // one that has not spread is replaced
+			e.queueOwnBatch(request, e.allocateChannel(), measurement.Plan{Layers: make([]measurement.Layer, layerCount), IsFill: true}, now)
+		}
 	}
 	return supply.GetPreparationTime(now) > 0
 }
@@ -89,10 +99,10 @@ func (e *Executor) queueOwnBatch(request *PlanRequest, channel uint64, plan meas
 	e.queueBatch(b, request.encodedPlan)
 }
 
-// finishFills ends each fill whose result is saved, because it needs no horizon query.
+// finishFills ends each fill and control batch whose result is saved, because it needs no horizon query.
 func (e *Executor) finishFills(now time.Time) {
 	for _, b := range e.batches {
-		if b.state == batchAwaitingHorizon && b.Batch.IsFill {
+		if b.state == batchAwaitingHorizon && (b.Batch.IsFill || b.Batch.IsControl) {
 			b.enterState(batchFinished, now)
 		}
 	}

@@ -41,7 +41,7 @@ func (r *Run) executeBatch(batch *measurement.Batch) *measurement.Result {
 	if batch.Members != nil && !r.network.KeepsChannels {
 		for position := range pools {
 			isMember := r.positions[indexes[position]] == position && batch.Members.Contains(indexes[position])
-			pools[position].isSilent = pools[position].isSilent || !isMember && (!r.network.Peers[position].KeepsChannels || r.record.ReusesChannels())
+			pools[position].isSilent = pools[position].isSilent || !isMember && (!r.network.Peers[position].KeepsChannels || r.record.ReusesChannels() && !batch.IsControl)
 		}
 	}
 	if batch.Receipts != nil {

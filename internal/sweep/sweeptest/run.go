@@ -60,6 +60,8 @@ type Run struct {
 	// horizons holds the answers that the sinks of released batches will give at the horizon.
 	horizons    []horizonAnswer
 	canaryRoles *measurement.CanaryRoles
+	// controlChannel is that of the latest baseline.
+	controlChannel uint64
 }
 
 // NewRun prepares a sweep of network. previous may be nil.
@@ -178,6 +180,7 @@ func (r *Run) startBatch() {
 		ID: r.lastBatch, Sweep: r.record.ID, PeerCount: len(r.positions), Unconfirmed: r.listUnavailable(r.Elapsed),
 		ReleasedAt: r.getTime(), CheckedAt: r.getTime().Add(checkDelay),
 	}
+	isControl := r.engine.NeedsControlBatches()
 	if openedAt := r.Elapsed - gossip.ChannelExpiry; openedAt >= 0 && r.engine.NeedsExclusiveBatches() {
 		batch.Members = &measurement.Membership{PeerCount: batch.PeerCount, Excluded: r.listUnavailable(openedAt, r.Elapsed-renewalAge)}
 		batch.Unconfirmed = r.listUnavailable(openedAt, r.Elapsed-renewalAge, r.Elapsed)
@@ -187,13 +190,18 @@ func (r *Run) startBatch() {
 		renewedAt := r.getTime().Add(-renewalAge)
 		batch.Channel = &measurement.ChannelHistory{
 			Slot: measurement.Slot{Channel: uint64(batch.ID), ReleaseSequence: 1}, RelayedUntil: r.getTime().Add(-gossip.ChannelExpiry),
-			Renewals: []measurement.Renewal{{StartedAt: renewedAt, EndedAt: renewedAt, Peers: *batch.Members}}, Fill: r.newFill(batch),
+			Renewals: []measurement.Renewal{{StartedAt: renewedAt, EndedAt: renewedAt, Peers: *batch.Members}},
+		}
+		if isControl {
+			batch.Channel.Slot.Channel = r.controlChannel
+		} else {
+			batch.Channel.Fill = r.newFill(batch)
 		}
 	}
 	var isUseful bool
 	batch.Plan, isUseful = r.engine.PlanBatch(measurement.Constraints{
 		Batch: batch.ID, Shape: measurement.Shape{LayerCount: 5, SinkRoleLimit: 1}, IsExclusive: batch.Members != nil, Unavailable: batch.Unconfirmed,
-		ExclusiveIn: max(0, gossip.ChannelExpiry-r.Elapsed),
+		ExclusiveIn: max(0, gossip.ChannelExpiry-r.Elapsed), IsControl: isControl,
 	})
 	if isUseful {
 		r.hasRunControl = r.hasRunControl || !batch.Members.Contains(controlPeer)
