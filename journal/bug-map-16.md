@@ -2,12 +2,24 @@
 
 **Found by.** An earlier model-run audit, by reasoning ([baselines](baselines.md)).
 
-**Symptom.** Reproduced in the simulator: on a ring of 20 peers, a hidden keeper loses its pool 5 minutes into the wait and keeps its two links. Its path is published in a `good` map.
-The emulator has no such restart, so it was not shown on real processes. Neither has a pool size below 4,096 messages, so eviction was not tried.
+**Symptom.** Simulated: on a ring of 20 peers, a hidden keeper loses its pool 5 minutes into the wait and keeps its two links. Its path is published in a `good` map.
+The emulator has neither such a restart nor a pool below 4,096 messages, so eviction is covered by the argument alone.
 
-**Cause.** The keeper then has neither the earlier fills nor a reason to ignore their channels, and accepts the second seeds. It also carried the probes of the baseline, which therefore allows its pair.
+**Cause.** The keeper then has neither the fills nor a reason to ignore their channels, and accepts the second seeds. It also carried the probes of the baseline.
 
-**Fix.** None; the bug is open. No observation shows a hidden peer's pool. Two proofs on channels whose periods from fill to seed do not overlap would withstand one restart,
-at the price of a second wait. That is not tried. For a keeper that joins, `TestKeepersThatJoinAfterTheFillsLeaveNoFalseLink` passes, and the rest of that risk is in `expected_false_links`.
+**Fix.** Four control channels start before the fills, and are only renewed until the proofs are complete. Each link must then pass a probe on one.
+A keeper that has restarted or joined lacks their first sequence. One that has evicted a fill has evicted them first, because it stored them earlier.
+Version 4 of the rules requires that probe.
 
-**Test.** `TestKnownBugKeeperThatRestartsAfterTheFillsIsPublishedAsALink` (`internal/lab/calibrationtest`) is expected to fail.
+An outage that outlasts the expiry ends the control channels. The measurement then becomes a second baseline. If the new ones are lost too, a link needs
+proofs in both measurements, which withstands one restart. If `--max-window` has no time for a second baseline, the map is `degraded` and states the risk.
+
+**Rejected.** Always measuring twice doubles every sweep, and withstands neither two restarts nor a small pool.
+
+**Cost.** 20 to 100 s in most simulated campaign sweeps, and a second wait after such an outage. A link that closes before its control probe is undecided.
+A channel lasts 192 renewals, so a longer measurement at a low flood limit can lose them: campaign seed 8102 took 11,107 s instead of 7,090 s.
+
+**Remaining.** Two keepers between one pair, of which one has joined, count in `expected_false_links`; a restarted one is not counted. See also [map-29](bug-map-29.md).
+
+**Test.** `TestKeeperThatRestartsAfterTheFillsIsNoLink`, whose case had a false link before, `TestLossOfTheControlChannelsRepeatsTheWait` and
+`TestMapWithoutTimeForNewControlChannelsIsDegraded` in `internal/lab/calibrationtest`; `TestOnlyLinksWithAControlProbeVerify` in `internal/sweep`.

@@ -12,8 +12,8 @@ Found by a model-run review of the history. Partly fixed.
 
 ## Open
 
-- The expiry of 68 s fails: the map has no false link, but only 117 of 118 stable links. It was reported to pass in `6429855`,
-  so this is probably a regression. It was not traced. `TestKnownBugKeepersThatExpireDuringAPauseLowerRecall` shows it.
+- The expiry of 68 s passes as `TestKeepersThatExpireDuringAPauseLeaveNoFalseLink`, but only because the batches have moved. The one link of 118 that it lacked
+  was withheld for a changed delay, which is [map-14](bug-map-14.md) and no effect of the keepers.
 - The assertions that `aba4bc4` dropped and the refusal that `5910c88` replaced (map-16) were not restored.
 - `8327fcf`, `9539e1b`, `a9c4e12`, `9a26ee9`, `bb8ff74` and `8d02d39` were not reviewed.
 - `TestBudgetHoldsOnRandomFaultSchedules` is not deterministic. Schedule "18 asymmetric to peers" plans batch 69 at either of two
