@@ -126,16 +126,20 @@ func (t *controlTest) planBatch(e *Engine, constraints measurement.Constraints) 
 	request := &plan.Request{
 		Table: e.state.GetTable(), Constraints: constraints, Budget: e.planner.budget, Timing: &e.timing, Blocked: usable.GetComplement(e.state.GetPeerCount()),
 	}
-	isInFlight := map[[2]measurement.PeerIndex]bool{}
+	inFlightCounts := map[[2]measurement.PeerIndex]int{}
 	for _, planned := range t.inFlight {
 		for _, layer := range planned.plan.Layers {
 			for _, target := range layer.Targets {
-				isInFlight[normalizeProbe(target)] = true
+				inFlightCounts[normalizeProbe(target)]++
 			}
 		}
 	}
 	for _, pair := range t.listPendingPairs(e) {
-		if count := t.getOutcome(pair).attemptCount; !isInFlight[normalizeProbe(pair)] && usable.Contains(pair.Source) && usable.Contains(pair.Sink) {
+		outcome, inFlightCount, maxInFlightCount := t.getOutcome(pair), inFlightCounts[normalizeProbe(pair)], 1
+		if outcome.missCount > 0 || e.state.GetPairState(pair.Source, pair.Sink) != pairs.Candidate { // it will probably need all probes that refute it
+			maxInFlightCount = maxMissCount - outcome.missCount
+		}
+		if count := outcome.attemptCount + inFlightCount; inFlightCount < maxInFlightCount && usable.Contains(pair.Source) && usable.Contains(pair.Sink) {
 			proof := plan.Proof{Probe: pair, Strict: count >= starAttemptCount, HasFailed: count > 0}
 			if count > 0 { // a keeper's marker can arrive first at one end
 				proof.Direction = plan.DirectionPreferred

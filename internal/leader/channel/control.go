@@ -10,8 +10,12 @@ import (
 // A control channel starts before the fills, and is then only renewed until the proofs are complete. A hidden
 // peer that has lost a fill, by a restart or by eviction, has lost the control channels too, and so cannot relay on them.
 
-// controlChannelCount allows for abandoned batches, each of which ends its channel.
-const controlChannelCount = minChannelCount
+const (
+	// controlChannelCount allows for abandoned batches, each of which ends its channel.
+	controlChannelCount = minChannelCount
+	// laterControlChannelCount applies after a second baseline, whose proofs can replace a control probe. Each channel delays the fills.
+	laterControlChannelCount = 2
+)
 
 // listChannels returns a new list of either the control channels or the others.
 func (p *Pool) listChannels(isControl bool) []*Channel {
@@ -24,7 +28,11 @@ func (p *Pool) HasControlChannel() bool { return len(p.listChannels(true)) > 0 }
 // LacksControlChannels reports whether further control channels must start before the first fill.
 // Once a channel has been seeded again, a new control channel would not cover its proofs.
 func (s *Supply) LacksControlChannels() bool {
-	return len(s.record.Channels) == 0 && !s.record.HasSeeded && len(s.Pool.listChannels(true)) < controlChannelCount
+	count := controlChannelCount
+	if s.record.BaselineCount > 1 {
+		count = laterControlChannelCount
+	}
+	return len(s.record.Channels) == 0 && !s.record.HasSeeded && len(s.Pool.listChannels(true)) < count
 }
 
 // addControlChannel takes the release of the fill that starts a control channel.
