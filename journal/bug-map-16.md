@@ -7,7 +7,7 @@ The emulator has neither such a restart nor a pool below 4,096 messages, so evic
 
 **Cause.** The keeper then has neither the fills nor a reason to ignore their channels, and accepts the second seeds. It also carried the probes of the baseline.
 
-**Fix.** Four control channels start before the fills, and are only renewed until the proofs are complete. Each link must then pass a probe on one.
+**Fix.** Up to four control channels start before the fills, and are only renewed until the proofs are complete. Each link must then pass a probe on one.
 A keeper that has restarted or joined lacks their first sequence. One that has evicted a fill has evicted them first, because it stored them earlier.
 Version 4 of the rules requires that probe.
 
@@ -16,7 +16,7 @@ proofs in both measurements, which withstands one restart. If `--max-window` has
 
 **Rejected.** Always measuring twice doubles every sweep, and withstands neither two restarts nor a small pool.
 
-**Cost.** 20 to 100 s in most simulated campaign sweeps, and a second wait after such an outage. A link that closes before its control probe is undecided.
+**Cost.** 15 to 100 s in most simulated campaign sweeps, and a second wait after such an outage. A link that closes before its control probe is undecided.
 A channel lasts 192 renewals, so a longer measurement at a low flood limit can lose them: campaign seed 8102 took 11,107 s instead of 7,090 s.
 
 **Remaining.** Two keepers between one pair, of which one has joined, count in `expected_false_links`; a restarted one is not counted. See also [map-29](bug-map-29.md).
