@@ -50,7 +50,15 @@ func (l *loop) addOwnClaim(view clusterView) clusterView {
 // updateClaimState must follow each change of the view or of this process's claim.
 func (l *loop) updateClaimState() {
 	l.recovery.needsClaim = !l.view.isLatestClaim(l.recovery.ownID, &l.claim)
-	l.recovery.mayClaimFirst = l.isDiskTrusted || len(l.view.Claims) == 0 || l.view.isLatestClaim(l.recovery.ownID, &l.savedClaim)
+	l.recovery.mayClaimFirst = l.isDiskTrusted || len(l.view.Claims) == 0 || l.view.isLatestClaim(l.recovery.ownID, &l.savedClaim) ||
+		l.isUnclaimedStore()
+}
+
+// isUnclaimedStore reports whether an earlier release wrote the log, and no process has claimed its name since.
+// A restore also leaves a name without a claim, but the log of a process that was replaced before it lacks its term.
+func (l *loop) isUnclaimedStore() bool {
+	return l.view.isLatestClaim(l.recovery.ownID, nil) && l.log.last.Index > 0 &&
+		CountRestores(l.log.last.Term) >= CountRestores(l.view.Restore.Term)
 }
 
 // getLinkedIDs returns report.LinkedIDs.

@@ -30,7 +30,7 @@ type recovery struct {
 	// store must not help to create a new, empty cluster.
 	requiresData bool
 	// needsClaim is true unless this process has the latest claim of its name. mayClaimFirst
-	// is true if the store has that claim or is trusted, or if the view has no claim at all.
+	// is true if the store has that claim, is trusted or predates any claim of its name, or if the view has no claim at all.
 	needsClaim, mayClaimFirst bool
 	// restoredTerm is the term that a restored store proposes until decideRestore has decided, and otherwise 0.
 	restoredTerm uint64

@@ -219,7 +219,12 @@ func (s *search) expandNode(node *searchNode) (successors []*searchNode, err err
 
 // findViolation searches breadth first, and returns the violation of a shortest schedule.
 func findViolation(t *testing.T, bounds searchBounds) error {
-	s := search{bounds, newSimulatedCluster(t, bounds), make(map[clusterState]*clusterNode), make(map[searchState]bool)}
+	return findViolationFrom(t, bounds, newSimulatedCluster(t, bounds))
+}
+
+// findViolationFrom is findViolation from the current state of simulated.
+func findViolationFrom(t *testing.T, bounds searchBounds, simulated *simulatedCluster) error {
+	s := search{bounds, simulated, make(map[clusterState]*clusterNode), make(map[searchState]bool)}
 	initial := &clusterNode{s.simulated.clusterState, make(map[action]*clusterNode)}
 	frontier := []*searchNode{{searchState: searchState{cluster: initial, remaining: bounds.actionCounts}, highestMember: bounds.MovedMember}}
 	for depth := 1; depth <= bounds.Depth && len(frontier) > 0; depth++ {
