@@ -64,7 +64,7 @@ func (i *injector) handleProgress(sweep status.Sweep) {
 	if sweep.Outcome == measurement.OutcomePublished {
 		i.fraction = 1
 	} else if sweep.Progress != nil {
-		i.fraction = max(i.fraction, sweep.Progress.Fraction)
+		i.fraction = max(i.fraction, scenario.GetFaultProgress(sweep.Progress))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/serve/status"
 	"gossipmap/internal/timing"
@@ -41,7 +42,7 @@ func (s *simulation) runSweep(ctx context.Context) (*Sweep, error) {
 			return nil, err
 		}
 		elapsed := s.network.GetWallTime().Sub(record.StartedAt)
-		s.applyDueFaults(elapsed, state.Progress.Fraction)
+		s.applyDueFaults(elapsed, scenario.GetFaultProgress(&state.Progress))
 		if s.options.TimeLimit > 0 && elapsed >= s.options.TimeLimit {
 			s.cluster.GetLeader().CancelSweep(id, s.network.GetWallTime(), func(bool) {})
 		}
