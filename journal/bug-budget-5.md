@@ -1,17 +1,21 @@
-# budget-5: a hidden peer's lower limit is missed, and its links close (open)
+# budget-5: a hidden peer's lower limit is missed, and its links close (partly fixed)
 
 **Found by** an earlier audit, also on real processes.
 
-**Symptom.** Simulated, `gap-3200057.yaml` still closes 3 links and `rules-950112.yaml` one. With one hidden peer of limit 3 among 40 peers, 3 of 6 sweeps kept a budget of 10,
-and closed 12 to 19 links.
+**Symptom.** With one hidden peer of limit 3 among 40 peers with 300 links, 27 of 60 simulated sweeps kept a budget of 10, and closed 394 links in all.
 
-**Cause.** A test frame shows a hidden peer's limit only if that peer is the first to deliver it to some other peer. A joiner arrives after the test; that part was not reproduced,
+**Cause.** A test frame shows a hidden peer's limit only if that peer is the first to deliver it to some other peer, and the test tried few origins. A joiner arrives after the test; that part was not reproduced,
 because an emulated joiner has the class of the peer that it replaces.
 
+**Fix.** With reused channels, which are the default, [gap frames](gap-frames.md) come from up to 64 origins on a network of any size, between the two full frames. They cause no drop.
+The second frame starts at an origin whose gap frame was short, and so measures the limit. Of the same 60 sweeps, 2 then closed links, 31 in all.
+
+**Cost.** Simulated, one seed each: a map of 70 peers takes 1,005 s instead of 835 s, and at a budget of 3 it takes 2,554 s instead of 1,712 s. On 2,000 peers at a budget of 4, the first batch starts after 112 s.
+Four tests of lab/calibrationtest reached their limits of virtual time for that reason. Those limits now add the time of the gap frames.
+
+**What remains.** The test misses a peer that is on no fastest path from any of its origins, and a joiner. It is shorter with `--reused-channels=false`, or if faults end the gap frames of both full frames.
+The same layer on two channels could find more of those peers, and was not built.
+
 **No complete fix exists.** A hidden peer with one link relays to nobody, so no echo or answer depends on its limit, or on its link. Only a budget at or below that limit protects it.
-Peers with more links could be found more often, by the test on two channels in [gap frames](gap-frames.md). That was not built.
 
-**Test.** `TestKnownBugMissedHiddenFloodLimitClosesLinks` (lab/audittest).
-
-**Attempt with more origins, not merged.** With reused channels, gap frames came from up to 64 origins, and the second frame then measured the exact limit. Simulated sweeps that closed links
-fell from 13 to 8 of 30. Four tests of lab/calibrationtest failed with it, three of them untraced. `bug-budget-5.patch` has the change against 906f366, with the fix of budget-15.
+**Tests.** `TestExtendedTestMeasuresARareHiddenFloodLimit` and `TestExtendedTestContinuesAfterALeaderChange` (lab/audittest). `TestKnownBugMissedHiddenFloodLimitClosesLinks` shows what remains under the default settings.

@@ -29,9 +29,8 @@ func TestKnownBugMissedHiddenFloodLimitClosesLinks(t *testing.T) {
 	t.Parallel()
 	const document = `{mapper: {probers: 4, max_link_delay: 1s}, network: {peers: 40, links: 300, unreachable_fraction: 0.025,
 		peer_classes: [{share: 1, unreachable_only: true, flood_limit: 3}]}}`
-	result, isFound := findSymptom(t, document, simulator.Options{TimeLimit: 45 * time.Second}, func(result *simulator.Result) bool {
-		return result.Network.FloodDisconnects > 0 && getFinalBudget(result) == result.Network.FloodLimit
-	})
+	result := simulateSweepStart(t, document, 6, simulator.Options{TimeLimit: 130 * time.Second}) // the peer is on no fastest path
+	isFound := result.Network.FloodDisconnects > 0 && getFinalBudget(result) == result.Network.FloodLimit
 	knownbug.RequireSymptom(t, "budget-5", isFound, "seed %d closed %d links at a budget of %d", result.Seed, result.Network.FloodDisconnects, getFinalBudget(result))
 }
 

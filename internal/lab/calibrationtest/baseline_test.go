@@ -13,9 +13,10 @@ import (
 // The first 40 batches find candidates, and decide under 1% of the pairs.
 func TestSlowStartOfDiscoveryDoesNotEndTheBaseline(t *testing.T) {
 	t.Parallel()
+	const gapFrameTime = 105 * time.Second
 	config := parseScenario(t, "network.peers=2000", "network.links=36000", "network.delay.slow_link_fraction=0", "mapper.probers=3")
 	result, err := simulator.Run(t.Context(), config, simulator.Options{
-		MapperFlags: []string{"--reused-channels", "--budget=4"}, TimeLimit: 100 * time.Second,
+		MapperFlags: []string{"--reused-channels", "--budget=4"}, TimeLimit: gapFrameTime + 100*time.Second,
 		HandleEvent: func(event measurement.Event, _ *simulator.Sweep) { require.Nil(t, event.Alarm) },
 	})
 	require.NoError(t, err)

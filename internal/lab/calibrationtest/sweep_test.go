@@ -25,9 +25,16 @@ var (
 	logsLeader = flag.Bool("leader-log", false, "print the leader's log")
 )
 
+// extendedTestDuration is the time of 64 gap frames on a small network at a budget of 10.
+const extendedTestDuration = 170 * time.Second
+
 func runSweeps(t *testing.T, config *scenario.Scenario, options simulator.Options) *simulator.Result {
 	t.Helper()
-	if options.TimeLimit = 30 * time.Minute; *logsLeader {
+	options.TimeLimit = 30 * time.Minute
+	if config.Mapper.ReusedChannels || slices.Contains(options.MapperFlags, "--reused-channels") {
+		options.TimeLimit += extendedTestDuration
+	}
+	if *logsLeader {
 		options.Log = t.Output()
 	}
 	result, err := simulator.Run(t.Context(), config, options)

@@ -100,12 +100,24 @@ func (g *Guard) getSpacedTime(release *Release) time.Time {
 // CountOverlap returns the messages of the largest batch that an unstaged peer can relay together
 // with one that follows the queued batches at startAt.
 func (g *Guard) CountOverlap(startAt time.Time, queued ...Load) (count int) {
-	for _, release := range g.predictReleases(startAt, queued) {
-		if g.PathReserve > 0 && startAt.Sub(release.LastEchoAt) < g.PathReserve+g.Spacing {
-			count = max(count, release.CopiedCount)
-		}
+	for _, release := range g.listOverlapping(startAt, queued) {
+		count = max(count, release.CopiedCount)
 	}
 	return count
+}
+
+// SumOverlap returns the messages of all releases that an unstaged peer can relay together with one at startAt.
+func (g *Guard) SumOverlap(startAt time.Time) (count int) {
+	for _, release := range g.listOverlapping(startAt, nil) {
+		count += release.CopiedCount
+	}
+	return count
+}
+
+func (g *Guard) listOverlapping(startAt time.Time, queued []Load) []*Release {
+	return slices.DeleteFunc(g.predictReleases(startAt, queued), func(release *Release) bool {
+		return g.PathReserve == 0 || startAt.Sub(release.LastEchoAt) >= g.PathReserve+g.Spacing
+	})
 }
 
 // predictReleases assumes that a spreading release and the queued batches end as late as a burst at startAt allows.

@@ -22,7 +22,7 @@ func (e *Executor) GetWaitingPhase(now time.Time) string {
 	switch {
 	case e.backoff.IsActive(now), e.calibrator.IsNetworkOccupied():
 		return "back-off"
-	case !e.rules.isReady, e.calibrator.HasInheritedFrames():
+	case !e.rules.isReady, e.calibrator.HasInheritedFrames(), e.releaser.isTestExtended() && e.needsTruncationTest():
 		return "calibrate"
 	}
 	return ""

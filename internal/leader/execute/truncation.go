@@ -2,6 +2,7 @@ package execute
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -9,7 +10,6 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"gossipmap/internal/control"
-	"gossipmap/internal/leader/budget"
 	"gossipmap/internal/leader/fleet"
 	"gossipmap/internal/leader/grant"
 	"gossipmap/internal/measurement"
@@ -44,10 +44,12 @@ func (e *Executor) queueTruncationTest(now time.Time) {
 	if !e.calibrator.CanReleaseFrame() || e.needsSeed() || !e.needsTruncationTest() || len(e.listUnreleased()) > 0 {
 		return
 	}
-	switch missingCount, startAt := e.calibrator.CountMissingFrames(), e.predictRelease(now); {
-	case missingCount == 0:
+	_, haveReleasesSpread := e.guard.GetBurstTime()
+	switch isExtended, startAt := e.releaser.isTestExtended(), e.predictRelease(now); {
+	case e.calibrator.CountMissingFrames() == 0, isExtended && e.needsGapFrame():
 		e.queueGapFrame(now)
-	case missingCount > 1 && e.hasTimeForGapFrames():
+	case isExtended && !haveReleasesSpread: // the echoes of the previous frame determine the next
+	case e.needsGapChannel():
 		b := e.queueFrame(e.rules.budget-1, now)
 		b.IsTruncationTest, b.IsContinued, b.GapChannel = true, true, e.allocateChannel()
 	case e.needsGapFrame(): // gap frames need not wait for the path reserve of this one
@@ -104,6 +106,13 @@ func (r *releaser) chooseFrameOrigins(b *batch, now time.Time) []measurement.Pee
 			regions[region], candidateCount = append(regions[region], peer), candidateCount+1
 		}
 	}
+	candidates := slices.Concat(slices.Collect(maps.Values(regions))...)
+	switch origin := r.record.GapTest.TruncatedOrigin; {
+	case b.isGapFrame() && r.isTestExtended():
+		return chooseGapOrigin(b, candidates)
+	case b.IsTruncationTest && origin != nil && len(b.Batch.Origins) == 0 && r.placement.IsAvailable(*origin) && b.peers[*origin].isStaged:
+		return slices.DeleteFunc(candidates, func(peer measurement.PeerIndex) bool { return peer != *origin })
+	}
 	if len(regions[r.frame.region]) < candidateCount {
 		delete(regions, r.frame.region)
 	}
@@ -141,7 +150,11 @@ func (r *releaser) newReleaseGroup(b *batch, now time.Time) *grant.Group {
 		return r.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now)
 	}
 	if b.IsTruncationTest { // the rounding spares most steps a save
-		r.calibrator.RecordFrame(b.Batch.ID, r.anchor.Convert(now).Truncate(time.Second).Add(time.Second))
+		frameID := b.Batch.ID
+		if b.isGapFrame() {
+			frameID = 0
+		}
+		r.calibrator.RecordFrame(frameID, r.anchor.Convert(now).Truncate(time.Second).Add(time.Second))
 	}
 	return r.issuer.NewGroup(0, b.applyWriteResult, now)
 }
@@ -208,11 +221,17 @@ func (r *releaser) recordSeedEchoes(b *batch, update fleet.Update) {
 			r.frame.echoed.Set(uint(peer))
 		}
 	}
-	limit := update.EchoLength
-	if b.isGapFrame() { // it does not show by how much the limit is lower
-		limit = budget.MinLimit
+	switch {
+	case update.EchoLength == 0 || update.EchoLength >= r.getFrameLength(b):
+	case b.isGapFrame():
+		r.recordShortGapEcho(b)
+	default:
+		r.lowerBudget(update.EchoLength)
 	}
-	if update.EchoLength > 0 && update.EchoLength < r.getFrameLength(b) && limit < r.rules.budget {
+}
+
+func (r *releaser) lowerBudget(limit int) {
+	if limit < r.rules.budget {
 		r.logger.Warn("a hidden peer has a lower flood limit; lowering the budget", "sweep", r.sweep.ID, "budget", limit)
 		r.calibrator.RecordTruncation(limit)
 		r.rules.budget = r.calibrator.GetBudget()
