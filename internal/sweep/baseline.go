@@ -124,6 +124,11 @@ func (b *baseline) allowsPair(first, second measurement.PeerIndex) bool {
 	return b == nil || b.peers.Contains(first) && b.peers.Contains(second) && b.table.GetState(first, second) != pairs.Absent && b.previous.allowsPair(first, second)
 }
 
+// showsNewPair reports whether a baseline has shown the pair absent, or ended before one of its peers was listed.
+func (b *baseline) showsNewPair(first, second measurement.PeerIndex) bool {
+	return b != nil && (int(max(first, second)) >= b.table.GetPeerCount() || b.table.GetState(first, second) == pairs.Absent || b.previous.showsNewPair(first, second))
+}
+
 // allowsNewLink reports whether a control probe may replace allowsPair. A false link then needs
 // two keepers between its ends, of which the older one has been neither detected nor seen to carry that pair.
 func (b *baseline) allowsNewLink(e *Engine, first, second measurement.PeerIndex) bool {
