@@ -45,6 +45,7 @@ func TestSweepResumesOnlyOnItsNetworkAndWithCurrentSafeguards(t *testing.T) {
 		"new software version":         {func(s *script) { s.config.Provenance.SoftwareVersion = "v2" }, ""},
 		"release without canaries":     {editRecord(func(r *measurement.Sweep) { r.ProofRulesVersion, r.Settings.Canaries = 0, false }), "an earlier release"},
 		"release without fill results": {editRecord(func(r *measurement.Sweep) { r.ProofRulesVersion = 0 }), "an earlier release"},
+		"release f7c0453":              {editRecord(func(r *measurement.Sweep) { r.ProofRulesVersion = 3 }), "an earlier release"},
 		"later release":                {editRecord(func(r *measurement.Sweep) { r.ProofRulesVersion++ }), "a later release"},
 		"other network name":           {func(s *script) { s.config.Provenance.Network = "mainnet" }, `but the leader has "mainnet"`},
 		"simulated network":            {func(s *script) { s.config.Provenance.Simulated = true }, "simulated-network=false"},
