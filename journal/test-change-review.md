@@ -58,3 +58,19 @@ Judged from the diff. Tests that were both added and changed in this range were 
 | The replica search | As strict. The old searches keep their bounds, and the new exemptions need a move or a restore. |
 | Fixtures of the wallet, executor, calibrator, gauges and budget tests | No assertion changed. |
 | Simulator and `geth/testnet` | Only optional faults and a meter were added. |
+
+## Changes for version 4 of the proof rules and the extended flood test
+
+A model-run reviewer who wrote none of them compared the tests with those of 8281a10.
+
+| Test | Verdict |
+|---|---|
+| `runSweeps` in lab/calibrationtest | **Weaker.** On reused channels its limit of virtual time rose from 30 minutes by 170 s, the cost of budget-5, although only three tests needed that. |
+| `TestSlowStartOfDiscoveryDoesNotEndTheBaseline`, `TestOutageAfterTheInstantRepeatsItOnlyIfTheRiskRequires` | Their purposes hold, but their limits are **looser**: 205 s for 100 s, and 24 s for 20 s. |
+| `TestSilentPeerIsUnknownAndIsolatedPeerIsMeasured` | 99 s for 90 s, with the same slack. It still detects a wait for the stall timeout. |
+| The fault schedules of lab/budgettest | As strict for the cores, but they **no longer run** the prober's daemon, its spool or the control connection. |
+| `TestKnownBugMissedHiddenFloodLimitClosesLinks` | It had lost its former workload, which is restored beside the new one. |
+| `TestDelayBoundsCoverLinksOfHubs` | It checks 6 seeds, where the search for the symptom had up to 60. |
+| `TestStarsAreUsedOnlyForHubs` | It counts planned stars, and now also requires some on the network with a hub. |
+| `TestRelayedPairThatOpensAfterTheInstantIsNotPublished` | Its late link is 10-35. The former pair, 10-25, already had a link, which the second one made look changed. |
+| All others | As strict or stricter, or their former expectation was the bug. |

@@ -57,10 +57,11 @@ func checkLastPage(last *page, envelope []field, entriesPath string, pageCount, 
 	isPage := slices.ContainsFunc(envelope, func(f field) bool { return pagePattern.MatchString(f.path) })
 	totalPattern, hasEnd, fullPagePath := compileTotalPattern(entriesPath), deniesMore, ""
 	for _, f := range envelope {
-		number, _ := strconv.Atoi(strings.TrimSuffix(f.value, ".0")) // 0 unless it is a number
+		number, _ := strconv.Atoi(strings.ReplaceAll(strings.TrimSuffix(f.value, ".0"), ",", "")) // 0 unless it is a number
 		total := totalPattern.FindStringSubmatch(f.path)
 		isTotal := total != nil && (isPage || isBesideEntries(total[1], entriesPath))
-		hasEnd = hasEnd || number > 0 && (isTotal || pageCountPattern.MatchString(f.path))
+		isAmbiguous := isTotal && strings.TrimPrefix(f.path, total[1]) == "count" // it can be that of the page
+		hasEnd = hasEnd || number > 0 && (isTotal && !isAmbiguous || pageCountPattern.MatchString(f.path))
 		if number > 0 && number == entryCount && pageSizePattern.MatchString(f.path) {
 			fullPagePath = f.path
 		}

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/knownbug"
+	"gossipmap/internal/serve/status"
 	"gossipmap/internal/storage/memory"
 	"gossipmap/snapshot"
 )
@@ -55,4 +57,23 @@ func TestWithdrawnMapIsNoBaselineOfThePeerCount(t *testing.T) {
 	require.Equal(t, 10, loadBaseline())
 	store.manifests[0].Withdrawal.Reason = "wrong directory"
 	require.Zero(t, loadBaseline())
+}
+
+func TestKnownBugMapWithdrawnDuringASweepRemainsItsBaseline(t *testing.T) {
+	s := newScript(t)
+	previous := &snapshot.Snapshot{Peers: []snapshot.Peer{{ID: "a", Status: snapshot.StatusMeasured}}}
+	previous.Window.End, previous.Provenance = snapshot.NewTime(s.now), s.config.Provenance
+	s.addHistory(measurement.Sweep{})
+	manifest, err := s.runtime.Store.Publish(t.Context(), measurement.Sweep{ID: 1, Outcome: measurement.OutcomePublished}, previous)
+	require.NoError(t, err)
+	store := &manifestStore{s.runtime.Store, []snapshot.Manifest{manifest}}
+	s.runtime.Store = store
+	s.changeLeader()
+	s.connectProbers(0, "p0", "p1")
+	s.StartSweep(status.SweepRequest{ColdStart: true}, s.now, func(measurement.Sweep, error) {})
+	s.advanceTime(5 * time.Second)
+	store.manifests[0].Withdrawal.Reason = "wrong directory"
+	s.advanceTime(30 * time.Second)
+	count := s.run.roster.Summary.BaselinePeerCount
+	knownbug.RequireSymptom(t, "map-31", count == 1, "the baseline has %d peers", count)
 }

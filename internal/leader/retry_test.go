@@ -187,3 +187,13 @@ func TestNextSweepIncludesTheEarlyStartDuringASweep(t *testing.T) {
 		require.WithinDuration(t, slot.Add(6*time.Hour-channel.PreparationTime), cluster.NextSweepAt, 0)
 	}
 }
+
+func TestSlotsMissedAfterACircuitBreakerTripNameIt(t *testing.T) {
+	s := newScript(t, "--sweep-interval=3m")
+	s.addHistory(measurement.Sweep{ScheduledFor: s.now, EndedAt: s.now, Outcome: measurement.OutcomeRefused, ReasonCode: calibrate.RefusalCircuitBreaker})
+	s.connectProbers(0, "p0", "p1")
+	s.advanceTime(breakerRetryDelay + 3*time.Second)
+	history, err := s.runtime.Store.ListSweeps(t.Context())
+	require.NoError(t, err)
+	require.Regexp(t, "^missed 2 .* circuit breaker trip", history[1].Reason)
+}

@@ -146,9 +146,12 @@ func (l *Leader) followSchedule(history []measurement.Sweep, now time.Time) {
 	switch l.schedule.startAt, l.schedule.decidedAt = decision.startAt, clusterTime; {
 	case decision.missedCount > 0 && findLastScheduled(history).ID != l.schedule.suspendedAfter:
 		request.record.ScheduledFor = decision.slot.Add(-l.config.SweepInterval)
+		cause := "the cluster had no leader, or another sweep was running"
+		if getBreakerDeadline(history).After(findLastScheduled(history).ScheduledFor.Add(l.config.SweepInterval)) {
+			cause = "the schedule waited after a circuit breaker trip, " + cause
+		}
 		l.createSweep(request, measurement.NewRefusal(measurement.RefusalMissedSchedule,
-			"missed %d scheduled sweeps up to %s: the cluster had no leader, or another sweep was running",
-			decision.missedCount, request.record.ScheduledFor.Format(time.RFC3339)), now)
+			"missed %d scheduled sweeps up to %s: %s", decision.missedCount, request.record.ScheduledFor.Format(time.RFC3339), cause), now)
 	case !clusterTime.Before(decision.startAt):
 		l.requests = append(l.requests, request)
 	}

@@ -72,6 +72,7 @@ func TestStarsAreUsedOnlyForHubs(t *testing.T) {
 	assert.InDelta(t, 1, checkMap(t, network, result), 0)
 	assert.InDelta(t, 1, checkMap(t, network, strictResult), 0)
 	assert.Greater(t, countRecheckedStars(result), 200)
+	assert.Positive(t, countPlannedStars(run.Events, result.Window.Instant.Time()))
 	assert.Zero(t, countRecheckedStars(strictResult))
 	assert.Less(t, run.Elapsed, strictRun.Elapsed-30*time.Second)
 }

@@ -29,9 +29,24 @@ func TestKnownBugMissedHiddenFloodLimitClosesLinks(t *testing.T) {
 	t.Parallel()
 	const document = `{mapper: {probers: 4, max_link_delay: 1s}, network: {peers: 40, links: 300, unreachable_fraction: 0.025,
 		peer_classes: [{share: 1, unreachable_only: true, flood_limit: 3}]}}`
-	result := simulateSweepStart(t, document, 6, simulator.Options{TimeLimit: 130 * time.Second}) // the peer is on no fastest path
-	isFound := result.Network.FloodDisconnects > 0 && getFinalBudget(result) == result.Network.FloodLimit
-	knownbug.RequireSymptom(t, "budget-5", isFound, "seed %d closed %d links at a budget of %d", result.Seed, result.Network.FloodDisconnects, getFinalBudget(result))
+	hasSymptom := func(result *simulator.Result) bool {
+		return result.Network.FloodDisconnects > 0 && getFinalBudget(result) == result.Network.FloodLimit
+	}
+	fastResult, _ := findSymptom(t, document, simulator.Options{TimeLimit: 45 * time.Second}, hasSymptom)
+	defaultResult := simulateSweepStart(t, document, 6, simulator.Options{TimeLimit: 130 * time.Second}) // the peer is on no fastest path
+	for _, result := range []*simulator.Result{fastResult, defaultResult} {
+		knownbug.RequireSymptom(t, "budget-5", hasSymptom(result), "seed %d closed %d links at a budget of %d", result.Seed, result.Network.FloodDisconnects, getFinalBudget(result))
+	}
+}
+
+func TestKnownBugTruncationFramesCloseALink(t *testing.T) {
+	t.Parallel()
+	const document = `{mapper: {probers: 3}, network: {peers: 16, links: 40, unreachable_fraction: 0.125, delay: {slow_link_fraction: 0.6, slow_link_max: 900ms},
+		peer_classes: [{share: 0.5, unreachable_only: true, flood_limit: 8}, {share: 0.5, unreachable_only: true, flood_limit: 4}]}}`
+	result, isFound := findSymptom(t, document, simulator.Options{TimeLimit: 40 * time.Second}, func(result *simulator.Result) bool {
+		return result.Network.FloodDisconnects > 0 && !hasNonExemptDrops(result)
+	})
+	knownbug.RequireSymptom(t, "budget-19", isFound, "seed %d has %+v", result.Seed, result.Network)
 }
 
 func TestKnownBugSlowLinksSpreadDropsBeyondTheExemption(t *testing.T) {

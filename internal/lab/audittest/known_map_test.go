@@ -67,7 +67,7 @@ func TestDelayBoundsCoverLinksOfHubs(t *testing.T) {
 	t.Parallel()
 	document := fmt.Sprintf(`{mapper: {probers: 6}, network: {topology: {model: file, path: %q}}}`, writeHubGraph(t, 3, 300))
 	options := simulator.Options{Machines: virtual.Machines{Count: 2, PacketRate: 8000}}
-	for seed := range uint64(5) {
+	for seed := range uint64(6) {
 		coverage := requirePublished(t, simulateSeed(t, document, seed, options)).Score.Delay.Coverage
 		require.GreaterOrEqual(t, coverage.GetFraction(), 0.95, "seed %d", seed)
 	}
