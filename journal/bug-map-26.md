@@ -1,18 +1,15 @@
-# map-26: links that are newer than the fills stay undecided
+# map-26: links that are newer than the fills stay undecided (open)
 
 **Found by** simulations of reused channels.
 
-**Symptom.** `observatory` had about 98.8% of the instant's links, where the map conditions require 99.5%. `living` was `degraded`.
+**Symptom.** `observatory` has about 98.8% of the instant's links, where the map conditions require 99.5%.
 
-**Cause.** A pair that first passes after the fills can be the path of a keeper that joined after them. The risk that called for a second baseline counted every hidden peer as a keeper.
+**Cause.** A pair that first passes after the fills can be the path of a keeper that joined after them.
 
-**Fix.** No such keeper carries a [control probe](bug-map-16.md). If no hidden relay was detected, that probe replaces the baseline for a pair of two of its peers.
-Control probes of pairs without a link also show how many relays are keepers, so a large network without any needs no second baseline.
-With detected relays, newer links stay undecided: an older keeper could carry their control probe.
+**Attempt, undone.** If no hidden relay was detected, a [control probe](bug-map-16.md) replaced the baseline. `observatory` at 1,500 peers then had 99.94% of the instant's links.
+A model-run tester found a simulated `good` map with a false link under that rule: 20 peers with undetected keepers and 300% link churn an hour, seed 3078.
+`TestControlProbeAdmitsNoLinkThatTheBaselineLacks` fails with the rule.
 
-| Simulated at 1,500 peers and 13,000 links, seed 1, before the fix of map-8 | Seconds | Stable links | Grade | |
-|---|---|---|---|---|
-| `observatory` | 972 | 100% | `good` | 99.94% of the instant's links |
-| `living` | 1,257 | 100% | `good` | One baseline |
+**What is kept.** Control probes of pairs without a link show how many relays are keepers, so a large network without any needs no second baseline.
 
-**Test.** `TestLinksNewerThanTheFillsArePublishedWithoutHiddenRelays`, whose case had 96.25% of the instant's links before.
+**Test.** `TestKnownBugLinksNewerThanTheFillsStayUndecided` (lab/calibrationtest).

@@ -71,8 +71,6 @@ type baseline struct {
 	passLayerCount int
 	// peers holds those with mostly decided pairs.
 	peers pairs.Set
-	// isRelayDetected is true if this baseline or an earlier one has detected a hidden relay.
-	isRelayDetected bool
 	// keeperShare is the result of estimateKeeperShare for the baseline, or 0 if it had no control batch.
 	keeperShare float64
 }
@@ -82,7 +80,6 @@ func newBaseline(e *Engine, previous *baseline) *baseline {
 	b := &baseline{
 		previous: previous, endedAt: e.state.GetTime(), table: new(*e.state.GetTable()), timing: e.timing, peers: e.selectDecidedPeers(e.selectMappedPeers()),
 	}
-	b.isRelayDetected = e.state.IsRelayDetected() || previous != nil && previous.isRelayDetected
 	if b.delays = map[measurement.Probe]float64{}; e.state.HasInstant() {
 		if proved, err := e.collectProvedMap(); err == nil { // otherwise timing serves
 			for _, link := range proved.links {
@@ -129,18 +126,12 @@ func (b *baseline) showsNewPair(first, second measurement.PeerIndex) bool {
 	return b != nil && (int(max(first, second)) >= b.table.GetPeerCount() || b.table.GetState(first, second) == pairs.Absent || b.previous.showsNewPair(first, second))
 }
 
-// allowsNewLink reports whether a control probe may replace allowsPair. A false link then needs
-// two keepers between its ends, of which the older one has been neither detected nor seen to carry that pair.
-func (b *baseline) allowsNewLink(e *Engine, first, second measurement.PeerIndex) bool {
-	return b == nil || !b.isRelayDetected && !e.state.IsRelayDetected() && b.peers.Contains(first) && b.peers.Contains(second) && b.previous.allowsNewLink(e, first, second)
-}
-
 // allowsLink reports whether link, which has two proofs, may be published. Without a control probe it needs
 // proofs on the reused channels of b too, because one restart of a keeper cannot follow the fills of both.
-func (b *baseline) allowsLink(e *Engine, control *controlTest, link measurement.Probe, isControlWaived bool) bool {
+func (b *baseline) allowsLink(control *controlTest, link measurement.Probe, isControlWaived bool) bool {
 	outcome, isAllowed := control.getOutcome(link), b.allowsPair(link.Source, link.Sink)
 	if outcome.hasPassed {
-		return isAllowed || b.allowsNewLink(e, link.Source, link.Sink)
+		return isAllowed
 	}
 	_, wasProved := b.delays[link]
 	return isAllowed && !outcome.isRefuted() && (isControlWaived || b.previous != nil && wasProved)

@@ -62,7 +62,7 @@ func (t *controlTest) selectPairs(e *Engine, b *baseline) {
 	}
 	t.links = []measurement.Probe{}
 	for _, link := range listCandidates(&e.state) {
-		if e.state.GetProofStatus(link) == infer.ProvedTwice && (b.allowsPair(link.A, link.B) || b.allowsNewLink(e, link.A, link.B)) {
+		if e.state.GetProofStatus(link) == infer.ProvedTwice && b.allowsPair(link.A, link.B) {
 			t.links = append(t.links, getProbe(link))
 		}
 	}

@@ -33,7 +33,7 @@ func (b *baseline) restrictMap(e *Engine, control *controlTest, proved provedMap
 	var links []provedLink
 	isControlWaived := b.isControlWaived(e, control)
 	for _, link := range proved.links {
-		if pair := getProbe(link.History); b.allowsLink(e, control, pair, isControlWaived) {
+		if pair := getProbe(link.History); b.allowsLink(control, pair, isControlWaived) {
 			links = append(links, link)
 		} else if b.showsNewPair(link.A, link.B) || b.allowsPair(link.A, link.B) && !control.isUnconfirmed(e, pair) { // it is not stable, so the grade does not count it as a candidate
 			proved.candidateCount--

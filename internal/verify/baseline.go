@@ -19,13 +19,13 @@ func (v *Verifier) addBaseline() {
 	v.baselines = append(v.baselines, baseline{batches: v.batches, peerCount: len(v.peers), isOptional: !v.settings.ReusedChannels && !v.channels.hasAlarm})
 }
 
-// checkBaselines requires that every baseline lists both ends of link, and has no absence of it unless mayBeNew.
-func (v *Verifier) checkBaselines(link claimedLink, mayBeNew bool) error {
+// checkBaselines requires that every baseline lists both ends of link, and has no absence of it.
+func (v *Verifier) checkBaselines(link claimedLink) error {
 	for _, earlier := range v.baselines {
 		if int(max(link.a, link.b)) >= earlier.peerCount {
 			return errors.New("one of its ends joined after a baseline")
 		}
-		if !mayBeNew && hasAbsence(earlier.batches, link.a, link.b) {
+		if hasAbsence(earlier.batches, link.a, link.b) {
 			return errors.New("a baseline shows it absent")
 		}
 	}

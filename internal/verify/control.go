@@ -62,14 +62,11 @@ func (c *proofChecker) hasPass(layers []*layer, link claimedLink) bool {
 
 // checkKeepers requires that no single keeper can have carried all probes of link, whose proofs are valid.
 func (c *proofChecker) checkKeepers(link claimedLink) error {
-	if c.version < controlRulesVersion || !c.channels.hasAlarm || !c.settings.ExclusiveChannels {
-		return c.checkBaselines(link, false)
-	}
-	hasControlPass := c.hasControlPass(link)
-	if !hasControlPass && !c.hasEarlierPass(link) && !slices.Contains(c.Quality.Weakens, snapshot.ResultLinks) {
+	needsControlPass := c.version >= controlRulesVersion && c.channels.hasAlarm && c.settings.ExclusiveChannels
+	if needsControlPass && !c.hasControlPass(link) && !c.hasEarlierPass(link) && !slices.Contains(c.Quality.Weakens, snapshot.ResultLinks) {
 		return errors.New("it has passed no probe on a control channel or on the reused channels of a baseline, and the grade does not state that")
 	}
-	return c.checkBaselines(link, hasControlPass && !c.hasHiddenRelays())
+	return c.checkBaselines(link)
 }
 
 // hasEarlierPass reports whether link has passed a probe on a reused channel before the fills of its proofs.

@@ -92,3 +92,16 @@ func TestKnownBugLongOutageLeavesTheLowestBudget(t *testing.T) {
 	knownbug.RequireSymptom(t, "sweep-12", result.Sweeps[0].BatchCount > 0 && getFinalBudget(result) == budget.MinLimit,
 		"the budget is %d after %d batches", getFinalBudget(result), result.Sweeps[0].BatchCount)
 }
+
+func TestKnownBugSecondHiddenFloodLimitIsNotTested(t *testing.T) {
+	t.Parallel()
+	const document = `{mapper: {probers: 4}, network: {peers: 40, links: 300, unreachable_fraction: 0.05,
+		peer_classes: [{share: 0.5, unreachable_only: true, flood_limit: 8}, {share: 0.5, unreachable_only: true, flood_limit: 4}]}}`
+	var result *simulator.Result
+	isFound := false
+	for seed := uint64(0); seed < maxSeedCount && !isFound; seed++ {
+		result = simulateSweepStart(t, document, seed, simulator.Options{TimeLimit: 130 * time.Second})
+		isFound = result.Network.FloodDisconnects > 5 && getFinalBudget(result) == 8
+	}
+	knownbug.RequireSymptom(t, "budget-20", isFound, "seed %d closed %d links at a budget of %d", result.Seed, result.Network.FloodDisconnects, getFinalBudget(result))
+}

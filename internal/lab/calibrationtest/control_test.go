@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/measurement"
 	"gossipmap/snapshot"
@@ -41,12 +42,20 @@ func TestMapWithoutTimeForNewControlChannelsIsDegraded(t *testing.T) {
 	require.Contains(t, sweep.Snapshot.Quality.Weakens, snapshot.ResultLinks)
 }
 
-// About 4% of the instant's links are newer than the fills, and 0.5% close before their control probe.
-func TestLinksNewerThanTheFillsArePublishedWithoutHiddenRelays(t *testing.T) {
-	sweep := runSmallNetwork(t, simulator.Options{}, defaultReuse, "network.peers=100", "network.links=400",
-		"network.unreachable_fraction=0", "network.churn.links_per_hour=0.2").Sweeps[0]
-	requireMapConditions(t, sweep)
-	require.Greater(t, sweep.Score.Recall.AtInstant.GetFraction(), 0.98)
+// Keepers carry all probes of a pair that the baseline has shown absent, and no relay is detected.
+func TestControlProbeAdmitsNoLinkThatTheBaselineLacks(t *testing.T) {
+	t.Parallel()
+	require.Zero(t, mapKeepersWithLinkChurn(t, "seed=3078", "network.peers=20", "network.links=26").Score.FalseLinks.Count)
+}
+
+func mapKeepersWithLinkChurn(t *testing.T, overrides ...string) *simulator.Sweep {
+	t.Helper()
+	config, err := scenario.Parse([]byte(`{mapper: {probers: 4}, network: {peers: 30, links: 39, churn: {links_per_hour: 3, peers_per_hour: 0}, unreachable_fraction: 0.25,
+		delay: {slow_link_fraction: 0.15, slow_link_max: 300ms}, peer_classes: [{share: 1, unreachable_only: true, channel_expiry: 0s}]}}`), "", overrides...)
+	require.NoError(t, err)
+	sweep := runSweeps(t, config, simulator.Options{}).Sweeps[0]
+	require.Equal(t, measurement.OutcomePublished, sweep.Outcome, sweep.Reason)
+	return sweep
 }
 
 // The network has no keeper.

@@ -35,3 +35,18 @@ func TestKnownBugKeeperThatIsDisconnectedDuringTheFillsIsPublishedAsALink(t *tes
 	count := sweep.Score.NeverLinkedCount
 	knownbug.RequireSymptom(t, "map-29", count == 1, "%d published pairs were never linked, and the grade is %s", count, sweep.Snapshot.Quality.Grade)
 }
+
+// A keeper has no link during the fills, and gains new neighbors later.
+func TestKnownBugKeeperThatGainsNeighborsAfterTheFillsIsPublishedAsALink(t *testing.T) {
+	t.Parallel()
+	count := mapKeepersWithLinkChurn(t, "seed=4063").Score.NeverLinkedCount
+	knownbug.RequireSymptom(t, "map-32", count == 1, "%d published pairs were never linked", count)
+}
+
+func TestKnownBugLinksNewerThanTheFillsStayUndecided(t *testing.T) {
+	sweep := runSmallNetwork(t, simulator.Options{}, defaultReuse, "network.peers=100", "network.links=400",
+		"network.unreachable_fraction=0", "network.churn.links_per_hour=0.2").Sweeps[0]
+	requireMapConditions(t, sweep)
+	recall := sweep.Score.Recall.AtInstant
+	knownbug.RequireSymptom(t, "map-26", recall.GetFraction() < 0.98, "the map has %s of the instant's links", recall)
+}
