@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"gossipmap/gossip"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator"
@@ -97,10 +99,13 @@ func TestKnownBugSecondHiddenFloodLimitIsNotTested(t *testing.T) {
 	t.Parallel()
 	const document = `{mapper: {probers: 4}, network: {peers: 40, links: 300, unreachable_fraction: 0.05,
 		peer_classes: [{share: 0.5, unreachable_only: true, flood_limit: 8}, {share: 0.5, unreachable_only: true, flood_limit: 4}]}}`
+	config, err := scenario.Parse([]byte(document), "")
+	require.NoError(t, err)
 	var result *simulator.Result
 	isFound := false
-	for seed := uint64(0); seed < maxSeedCount && !isFound; seed++ {
-		result = simulateSweepStart(t, document, seed, simulator.Options{TimeLimit: 130 * time.Second})
+	for config.Seed = 0; config.Seed < maxSeedCount && !isFound; config.Seed++ {
+		result, err = simulator.Run(t.Context(), config, simulator.Options{TimeLimit: 130 * time.Second})
+		require.NoError(t, err)
 		isFound = result.Network.FloodDisconnects > 5 && getFinalBudget(result) == 8
 	}
 	knownbug.RequireSymptom(t, "budget-20", isFound, "seed %d closed %d links at a budget of %d", result.Seed, result.Network.FloodDisconnects, getFinalBudget(result))

@@ -8,6 +8,7 @@ import (
 
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator"
+	"gossipmap/internal/lab/simulator/virtual"
 	"gossipmap/internal/measurement"
 	"gossipmap/snapshot"
 )
@@ -53,7 +54,7 @@ func mapKeepersWithLinkChurn(t *testing.T, overrides ...string) *simulator.Sweep
 	config, err := scenario.Parse([]byte(`{mapper: {probers: 4}, network: {peers: 30, links: 39, churn: {links_per_hour: 3, peers_per_hour: 0}, unreachable_fraction: 0.25,
 		delay: {slow_link_fraction: 0.15, slow_link_max: 300ms}, peer_classes: [{share: 1, unreachable_only: true, channel_expiry: 0s}]}}`), "", overrides...)
 	require.NoError(t, err)
-	sweep := runSweeps(t, config, simulator.Options{}).Sweeps[0]
+	sweep := runSweeps(t, config, simulator.Options{Machines: virtual.Machines{Count: 14, PacketRate: 40_000}}).Sweeps[0]
 	require.Equal(t, measurement.OutcomePublished, sweep.Outcome, sweep.Reason)
 	return sweep
 }
