@@ -74,3 +74,5 @@ A model-run reviewer who wrote none of them compared the tests with those of 828
 | `TestStarsAreUsedOnlyForHubs` | It counts planned stars, and now also requires some on the network with a hub. |
 | `TestRelayedPairThatOpensAfterTheInstantIsNotPublished` | Its late link is 10-35. The former pair, 10-25, already had a link, which the second one made look changed. |
 | All others | As strict or stricter, or their former expectation was the bug. |
+
+`TestComparisonAndTrends` changed after that review. Its peer `leaf` becomes unknown and then unlisted, so two of four links end in 6 hours: 11.55% an hour (client-10).

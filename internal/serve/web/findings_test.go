@@ -97,7 +97,7 @@ func TestComparisonAndTrends(t *testing.T) {
 	p.waitForText("comparison", "There is no snapshot before snapshot 1")
 
 	p.setFragment("#trends")
-	p.waitForText("trend", "Snapshots 1 to 4", "up to 7 hidden peers", "at most 22.8 ms (17.5 over", "1 → 2 2 1 1 0 0 0 1 6.76%", "6.0 h 2 1 66.7%")
+	p.waitForText("trend", "Snapshots 1 to 4", "up to 7 hidden peers", "at most 22.8 ms (17.5 over", "1 → 2 2 1 1 0 0 0 1 11.55%", "6.0 h 2 1 66.7%")
 	p.selectOption("trend-metric", "bridge_count")
 	p.waitForText("trend", "Bridges among measured peers")
 	assert.Equal(t, []string{"Snapshot 1: at\u00a0most 1", "Snapshot 2: at\u00a0most 3", "Snapshot 3: at\u00a0most 0", "Snapshot 4: at\u00a0most 1"},
