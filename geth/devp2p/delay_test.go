@@ -50,9 +50,16 @@ func TestDelayedReleaseExcludesParallelRelays(t *testing.T) {
 		}
 	}
 	// A node has one open request for each connection, so each channel needs its own.
-	for _, release := range releases {
+	// All connect before the first delay starts, because a node ends each delay after its fetch timeout.
+	queriers := make([][]protocol.ReceiptQuerier, channelCount)
+	for index := range queriers {
 		for _, node := range nodes[far:firstRelay] {
-			require.NoError(t, connectClient(t, node, newDialer(t, "a")).Connection.(protocol.ReceiptQuerier).DelayRelease(release))
+			queriers[index] = append(queriers[index], connectClient(t, node, newDialer(t, "a")).Connection.(protocol.ReceiptQuerier))
+		}
+	}
+	for index, release := range releases {
+		for _, querier := range queriers[index] {
+			require.NoError(t, querier.DelayRelease(release))
 		}
 	}
 	time.Sleep(protocol.ReleaseDelaySetupTime)
