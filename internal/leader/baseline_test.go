@@ -2,6 +2,7 @@ package leader
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/platform/knownbug"
 	"gossipmap/internal/serve/status"
 	"gossipmap/internal/storage/memory"
+	"gossipmap/internal/sweep"
 	"gossipmap/snapshot"
 )
 
@@ -59,8 +60,38 @@ func TestWithdrawnMapIsNoBaselineOfThePeerCount(t *testing.T) {
 	require.Zero(t, loadBaseline())
 }
 
-func TestKnownBugMapWithdrawnDuringASweepRemainsItsBaseline(t *testing.T) {
-	s := newScript(t)
+// summaryEngine finishes once isFinished is set, and records the summary that would grade its map.
+type summaryEngine struct {
+	Engine
+	isFinished    bool
+	roster        measurement.Roster
+	gradedSummary *measurement.DirectorySummary
+}
+
+func (e *summaryEngine) Apply(event measurement.Event) {
+	if e.Engine.Apply(event); event.Roster != nil {
+		e.roster.Apply(*event.Roster)
+	}
+}
+
+func (e *summaryEngine) GetStep() sweep.Step {
+	if e.isFinished {
+		return sweep.StepPublish
+	}
+	return e.Engine.GetStep()
+}
+
+func (e *summaryEngine) BuildSnapshot(time.Time) (*snapshot.Snapshot, error) {
+	e.gradedSummary = e.roster.Summary
+	return nil, errors.New("no peer was measured")
+}
+
+func TestMapWithdrawnDuringASweepIsNotItsBaseline(t *testing.T) {
+	s, engine := newScript(t), &summaryEngine{}
+	s.runtime.NewEngine = func(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (_ Engine, err error) {
+		engine.Engine, err = NewSweepEngine(record, previous, seed)
+		return engine, err
+	}
 	previous := &snapshot.Snapshot{Peers: []snapshot.Peer{{ID: "a", Status: snapshot.StatusMeasured}}}
 	previous.Window.End, previous.Provenance = snapshot.NewTime(s.now), s.config.Provenance
 	s.addHistory(measurement.Sweep{})
@@ -72,8 +103,9 @@ func TestKnownBugMapWithdrawnDuringASweepRemainsItsBaseline(t *testing.T) {
 	s.connectProbers(0, "p0", "p1")
 	s.StartSweep(status.SweepRequest{ColdStart: true}, s.now, func(measurement.Sweep, error) {})
 	s.advanceTime(5 * time.Second)
-	store.manifests[0].Withdrawal.Reason = "wrong directory"
+	require.Equal(t, 1, engine.roster.Summary.BaselinePeerCount)
+	store.manifests[0].Withdrawal.Reason, engine.isFinished = "wrong directory", true
+	s.run.view.step = sweep.StepPublish
 	s.advanceTime(30 * time.Second)
-	count := s.run.roster.Summary.BaselinePeerCount
-	knownbug.RequireSymptom(t, "map-31", count == 1, "the baseline has %d peers", count)
+	require.Equal(t, &measurement.DirectorySummary{}, engine.gradedSummary)
 }

@@ -110,6 +110,8 @@ func (r *sweepRun) advanceEngine(now time.Time) {
 		r.saveEvent(measurement.Event{Instant: &instant}, func(time.Time) {
 			r.runtime.Logger.Info("instant committed", "sweep", r.record.ID, "instant", instant)
 		})
+	case r.view.step == sweep.StepPublish && r.directory.history.BaselinePeerCount > 0 && r.directory.finalBaseline == nil:
+		r.saveFinalBaseline()
 	case r.view.step == sweep.StepPublish:
 		r.buildSnapshot(now)
 	case now.After(r.nextPlanAt):

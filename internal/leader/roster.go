@@ -27,6 +27,8 @@ type directoryPoller struct {
 	history   directory.History
 	// historyMutex guards history.Addresses.
 	historyMutex sync.Mutex
+	// finalBaseline replaces the baseline of history. It is nil until the map is about to be built.
+	finalBaseline *int
 }
 
 // historyKey is the key of directory.History in the leader's state.
@@ -119,11 +121,7 @@ func (r *sweepRun) saveRosterChange(change measurement.RosterChange, now time.Ti
 	if len(change.Left) == unlistedCount {
 		r.directory.unapplied = nil
 	}
-	omissions := r.directory.omissions
-	summary := measurement.DirectorySummary{SkippedCount: omissions.SkippedCount, OptOutCount: omissions.OptOutCount}
-	if summary.BaselinePeerCount = r.directory.history.GetBaseline(&r.record); r.roster.Summary == nil || *r.roster.Summary != summary {
-		change.Summary = &summary
-	}
+	change.Summary = r.findChangedSummary()
 	if change.Descriptions = r.findAnsweringDescriptions(change.Readdressed, now); change.IsEmpty() {
 		return
 	}
@@ -132,6 +130,38 @@ func (r *sweepRun) saveRosterChange(change measurement.RosterChange, now time.Ti
 		r.roster.Apply(change)
 		r.peerCount, r.directory.isBusy = r.roster.CountListed(), false
 		r.executor.ApplyRosterChange(change)
+	})
+}
+
+// findChangedSummary returns the current summary, or nil if the roster has it.
+func (r *sweepRun) findChangedSummary() *measurement.DirectorySummary {
+	d := &r.directory
+	summary := measurement.DirectorySummary{
+		SkippedCount: d.omissions.SkippedCount, OptOutCount: d.omissions.OptOutCount,
+		BaselinePeerCount: *cmp.Or(d.finalBaseline, new(d.history.GetBaseline(&r.record))),
+	}
+	if r.roster.Summary != nil && *r.roster.Summary == summary {
+		return nil
+	}
+	return &summary
+}
+
+// saveFinalBaseline selects the baseline again, because its map can have been withdrawn during the sweep.
+func (r *sweepRun) saveFinalBaseline() {
+	var history directory.History
+	r.startJob(&r.recordJobs, JobStore, func(ctx context.Context) error {
+		r.directory.historyMutex.Lock()
+		history = r.directory.history
+		r.directory.historyMutex.Unlock()
+		manifests, err := r.runtime.Store.ListManifests(ctx)
+		history.ReplaceWithdrawnBaseline(manifests)
+		return err
+	}, func(now time.Time) {
+		r.directory.finalBaseline = new(history.GetBaseline(&r.record))
+		if summary := r.findChangedSummary(); summary != nil && r.state == sweepMeasuring {
+			// A running poll reads r.roster, so only the engine gets this change.
+			r.saveEvent(measurement.Event{Roster: &measurement.RosterChange{At: r.readClusterTime(now), Summary: summary}}, func(time.Time) {})
+		}
 	})
 }
 
