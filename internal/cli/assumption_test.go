@@ -42,7 +42,7 @@ func TestEveryViewOfMapStatesItsAssumption(t *testing.T) {
 		}
 	}
 	commands := []string{"diff FIRST LAST", "diff FIRST LAST --json", "trend FIRST LAST", "pair a b --snapshot FIRST", "peer a --snapshot FIRST",
-		"snapshot export FIRST --output - --format graphml"}
+		"undecided FIRST", "undecided FIRST --json", "analyze FIRST", "snapshot export FIRST --output - --format graphml"}
 	for _, table := range []string{"links", "peers", "evidence", "undecided"} {
 		commands = append(commands, "snapshot export FIRST --output - --format csv --table "+table)
 	}

@@ -23,6 +23,7 @@ func newUndecidedCommand() *cobra.Command {
 
 func formatUndecided(t *table, undecided query.Undecided) {
 	t.addRow("snapshot", undecided.Snapshot)
+	formatAssumption(t, undecided.Assumption)
 	t.addRow("undecided pairs", undecided.PairCount)
 	t.addRow()
 	for _, id := range undecided.DefaultPeers {

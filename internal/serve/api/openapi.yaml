@@ -739,6 +739,7 @@ components:
       properties:
         snapshot: {type: integer}
         withdrawal: {$ref: "#/components/schemas/Withdrawal"}
+        assumption: {type: string, description: What a map without reused channels assumes about hidden peers.}
         pair_count: {type: integer, format: int64}
         default_peers: {$ref: "#/components/schemas/Strings"}
         pairs: {$ref: "#/components/schemas/Pairs"}

@@ -15,6 +15,7 @@ type Undecided struct {
 	// UncertainLinks are the pairs, of either kind, that are in Snapshot.UncertainLinks.
 	UncertainLinks [][2]string         `json:"uncertain_links"`
 	Withdrawal     snapshot.Withdrawal `json:"withdrawal,omitzero"`
+	Assumption     string              `json:"assumption,omitempty"`
 }
 
 func (x *Index) isMapped(index int32) bool { return x.Peers[index].Status != snapshot.StatusUnknown }
@@ -23,6 +24,7 @@ func (x *Index) isMapped(index int32) bool { return x.Peers[index].Status != sna
 func (x *Index) ListUndecided() Undecided {
 	result := Undecided{
 		Snapshot: x.Snapshot.Number, DefaultPeers: []string{}, Pairs: [][2]string{}, UncertainLinks: [][2]string{}, Withdrawal: x.Withdrawal,
+		Assumption: x.Snapshot.GetAssumption(),
 	}
 	partnerCount, defaultPeerLinks := int64(x.Snapshot.CountMappedPeers()), map[int32]bool{}
 	for index := range int32(len(x.Peers)) {
