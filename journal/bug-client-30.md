@@ -8,7 +8,11 @@
 
 **Fix.** A spreadsheet's error value is no comment, and a `#` inside the region of a complete row cuts off nothing. A ticket number may end in punctuation.
 
-**Not changed.** A header name with ` # `, or a last one that ends in ` #`, must be quoted.
+The header `id,address,peer # total,client` also made every row invalid, a last name `AS #` became `as`, and the opt-out line `a1 #12` excluded the id 12 too.
+`quoteHeader` now reads past a `#` if a required column or the rows' field counts need it, or if it ends the line. A ticket number is neither an id nor a port.
 
-**Test.** `TestNumberSignHidesNoOptOut` (`internal/directory`) fails without the fix.
+**Cost.** Three forms have two readings. A last header name `peer # total` is `peer` with a comment, as documented. `peer #12` excludes the id 12, and
+`HOST #1 was HOST` both hosts, because a missed opt-out is the worse error.
+
+**Tests.** `TestNumberSignHidesNoOptOut`, `TestNumberSignInHeaderNameIsData` and `TestTicketNumberOptsOutNoPeer` (`internal/directory`) fail without the fix.
 The tester's script passes.

@@ -6,6 +6,14 @@
 
 **Cause.** Any total marked a full page as the last, but `count` is often that of the page.
 
-**Fix.** A bare `count` is no sign of the last page. Totals may have commas. A total in an unrelated object such as `stats.total`, and `"last": false`, are still not recognized.
+**Fix.** A bare `count` is no sign of the last page. Totals may have commas.
 
-**Test.** `TestFullPageWithoutSignOfEndIsRefused` (`internal/directory`) fails without the fix.
+`stats.total` and `"last": false` passed too. A flag beside the entries that denies the last page, the first page or completeness now refuses the document.
+A total counts in a summary object, and in any object that also has the page's entry count. A crawler's summary can count more peers than it lists,
+so that total is ignored if the document shows its end, or if another of its numbers, such as `reachable`, equals the entry count.
+
+**Cost.** A complete list whose `stats.total` counts something larger, and that has neither sign, has the same bytes as a page, and is refused. The reason names the field.
+A page without any conventional sign cannot be told from a whole list.
+
+**Tests.** `TestFullPageWithoutSignOfEndIsRefused` and `TestSummaryTotalOrFlagOfPartialListIsRefused` (`internal/directory`) fail without the fix.
+`TestCompleteListWithSummaryOrFlagIsAccepted` has documents that must pass.

@@ -36,13 +36,15 @@ func ReadAttributeFile(file io.Reader, keyColumn string) (map[string]map[string]
 		return nil, err
 	}
 	table := attributeTable{keyColumn: cmp.Or(keyColumn, "id"), attributesByID: map[string]map[string]string{}}
-	reader, header := findHeader(text, attribute.Fold(table.keyColumn))
+	keyPath := attribute.Fold(table.keyColumn)
+	text = quoteHeader(text, keyPath, []string{keyPath})
+	reader, header := findHeader(text, keyPath)
 	if header == nil {
 		reader = newCSVReader(text) // its first row gives the error
 	} else if err := table.setHeader(header); err != nil {
 		return nil, err
 	}
-	if ambiguities := findAmbiguousRows(text, reader.Comma, header, []string{attribute.Fold(table.keyColumn)}); len(ambiguities) > 0 {
+	if ambiguities := findAmbiguousRows(text, reader.Comma, header, []string{keyPath}); len(ambiguities) > 0 {
 		line := slices.Min(slices.Collect(maps.Keys(ambiguities)))
 		return nil, fmt.Errorf("line %d %w", line, ambiguities[line])
 	}

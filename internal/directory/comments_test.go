@@ -54,3 +54,39 @@ func TestNumberSignHidesNoOptOut(t *testing.T) {
 		assert.Equal(t, "b [h:2] map[]", formatEntries(readListing(t, Reader{Location: writeFile(t, "a,h:1\nb,h:2"), OptOutPath: writeFile(t, line)})), line)
 	}
 }
+
+func TestNumberSignInHeaderNameIsData(t *testing.T) {
+	for text, expected := range map[string]string{
+		"id,address,peer # total,client\na,h:1,5,geth\n":                  "client:geth peer # total:5",
+		"Peers\nid;address;peer # total;client # a, b\na;h:1;5;geth\n":    "client:geth peer # total:5",
+		"my peer # total,id,address\n5,a,h:1\n":                           "my peer # total:5",
+		"\tid\taddress\tAS #\tclient\n0\ta\th:1\t5\tgeth\n":               "as #:5 client:geth",
+		"id,address,AS #\na,h:1,5\nid,address,AS #\n":                     "as #:5",
+		"Peers # id, address\nid,address\na,h:1\n":                        "",
+		"id address # id, address\na h:1\n":                               "",
+		"id,address #\na,h:1\n":                                           "",
+		"id,address,\"client\" #\na,h:1,geth\n":                           "client:geth",
+		"id,address,client # later: version, region\na,h:1,geth, # old\n": "client:geth",
+		"id,address,\"x # y\" # by hand, old\na,h:1,5\n":                  "x # y:5",
+	} {
+		assert.Equal(t, "a [h:1] map["+expected+"]", formatEntries(readListing(t, Reader{Location: writeFile(t, text)})), text)
+	}
+	listing := readListing(t, Reader{Location: writeFile(t, "address,node # id\nh:1,a\n"), Fields: parseFields("id=node # id")})
+	assert.Equal(t, "a [h:1] map[]", formatEntries(listing))
+
+	attributes, err := ReadAttributeFile(strings.NewReader("id,peer # total,AS #\na,5,7\n"), "")
+	require.NoError(t, err)
+	assert.Equal(t, map[string]map[string]string{"a": {"peer # total": "5", "as #": "7"}}, attributes)
+}
+
+func TestTicketNumberOptsOutNoPeer(t *testing.T) {
+	location := writeFile(t, "id,address\na1,192.0.2.0:9000\n12,192.0.2.0:12\n")
+	for _, line := range []string{"a1 #12", "a1#12", "ticket #12: a1", `"Acme (#12)",a1`, "192.0.2.0:9000 #12"} {
+		assert.Equal(t, "12 [192.0.2.0:12] map[]", formatEntries(readListing(t, Reader{Location: location, OptOutPath: writeFile(t, line)})), line)
+	}
+	for _, line := range []string{"peer #12", "Acme, IDs: #11, #12", "12 #7", "ticket #7: 12"} {
+		assert.Equal(t, "a1 [192.0.2.0:9000] map[]", formatEntries(readListing(t, Reader{Location: location, OptOutPath: writeFile(t, line)})), line)
+	}
+	listing := readListing(t, Reader{Location: writeFile(t, "address,id\nh:1,#12\nh:2,12\n"), OptOutPath: writeFile(t, `"#12"`)})
+	assert.Equal(t, "12 [h:2] map[]", formatEntries(listing))
+}

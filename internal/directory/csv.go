@@ -61,6 +61,9 @@ func newCSVReader(text []byte) *csv.Reader {
 }
 
 func (b *listingBuilder) addCSV(text []byte) error {
+	if !b.mapping.isPositional() {
+		text = quoteHeader(text, b.mapping.pathsByName[nameAddress], slices.Collect(maps.Values(b.mapping.pathsByName)))
+	}
 	reader, header, paths, err := b.readHeader(text)
 	keyPaths := []string{b.mapping.pathsByName[nameID], b.mapping.pathsByName[nameAddress]}
 	ambiguities := findAmbiguousRows(text, reader.Comma, header, keyPaths)
@@ -118,7 +121,12 @@ func findAmbiguousRows(text []byte, separator rune, header, keyPaths []string) m
 }
 
 func splitLine(line string, separator rune) []string {
-	reader := csv.NewReader(strings.NewReader(strings.TrimSpace(line)))
+	return splitFields(strings.TrimSpace(line), separator)
+}
+
+// splitFields also returns the empty fields that tabs enclose at the ends of line.
+func splitFields(line string, separator rune) []string {
+	reader := csv.NewReader(strings.NewReader(strings.Trim(line, " \n")))
 	reader.Comma, reader.TrimLeadingSpace, reader.LazyQuotes = separator, separator != '\t', true
 	row, _ := reader.Read() // readRow reports invalid CSV
 	return row

@@ -37,7 +37,10 @@ var (
 	// hostSuffixPattern matches a host name or an endpoint that ends in a slash or a transport.
 	hostSuffixPattern = regexp.MustCompile(`(?i)^([^/]*[.:][^/]*)/(tcp|udp)?$`)
 	// optOutContentPattern matches a line up to its comment.
-	optOutContentPattern = regexp.MustCompile(`^\s*(?:(?:"[^"#][^"]*"|[^#\s])(?:"[^"]*"|#\d+(?:-\d+)*(?:[,;|)\]]|[.:]?(?:\s|$))|[^#])*)?`)
+	optOutContentPattern = regexp.MustCompile(`^\s*(?:(?:"[^"#][^"]*"|"#\d+"|[^#\s])(?:"[^"]*"|#\d+(?:-\d+)*(?:[,;|)\]]|[.:]?(?:\s|$))|[^#])*)?`)
+	// referenceNumberPattern matches a number after #. It is an id only in a line that numberedPeerPattern matches.
+	referenceNumberPattern = regexp.MustCompile(`#\d+(?:-\d+)*[.:]?([\s,;|)\]"]|$)`)
+	numberedPeerPattern    = regexp.MustCompile(`(?i)(^|[^\w.-])(id|(peer|node)([_-]?id)?)s?[\s:=]*#\d`)
 	// labelPattern matches LABEL=NAME and LABEL:NAME, but not HOST:PORT or a URL.
 	labelPattern         = regexp.MustCompile(`(?i)^[a-z][\w-]*(?:=(.+)|:(\d*[^\d/].*))$`)
 	bracketedHostPattern = regexp.MustCompile(`^\[[^\[\]]*\]:\d+`)
@@ -235,9 +238,13 @@ func listImpliedNames(names []string) (implied []string) {
 	return implied
 }
 
-// listBareNames returns the fields of line before any comment, without enclosing punctuation.
+// listBareNames returns the fields of line before any comment, without enclosing punctuation and ticket numbers.
 func listBareNames(line string) []string {
-	return strings.FieldsFunc(removeOptOutComment(line), func(r rune) bool {
+	content := removeOptOutComment(line)
+	if !numberedPeerPattern.MatchString(content) {
+		content = referenceNumberPattern.ReplaceAllString(content, " $1")
+	}
+	return strings.FieldsFunc(content, func(r rune) bool {
 		return isOptOutSeparator(r) || strings.ContainsRune("|<>(){}`#", r) || unicode.Is(unicode.Quotation_Mark, r)
 	})
 }

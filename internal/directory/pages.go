@@ -22,11 +22,19 @@ var (
 	cursorPattern    = regexp.MustCompile(`(cursor|continu(e|ation)|(continuation|page|pagination)[_-]?token|scroll_?id|evaluatedkey|(^|\.)(marker|bookmark)|(paging|cursors)\.after)$`)
 	pageCountPattern = regexp.MustCompile(`(^|\.)((total|num)?[_-]?pages|last[_-]?page|page[_-]?count)$`)
 	pagePattern      = regexp.MustCompile(`(^|\.)((current[_-]?)?page([_-]?(number|num|no|index))?|per_?page|page_?size|offset|limit)$`)
-	pageSizePattern  = regexp.MustCompile(`(^|\.)((items[_-]?)?per[_-]?page|page[_-]?size|limit)$`)
+	pageSizePattern  = regexp.MustCompile(`(^|\.)((items[_-]?)?per[_-]?page|page[_-]?size|limit|max[_-]?(results|items|records|rows))$`)
+	// entryCountNamePattern matches the name of a number that can count the entries of one page.
+	entryCountNamePattern = regexp.MustCompile(`^((item|result|row|record)s?[_-]?)?(count|size|length)$|^(items|results|rows|records|to|end|take|top)$|return|show|display|fetched|page|limit`)
+	// These match PATH=VALUE of a flag. Their first group is the path of its object, with a final dot.
+	lastPageFlagPattern = regexp.MustCompile(`^(.*\.|)(?:is[_-]?)?(?:last(?:[_-]?page)?|final[_-]?page|end[_-]?of[_-]?(?:list|results|records|data|stream))=(true|false)$`)
+	partialFlagPattern  = regexp.MustCompile(`^(.*\.|)(?:(?:is|has)[_-]?)?(?:(?:first(?:[_-]?page)?|complete)=false|` +
+		`(?:partial|incomplete|more|prev(?:ious)?)(?:[_-]?(?:results?|items|records|rows|data|pages?|peers|nodes))?(?:[_-]?available)?=true)$`)
 	// backwardCursorPattern matches a cursor of an earlier page.
 	backwardCursorPattern = regexp.MustCompile(`(^|[._-])(prev|before)`)
 	// metadataPathPattern matches the objects that describe the entries beside them.
 	metadataPathPattern = regexp.MustCompile(`^(([_@]?meta(_?data)?|pagination|paging|pager|page|(page|result)?_?info|@odata)\.)*$`)
+	// summaryPathPattern matches an object whose total can count either the entries or a superset of them.
+	summaryPathPattern = regexp.MustCompile(`(^|\.)_?(stats|statistics|summary|counts|totals)\.((peer|node|item|result|record)s\.)?`)
 )
 
 // findNextPage returns the location of the page after current, or nil if it names none.
@@ -47,7 +55,11 @@ func isNextURL(current *url.URL, f field) bool {
 // checkLastPage fails if last has a sign of further pages other than a URL. Both counts include the earlier pages.
 func checkLastPage(last *page, envelope []field, entriesPath string, pageCount, entryCount int) error {
 	next, _ := findNextPage(last.location, last.header, envelope) // the caller has reported any error
-	deniesMore := pageCount > 1 && next == nil || slices.ContainsFunc(envelope, deniesNextPage)
+	isLast, err := checkPageFlags(envelope, entriesPath, pageCount)
+	if err != nil {
+		return err
+	}
+	deniesMore := isLast || pageCount > 1 && next == nil || slices.ContainsFunc(envelope, deniesNextPage)
 	for _, name := range []string{"total", "total-count", "total-pages", "next-page", "next-cursor"} {
 		envelope = append(envelope, field{path: name, value: last.header.Get("X-" + name)})
 	}
@@ -57,7 +69,7 @@ func checkLastPage(last *page, envelope []field, entriesPath string, pageCount, 
 	isPage := slices.ContainsFunc(envelope, func(f field) bool { return pagePattern.MatchString(f.path) })
 	totalPattern, hasEnd, fullPagePath := compileTotalPattern(entriesPath), deniesMore, ""
 	for _, f := range envelope {
-		number, _ := strconv.Atoi(strings.ReplaceAll(strings.TrimSuffix(f.value, ".0"), ",", "")) // 0 unless it is a number
+		number := parseCount(f.value)
 		total := totalPattern.FindStringSubmatch(f.path)
 		isTotal := total != nil && (isPage || isBesideEntries(total[1], entriesPath))
 		isAmbiguous := isTotal && strings.TrimPrefix(f.path, total[1]) == "count" // it can be that of the page
@@ -71,11 +83,69 @@ func checkLastPage(last *page, envelope []field, entriesPath string, pageCount, 
 			!deniesMore && cursorPattern.MatchString(f.path) && !backwardCursorPattern.MatchString(f.path),
 			number > pageCount && pageCountPattern.MatchString(f.path),
 			number > entryCount && isTotal:
-			return fmt.Errorf("the field %q shows that entries follow the first %d, without a URL that can be read: join all pages in one document without that field", f.path, entryCount)
+			return newFurtherEntriesError(f.path, entryCount)
 		}
 	}
-	if fullPagePath != "" && !hasEnd {
+	if hasEnd {
+		return nil
+	}
+	if fullPagePath != "" {
 		return fmt.Errorf("the field %q shows that the page is full with %d entries, and none shows that it is the last: join all pages in one document without that field", fullPagePath, entryCount)
+	}
+	return checkSummaryTotals(envelope, totalPattern, entriesPath, entryCount)
+}
+
+func newFurtherEntriesError(path string, entryCount int) error {
+	return fmt.Errorf("the field %q shows that entries follow the first %d, without a URL that can be read: join all pages in one document without that field", path, entryCount)
+}
+
+// parseCount returns 0 unless value is an integer.
+func parseCount(value string) int {
+	count, _ := strconv.Atoi(strings.ReplaceAll(strings.TrimSuffix(value, ".0"), ",", ""))
+	return count
+}
+
+// checkPageFlags fails if a flag beside the entries shows that some are missing. isLast means that a flag marks the last page.
+func checkPageFlags(envelope []field, entriesPath string, pageCount int) (isLast bool, err error) {
+	for _, f := range envelope {
+		matchesFlag := func(pattern *regexp.Regexp) bool {
+			match := pattern.FindStringSubmatch(f.path + "=" + f.value)
+			return match != nil && isBesideEntries(match[1], entriesPath)
+		}
+		switch {
+		case f.value != "true" && f.value != "false":
+		case pageCount > 1 && (strings.Contains(f.path, "first") || strings.Contains(f.path, "prev")): // the earlier pages were read
+		case f.value == "true" && matchesFlag(lastPageFlagPattern):
+			isLast = true
+		case matchesFlag(lastPageFlagPattern), matchesFlag(partialFlagPattern):
+			return false, fmt.Errorf("the field %q shows that the document has only some of the entries: join all pages in one document without that field", f.path)
+		}
+	}
+	return isLast, nil
+}
+
+// checkSummaryTotals fails if a total above entryCount is in a summary such as "stats", or beside the entry count of a page.
+// A summary that also counts the entries as a subset, such as "reachable", describes a complete list.
+func checkSummaryTotals(envelope []field, totalPattern *regexp.Regexp, entriesPath string, entryCount int) error {
+	hasSubsetCount, pageObjects := false, map[string]bool{}
+	for _, f := range envelope {
+		if entryCount == 0 || parseCount(f.value) != entryCount {
+			continue
+		}
+		if nameIndex := strings.LastIndex(f.path, ".") + 1; entryCountNamePattern.MatchString(f.path[nameIndex:]) {
+			pageObjects[f.path[:nameIndex]] = pageObjects[f.path[:nameIndex]] || f.path[nameIndex:] != "count" // a sum has a count and a total too
+		} else if summaryPathPattern.MatchString(f.path) || isBesideEntries(f.path[:nameIndex], entriesPath) {
+			hasSubsetCount = true
+		}
+	}
+	for _, f := range envelope {
+		if hasSubsetCount || parseCount(f.value) <= entryCount {
+			continue
+		}
+		if total := totalPattern.FindStringSubmatch(f.path); total != nil &&
+			(pageObjects[total[1]] || isBesideEntries(summaryPathPattern.ReplaceAllString(total[1], "$1"), entriesPath)) {
+			return newFurtherEntriesError(f.path, entryCount)
+		}
 	}
 	return nil
 }

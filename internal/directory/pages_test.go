@@ -64,3 +64,24 @@ func TestContentRangeAboveEntryCountIsRefused(t *testing.T) {
 	_, err := (&Reader{Location: server.URL + "/4"}).ReadListing(t.Context())
 	assert.ErrorContains(t, err, "entries follow the first 2")
 }
+
+func TestSummaryTotalOrFlagOfPartialListIsRefused(t *testing.T) {
+	for _, fields := range []string{
+		`"stats":{"total":4}`, `"meta":{"summary":{"total_peers":4,"returned":2}}`, `"statistics":{"peers":{"total":4,"count":2}}`, `"window":{"total":4,"returned":2}`,
+		`"last":false,"size":2`, `"isLastPage":false`, `"page":{"is_last":false}`, `"end_of_stream":false`, `"complete":false`, `"incomplete_results":true`,
+		`"moreDataAvailable":true`, `"has_more_items":true`, `"first":false,"last":true`, `"pageInfo":{"hasPreviousPage":true,"hasNextPage":false}`, `"maxResults":2`,
+	} {
+		assert.ErrorContains(t, readEnvelopeError(t, "", `{"peers":ENTRIES,`+fields+`}`, ""), "join all pages", fields)
+		assert.ErrorContains(t, readEnvelopeError(t, "data.peers", `{"data":{"peers":ENTRIES,`+fields+`}}`, ""), "join all pages", fields)
+	}
+}
+
+func TestCompleteListWithSummaryOrFlagIsAccepted(t *testing.T) {
+	for _, fields := range []string{
+		`"stats":{"total":2}`, `"stats":{"total":9,"reachable":2}`, `"stats":{"total":9,"by_state":{"online":2}}`, `"stats":{"total":9},"total":2`,
+		`"stats":{"total":9},"has_more":false`, `"stats":{"dials":{"total":9},"total_links":9}`, `"errors":{"stats":{"total":9}}`, `"latency":{"count":2,"total":90}`,
+		`"first":true,"last":true,"limit":2`, `"last":"2027-01-01"`, `"crawl":{"last":false,"complete":false}`, `"incomplete_results":false`,
+	} {
+		assert.NoError(t, readEnvelopeError(t, "", `{"peers":ENTRIES,`+fields+`}`, ""), fields)
+	}
+}
