@@ -83,10 +83,8 @@ func TestChainResetRepeatsNoSettlement(t *testing.T) {
 		d.checkSettlement(t, d.runSweepToGasLimit(t))
 	}
 	runSettledSweep(first)
-	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(time.Second) {
-		if bytes.Contains(first.downloadBackup(t), []byte(state.FinishedSweepKey)) {
-			break
-		}
+	for deadline := time.Now().Add(time.Minute); !bytes.Contains(first.downloadBackup(t), []byte(state.FinishedSweepKey)); time.Sleep(time.Second) {
+		require.True(t, time.Now().Before(deadline), "no backup had the key %s within a minute", state.FinishedSweepKey)
 	}
 	first.processes.Stop()
 

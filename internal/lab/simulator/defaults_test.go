@@ -4,9 +4,23 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/lab/scenario"
+	"gossipmap/internal/measurement"
 )
+
+func runDefaultSweepWithKeepers(t *testing.T, options Options, overrides ...string) *Sweep {
+	t.Helper()
+	sweep := runScenario(t, options, append(overrides, "mapper.reused_channels=true",
+		"network={peers: 40, links: 120, unreachable_fraction: 0.2, churn: {links_per_hour: 0}}",
+		"network.peer_classes=[{share: 1, unreachable_only: true, channel_expiry: 0s}]")...).Sweeps[0]
+	requirePassingMap(t, sweep)
+	require.True(t, sweep.Snapshot.Settings.ReusedChannels)
+	return sweep
+}
 
 func TestFaultsCostOnlyTimeWithDefaultSettings(t *testing.T) {
 	t.Parallel()
@@ -15,15 +29,45 @@ func TestFaultsCostOnlyTimeWithDefaultSettings(t *testing.T) {
 			t.Run(action+" "+target, func(t *testing.T) {
 				t.Parallel()
 				var faults []string
-				for _, seconds := range []int{35, 200, 720, 790} { // the baseline, the fills, the second seeds and the proofs
+				for _, seconds := range []int{35, 200, 720, 790} {
 					faults = append(faults, fmt.Sprintf("{at: %ds, action: %s, target: %s, duration: 20s}", seconds, action, target))
 				}
-				sweep := runScenario(t, Options{}, "mapper.reused_channels=true", "faults=["+strings.Join(faults, ",")+"]",
-					"network={peers: 40, links: 120, unreachable_fraction: 0.2, churn: {links_per_hour: 0}}",
-					"network.peer_classes=[{share: 1, unreachable_only: true, channel_expiry: 0s}]").Sweeps[0]
-				requirePassingMap(t, sweep)
-				require.True(t, sweep.Snapshot.Settings.ReusedChannels)
+				sweep := runDefaultSweepWithKeepers(t, Options{}, "faults=["+strings.Join(faults, ",")+"]")
 				require.Greater(t, sweep.DurationSeconds, 790.0, "the last fault was not applied")
+			})
+		}
+	}
+}
+
+// phaseStarts match, in order, the first event of the baseline, the fills, the probes on reused channels and the second proofs.
+var phaseStarts = []func(measurement.Event) bool{
+	func(event measurement.Event) bool { return event.Result != nil },
+	func(event measurement.Event) bool { return event.Alarm != nil },
+	func(event measurement.Event) bool {
+		return event.Result != nil && event.Result.Batch.Channel != nil && event.Result.Batch.Channel.Fill != nil
+	},
+	func(event measurement.Event) bool { return event.Instant != nil },
+}
+
+func TestFaultInEachPhaseCostsOnlyTimeWithDefaultSettings(t *testing.T) {
+	t.Parallel()
+	for _, action := range []scenario.Action{scenario.ActionKill, scenario.ActionPause, scenario.ActionPartition} {
+		for _, target := range []scenario.Target{scenario.TargetProber, scenario.TargetLeader, scenario.TargetEverything} {
+			t.Run(fmt.Sprint(action, " ", target), func(t *testing.T) {
+				t.Parallel()
+				fault := scenario.Fault{Action: action, Target: target, Count: 3, Duration: 20 * time.Second}
+				var cluster *Cluster
+				pending := phaseStarts
+				runDefaultSweepWithKeepers(t, Options{
+					HandleCluster: func(started *Cluster) { cluster = started },
+					HandleEvent: func(event measurement.Event, _ *Sweep) {
+						if len(pending) > 0 && pending[0](event) {
+							pending = pending[1:]
+							cluster.ScheduleAfter(2*time.Second, func() { cluster.ApplyFault(fault) })
+						}
+					},
+				})
+				require.Empty(t, pending, "a phase had no fault")
 			})
 		}
 	}
