@@ -52,7 +52,7 @@ type Config struct {
 	// snapshot. Nil logs a warning with slog's default logger.
 	HandleWithdrawal func(number uint64, withdrawal snapshot.Withdrawal)
 	// HandleWarning is called, before a method returns, if no coordinator can confirm whether
-	// a snapshot is withdrawn. Nil logs the message with slog's default logger.
+	// a snapshot is withdrawn, and by RetryDuringOutage. Nil logs the message with slog's default logger.
 	HandleWarning func(message string)
 }
 

@@ -12,7 +12,7 @@ import (
 
 const (
 	pollInterval = 250 * time.Millisecond
-	// outageTimeout is how long FollowSweep continues without an answer.
+	// outageTimeout is how long RetryDuringOutage continues without an answer.
 	outageTimeout = 5 * time.Minute
 )
 
@@ -40,28 +40,49 @@ func (c *Client) CancelSweep(ctx context.Context, id snapshot.SweepID) error {
 }
 
 // FollowSweep polls a sweep until it ends and returns its final record. It passes
-// each running state to report, which may be nil. After the first answer it
-// tolerates an outage of up to five minutes.
+// each running state to report, which may be nil. Each poll uses RetryDuringOutage.
 func (c *Client) FollowSweep(ctx context.Context, id snapshot.SweepID, report func(Sweep)) (Sweep, error) {
-	ticker := time.NewTicker(pollInterval)
-	defer ticker.Stop()
-	var answeredAt time.Time
 	for {
-		sweep, err := c.GetSweep(ctx, id)
-		switch {
-		case IsRetryable(err) && time.Since(answeredAt) < outageTimeout:
-		case err != nil || sweep.Outcome != OutcomeRunning:
+		var sweep Sweep
+		err := c.RetryDuringOutage(ctx, func() (err error) {
+			sweep, err = c.GetSweep(ctx, id)
+			return err
+		})
+		if err != nil || sweep.Outcome != OutcomeRunning {
 			return sweep, err
-		default:
-			answeredAt = time.Now()
-			if report != nil {
-				report(sweep)
-			}
 		}
-		select {
-		case <-ctx.Done():
-			return sweep, context.Cause(ctx)
-		case <-ticker.C:
+		if report != nil {
+			report(sweep)
 		}
+		if err := awaitNextPoll(ctx); err != nil {
+			return sweep, err
+		}
+	}
+}
+
+// RetryDuringOutage repeats read for up to five minutes while IsRetryable accepts its error.
+// It passes the first such error to Config.HandleWarning.
+func (c *Client) RetryDuringOutage(ctx context.Context, read func() error) error {
+	deadline := time.Now().Add(outageTimeout)
+	for isFirstAttempt := true; ; isFirstAttempt = false {
+		err := read()
+		if !IsRetryable(err) || time.Now().After(deadline) {
+			return err
+		}
+		if isFirstAttempt && ctx.Err() == nil {
+			c.handleWarning(fmt.Sprintf("retrying for up to %s: %v", outageTimeout, err))
+		}
+		if err := awaitNextPoll(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func awaitNextPoll(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(pollInterval):
+		return nil
 	}
 }

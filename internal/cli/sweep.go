@@ -54,7 +54,7 @@ func newSweepStartCommand() *cobra.Command {
 	return command
 }
 
-func resolveSweepID(ctx context.Context, call *invocation) (measurement.SweepID, error) {
+func resolveSweepID(ctx context.Context, call *invocation, listSweeps func(context.Context) ([]measurement.Sweep, error)) (measurement.SweepID, error) {
 	if reference := call.getOptionalArgument(); reference != latestReference {
 		id, err := strconv.ParseUint(reference, 10, 64)
 		if err != nil {
@@ -62,7 +62,7 @@ func resolveSweepID(ctx context.Context, call *invocation) (measurement.SweepID,
 		}
 		return measurement.SweepID(id), nil
 	}
-	records, err := call.client.ListSweeps(ctx)
+	records, err := listSweeps(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -73,7 +73,13 @@ func resolveSweepID(ctx context.Context, call *invocation) (measurement.SweepID,
 }
 
 func runSweepFollow(ctx context.Context, call *invocation) error {
-	id, err := resolveSweepID(ctx, call)
+	id, err := resolveSweepID(ctx, call, func(ctx context.Context) (records []measurement.Sweep, err error) {
+		err = call.client.RetryDuringOutage(ctx, func() (err error) {
+			records, err = call.client.ListSweeps(ctx)
+			return err
+		})
+		return records, err
+	})
 	if err != nil {
 		return err
 	}
@@ -124,7 +130,7 @@ func formatSweeps(t *table, records []measurement.Sweep) {
 func formatTime(t time.Time) string { return t.UTC().Format(time.RFC3339) }
 
 func runSweepCancel(ctx context.Context, call *invocation) error {
-	id, err := resolveSweepID(ctx, call)
+	id, err := resolveSweepID(ctx, call, call.client.ListSweeps)
 	if err != nil {
 		return err
 	}

@@ -85,12 +85,13 @@ func (s *server) getSweep(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) getObservation(w http.ResponseWriter, r *http.Request) error {
-	observation, err := s.Archive.GetObservation(r.Context(), measurement.ObservationID(r.PathValue("id")))
+	id := measurement.ObservationID(r.PathValue("id"))
+	observation, err := s.Archive.GetObservation(r.Context(), id)
 	if err != nil {
 		return err
 	}
 	return writeJSON(w, http.StatusOK, struct {
 		ID measurement.ObservationID `json:"id"`
 		*measurement.Observation
-	}{observation.ID(), observation})
+	}{id, observation})
 }

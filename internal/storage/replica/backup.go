@@ -18,16 +18,19 @@ func (n *Node) Backup(ctx context.Context, destination io.Writer) error {
 	if err := n.AwaitReadIndex(ctx); err != nil {
 		return err
 	}
-	return n.useIncarnation(func(current *incarnation) error {
-		backupContext, cancel := context.WithCancel(ctx)
-		defer cancel()
-		defer context.AfterFunc(current.ctx, cancel)()
-		view, err := openStateView(current.db)
-		if err != nil {
-			return err
-		}
-		return errors.Join(writeState(backupContext, destination, view), view.Close())
-	})
+	reader, writer := io.Pipe() // a blocked destination must not keep the store open
+	go func() {
+		writer.CloseWithError(n.useContents(func(current *incarnation) error {
+			defer context.AfterFunc(current.ctx, func() { writer.CloseWithError(current.getStopError()) })()
+			view, err := openStateView(current.db)
+			if err != nil {
+				return err
+			}
+			return errors.Join(writeState(ctx, writer, view), view.Close())
+		}))
+	}()
+	_, err := io.Copy(destination, reader)
+	return errors.Join(err, reader.Close())
 }
 
 // Restore creates a store in path from a backup. It refuses a directory that

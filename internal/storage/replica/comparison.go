@@ -72,6 +72,9 @@ func (l *loop) updateCaughtUp(isCurrent bool) {
 		l.catchUpIndex = l.log.applied.Index
 	}
 	l.isCaughtUp = l.isCaughtUp || l.catchUpIndex > 0 && l.hasMajority(func(other *remote) bool { return other.matchedIndex >= l.catchUpIndex })
+	if l.isCaughtUp {
+		l.isRebuilding.Store(false)
+	}
 }
 
 // checkDivergence fails while the member's contents differ from another's, and no majority agrees with them.
@@ -82,10 +85,16 @@ func (i *incarnation) checkDivergence() error {
 	return nil
 }
 
-// useContents is useIncarnation for a read that a caller relies on.
+// useContents is useIncarnation for a read that a caller relies on. A request consists of several reads,
+// so none may see an earlier state than its predecessor, as it would in the successor of a quarantined store.
 func (n *Node) useContents(use func(*incarnation) error) error {
 	if err := n.current.Load().checkDivergence(); err != nil {
 		return err
 	}
-	return n.useIncarnation(use)
+	return n.useIncarnation(func(current *incarnation) error {
+		if current.isRebuilding.Load() {
+			return fmt.Errorf("%w: member %q is catching up after the quarantine of its store", ErrUnavailable, n.config.Name)
+		}
+		return use(current)
+	})
 }

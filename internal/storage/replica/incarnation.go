@@ -30,6 +30,8 @@ type incarnation struct {
 	closeDialed func()
 	// divergence is the error of all reads, or nil. See updateCaughtUp.
 	divergence atomic.Pointer[error]
+	// isRebuilding is true from a quarantine in a running process until the member has caught up.
+	isRebuilding atomic.Bool
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -48,6 +50,7 @@ func (n *Node) openIncarnation(trustDisk bool) (*loop, error) {
 		stagingPath: n.directory.getStagingPath(), events: make(chan event, eventQueueLength), dialed: make(chan struct{}),
 	}
 	opened.closeDialed = sync.OnceFunc(func() { close(opened.dialed) })
+	opened.isRebuilding.Store(n.current.Load() != nil)
 	if err := n.fs.RemoveAll(opened.stagingPath); err != nil {
 		return nil, err
 	}
@@ -160,6 +163,9 @@ func (i *incarnation) awaitResult(ctx context.Context, start func(l *loop, resul
 	case err := <-result:
 		return err
 	case <-ctx.Done():
+		if len(result) > 0 { // a move of the leader ends the term of its own write
+			return <-result
+		}
 		return context.Cause(ctx)
 	case <-i.ctx.Done():
 		return i.getStopError()

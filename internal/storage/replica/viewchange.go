@@ -60,16 +60,32 @@ func (l *loop) countLinksToCluster(clusterID uint64) int {
 }
 
 // receiveUnlinkedFrame handles a frame of a process that has not answered at its member's
-// address. That address may be outdated, so the move that leads to the sender counts. Nothing
-// else does, because a replaced process can outlive a restore that has voided its moves.
+// address. That address may be outdated, so the move that leads to the sender counts, as does one back
+// to a configured address. Nothing else does, because a replaced process can outlive a restore that has voided its moves.
 func (l *loop) receiveUnlinkedFrame(received frame) error {
 	var decoded query
 	hasView := received.kind == frameQuery && codec.Unmarshal(received.payload, &decoded) == nil && decoded.View != nil
-	if !hasView || decoded.MovedID == 0 || areDifferentClusters(l.view.ClusterID, decoded.View.ClusterID) {
+	if !hasView || areDifferentClusters(l.view.ClusterID, decoded.View.ClusterID) {
 		return nil
 	}
-	moves := map[uint64]memberMove{decoded.MovedID: decoded.View.Moves[decoded.MovedID]}
+	moves := maps.Clone(decoded.View.Moves)
+	maps.DeleteFunc(moves, func(id uint64, move memberMove) bool {
+		return id != decoded.MovedID && !l.isMoveToConfiguredAddress(id, move)
+	})
+	if len(moves) == 0 {
+		return nil
+	}
 	return l.mergeView(l.view, clusterView{ClusterID: decoded.View.ClusterID, Moves: moves})
+}
+
+// isMoveToConfiguredAddress reports whether move returns remote id to its address in Config.Members, which the view overrides.
+func (l *loop) isMoveToConfiguredAddress(id uint64, move memberMove) bool {
+	remote := l.remotes[id]
+	if remote == nil {
+		return false
+	}
+	configured := l.config.Members[l.names.getName(id)]
+	return remote.address != configured && move.selectAddress(configured) == configured
 }
 
 // getMovedID returns query.MovedID. No majority answers a replaced process on a new connection.
