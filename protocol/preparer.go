@@ -23,6 +23,8 @@ type Preparation struct {
 	// before its cost exceeds CostLimit, unless that is 0.
 	KeyCost, CostLimit uint64
 	CostUnit           string
+	// InitialCost is the cost of the preparation. It counts toward CostLimit and the reported cost.
+	InitialCost uint64
 	// DelayableReleaseReserve is the most that a release with DelayableRank can cost above KeyCost.
 	// It counts toward CostLimit, but not toward the reported cost.
 	DelayableReleaseReserve uint64

@@ -33,12 +33,15 @@ func (p Prices) getFeeCaps(rank uint32) (tipCap, feeCap *big.Int) {
 	return scalePrice(p.MinTip, rank), scalePrice(new(big.Int).Add(p.MinTip, p.BaseFee), rank)
 }
 
-// MayBeVersion reports whether transaction has the gas and the prices of a version behind a release that offers minTip.
-func MayBeVersion(transaction *types.Transaction, minTip *big.Int) bool {
-	isScaled := func(price *big.Int) bool {
-		return price.Cmp(scalePrice(minTip, minRank)) >= 0 && new(big.Int).Mod(price, big.NewInt(weiPerRank)).Sign() == 0
+// MayBeVersion reports whether transaction can be the first version behind release: it has the next nonce,
+// another recipient, and two caps that are proportional to the same rank.
+func MayBeVersion(transaction, release *types.Transaction) bool {
+	if transaction.Nonce() != release.Nonce()+1 || transaction.Gas() != GasPerKey || *transaction.To() == *release.To() {
+		return false
 	}
-	return transaction.Gas() == GasPerKey && isScaled(transaction.GasTipCap()) && isScaled(transaction.GasFeeCap())
+	rank, remainder := new(big.Int).QuoRem(transaction.GasTipCap(), scalePrice(release.GasTipCap(), 1), new(big.Int))
+	return remainder.Sign() == 0 && rank.Cmp(big.NewInt(minRank)) >= 0 && rank.Cmp(big.NewInt(maxRank)) <= 0 &&
+		remainder.Mod(transaction.GasFeeCap(), big.NewInt(rank.Int64()*weiPerRank)).Sign() == 0
 }
 
 // GetSettlementCaps returns caps that replace any version of a batch at these prices, and leave a miner

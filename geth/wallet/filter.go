@@ -1,7 +1,10 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"math/big"
 	"sync"
 	"time"
@@ -12,21 +15,34 @@ import (
 	"gossipmap/geth/chain"
 )
 
-// batchFilter finds the batches of any cluster among a node's new pending transactions. The
+// maxFilterFailureCount consecutive polls without a result refuse a sweep. A lost filter causes two.
+const maxFilterFailureCount = 15
+
+// batchFilter finds the batches and claims of any cluster among a node's new pending transactions. The
 // zero value is ready for concurrent use.
 type batchFilter struct {
 	mutex sync.Mutex
 	// id is that of the node's filter, or empty.
 	id string
+	// failureCount is the number of polls since the latest result.
+	failureCount int
 	// releases holds the latest possible release of each sender whose next nonce has not arrived.
 	releases map[common.Address]*types.Transaction
 }
 
-// listSenders returns the accounts that have released a batch since the previous call. It
-// returns none if the node offers no filters, or has lost this one.
-func (f *batchFilter) listSenders(ctx context.Context, node *session, timeout time.Duration) (senders []common.Address) {
+// clusterActivity is what a node has received between two polls.
+type clusterActivity struct {
+	// isComplete is false if the node's filter did not cover the whole interval.
+	isComplete   bool
+	batchSenders []common.Address
+	claims       []claim
+}
+
+// pollActivity returns the activity since the previous call. It fails if the node offers no working filter.
+func (f *batchFilter) pollActivity(ctx context.Context, node *session, timeout time.Duration) (clusterActivity, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	isComplete := f.id != ""
 	transactions, err := callNode(ctx, timeout, func(ctx context.Context) (received []*types.Transaction, err error) {
 		if f.id == "" {
 			f.releases = map[common.Address]*types.Transaction{}
@@ -35,10 +51,22 @@ func (f *batchFilter) listSenders(ctx context.Context, node *session, timeout ti
 		err = node.Client.Client().CallContext(ctx, &received, "eth_getFilterChanges", f.id)
 		return received, err
 	})
-	if err != nil {
-		f.id = ""
-		return nil
+	if err == nil && isComplete {
+		f.failureCount = 0
+		return f.classifyTransactions(transactions, node.prices.BaseFee), nil
 	}
+	if f.failureCount++; err != nil {
+		f.id = ""
+	}
+	if isMissingMethod(err) || f.id == "" && f.failureCount >= maxFilterFailureCount {
+		return clusterActivity{}, fmt.Errorf("the node at --rpc-url has no working eth_newPendingTransactionFilter and eth_getFilterChanges, "+
+			"without which another cluster's sweep cannot be detected and the budget cannot be kept: %w", cmp.Or(err, errors.New("empty filter ID")))
+	}
+	return clusterActivity{}, nil
+}
+
+func (f *batchFilter) classifyTransactions(transactions []*types.Transaction, baseFee *big.Int) clusterActivity {
+	activity := clusterActivity{isComplete: true}
 	for _, transaction := range transactions {
 		if transaction == nil || transaction.Type() != types.DynamicFeeTxType || transaction.Value().Sign() != 0 || transaction.To() == nil || transaction.ChainId().Sign() <= 0 {
 			continue
@@ -46,14 +74,16 @@ func (f *batchFilter) listSenders(ctx context.Context, node *session, timeout ti
 		sender, err := types.Sender(types.NewLondonSigner(transaction.ChainId()), transaction)
 		switch release := f.releases[sender]; {
 		case err != nil || sender == *transaction.To(): // a settlement
-		case release != nil && transaction.Nonce() == release.Nonce()+1 && chain.MayBeVersion(transaction, release.GasTipCap()):
-			senders = append(senders, sender)
+		case isClaim(transaction):
+			activity.claims = append(activity.claims, claim{sender, transaction.Hash()})
+		case release != nil && chain.MayBeVersion(transaction, release):
+			activity.batchSenders = append(activity.batchSenders, sender)
 			delete(f.releases, sender)
-		case mayBeRelease(transaction, node.prices.BaseFee):
+		case mayBeRelease(transaction, baseFee):
 			f.releases[sender] = transaction
 		}
 	}
-	return senders
+	return activity
 }
 
 // mayBeRelease reports whether both caps of transaction are equal, and too low for a block.

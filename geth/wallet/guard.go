@@ -27,10 +27,17 @@ func (w *Wallet) CheckSweep(ctx context.Context) error {
 		return nil
 	}
 	defer node.Close()
-	for _, sender := range w.batchFilter.Load().listSenders(ctx, node, w.callTimeout) {
-		if !slices.Contains(w.addresses, sender) {
+	activity, err := w.batchFilter.Load().pollActivity(ctx, node, w.callTimeout)
+	if err != nil {
+		return err
+	}
+	for _, sender := range activity.batchSenders {
+		if w.awaitsFirstBatch.Store(false); !slices.Contains(w.addresses, sender) {
 			return fmt.Errorf("another cluster is sweeping the network: its account %s has released a batch", sender)
 		}
+	}
+	if len(activity.claims) > 0 && w.awaitsFirstBatch.Load() { // no batch shows this sweep to that cluster
+		return fmt.Errorf("another cluster is starting a sweep: its account %s has sent a claim", activity.claims[0].sender)
 	}
 	return w.checkBaseFee(node.prices.BaseFee)
 }
@@ -45,28 +52,41 @@ func (w *Wallet) checkBaseFee(baseFee *big.Int) error {
 	return nil
 }
 
-// waitForOtherSweeps returns once the node has received no batch for Config.QuietTime. The
+// pollActivity returns an incomplete activity during an outage of the node.
+func (w *Wallet) pollActivity(ctx context.Context) (clusterActivity, error) {
+	node, _ := w.openSessionFor(ctx, nil)
+	if node == nil {
+		return clusterActivity{}, nil
+	}
+	defer node.Close()
+	return w.batchFilter.Load().pollActivity(ctx, node, w.callTimeout)
+}
+
+// waitForOtherSweeps returns once the node has shown no batch for Config.QuietTime, and fails at deadline. The
 // wallet's own accounts count too, because a restored cluster has the secret of its original.
-func (w *Wallet) waitForOtherSweeps(ctx context.Context) error {
-	filter, startedAt := new(batchFilter), time.Now()
-	w.batchFilter.Store(filter)
-	for quietSince, isFirstPoll := startedAt, true; ; isFirstPoll = false {
-		node, err := w.openSessionFor(ctx, nil)
-		if err == nil {
-			if len(filter.listSenders(ctx, node, w.callTimeout)) > 0 {
-				quietSince = time.Now()
-			}
-			node.Close()
-		}
+// activity is the result of the previous poll.
+func (w *Wallet) waitForOtherSweeps(ctx context.Context, activity clusterActivity, deadline time.Time) (err error) {
+	for quietAt := time.Now(); ; {
+		var waitTime time.Duration
+		reason := "another cluster is sweeping the network"
 		switch {
-		case err != nil && isFirstPoll:
-			return err
-		case time.Since(quietSince) >= w.config.QuietTime:
-			return nil
-		case quietSince.Sub(startedAt) > otherSweepTimeout:
-			return fmt.Errorf("another cluster has been sweeping the network for %s", otherSweepTimeout)
+		case len(activity.claims) > 0: // that cluster's probers connect and calibrate before its first batch
+			waitTime = w.config.ClaimTime + 2*w.config.QuietTime
+		case len(activity.batchSenders) > 0:
+			waitTime = w.config.QuietTime
+		case !activity.isComplete:
+			waitTime, reason = w.config.QuietTime, "requests for new pending transactions keep failing at the node at --rpc-url"
 		}
-		if err := waitFor(ctx, pollInterval); err != nil {
+		if waitTime > 0 && time.Now().After(deadline) {
+			return fmt.Errorf("the sweep could not start in %s: %s", otherSweepTimeout, reason)
+		}
+		if quietAt = time.Now().Add(max(waitTime, time.Until(quietAt))); time.Until(quietAt) <= 0 {
+			return nil
+		}
+		if err = waitFor(ctx, pollInterval); err == nil {
+			activity, err = w.pollActivity(ctx)
+		}
+		if err != nil {
 			return err
 		}
 	}

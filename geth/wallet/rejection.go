@@ -14,6 +14,13 @@ const (
 	replacementText = "replacement transaction underpriced"
 )
 
+const methodNotFoundCode = -32601
+
+func isMissingMethod(err error) bool {
+	response, isRejected := errors.AsType[rpc.Error](err)
+	return isRejected && response.ErrorCode() == methodNotFoundCode
+}
+
 func isRejection(err error) bool {
 	_, isRejected := errors.AsType[rpc.Error](err)
 	return isRejected

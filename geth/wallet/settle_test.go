@@ -34,7 +34,9 @@ func (f *fixture) addMessages(t *testing.T, preparation protocol.Preparation, ch
 	signer, err := (&chain.Chain{Genesis: f.faucet.Genesis, Keyring: f.wallet.keyring}).NewSigner(preparation.Parameters)
 	require.NoError(t, err)
 	for sequence := firstSequence; sequence < keyCount; sequence++ {
-		transaction, err := signer.SignMessage(gossip.Message{Channel: channel, Sequence: sequence, Rank: rank})
+		tag, err := gossip.NewTag([]byte{byte(sequence)})
+		require.NoError(t, err)
+		transaction, err := signer.SignMessage(gossip.Message{Channel: channel, Sequence: sequence, Rank: rank, Tag: tag})
 		require.NoError(t, err)
 		require.NoError(t, errors.Join(f.node.Pool.Add(types.Transactions{transaction}, true)...))
 	}

@@ -44,6 +44,8 @@ type Config struct {
 	MaxLinkStall time.Duration
 	// QuietTime is how long the node must receive no batch before a sweep. It should exceed the period of batches.
 	QuietTime time.Duration
+	// ClaimTime is how long a sweep waits for competing claims after its own. At 0 it sends no claim.
+	ClaimTime time.Duration
 }
 
 // Wallet implements protocol.Preparer, protocol.UsageRecorder and protocol.SweepGuard.
@@ -55,6 +57,8 @@ type Wallet struct {
 	usedNonces atomic.Pointer[usedNonces]
 	// batchFilter is replaced at the start of each sweep.
 	batchFilter atomic.Pointer[batchFilter]
+	// awaitsFirstBatch is true from the end of a preparation until the node shows a batch.
+	awaitsFirstBatch atomic.Bool
 	// settlementSlot admits one settlement at a time.
 	settlementSlot *semaphore.Weighted
 	// The durations are fields so that tests can shorten them. settlementWait limits the settlement before a sweep.
@@ -87,50 +91,52 @@ func New(config Config, secret []byte) (*Wallet, error) {
 	return w, nil
 }
 
-// PrepareSweep gives the sweep every account that can pay for a batch and is settled. It first tries
-// to settle the others, because a sweep that runs out of accounts has wasted its gas.
+// PrepareSweep gives the sweep every account that can pay for a batch and is settled, once no other cluster can start.
 func (w *Wallet) PrepareSweep(ctx context.Context) (protocol.Preparation, error) {
-	if err := w.waitForOtherSweeps(ctx); err != nil {
+	claimCount, err := w.acquireNetwork(ctx)
+	if err != nil {
 		return protocol.Preparation{}, err
 	}
 	node, err := w.openSession(ctx)
-	if err == nil && slices.ContainsFunc(node.accounts, func(account accountState) bool { return account.isUnsettled() }) {
-		node.Close()
-		settlementCtx, cancel := context.WithTimeout(ctx, w.settlementWait)
-		_ = w.runSettlement(settlementCtx, 0) // the sweep omits the accounts that stay unsettled
-		cancel()
-		node, err = w.openSession(ctx)
-	}
 	if err != nil {
 		return protocol.Preparation{}, err
 	}
 	defer node.Close()
-	if err := w.checkBaseFee(node.prices.BaseFee); err != nil {
+	accounts, unsettled, err := w.selectAccounts(node)
+	if err != nil {
 		return protocol.Preparation{}, err
-	}
-	parameters, requiredBalance := chain.Parameters{Prices: node.prices, FirstAddress: w.addresses[0]}, node.prices.GetRequiredBalance()
-	unsettled := usedNonces{}
-	for _, account := range node.accounts {
-		if account.isUnsettled() {
-			unsettled[account.number] = nonceRange{uint64(account.nonce), account.endNonce}
-		} else if account.balance.ToInt().Cmp(requiredBalance) >= 0 {
-			parameters.Accounts = append(parameters.Accounts, chain.Account{Number: account.number, Nonce: uint64(account.nonce)})
-		}
-	}
-	if len(parameters.Accounts) == 0 {
-		return protocol.Preparation{}, fmt.Errorf("none of the %d accounts has %s wei and no pending transaction; %d have transactions that were not mined",
-			len(w.addresses), requiredBalance, len(unsettled))
 	}
 	state, err := json.Marshal(unsettled)
 	if err != nil {
 		return protocol.Preparation{}, err
 	}
 	w.sweepCount.Add(1)
-	encoded, err := parameters.Encode()
+	w.awaitsFirstBatch.Store(true)
+	encoded, err := (&chain.Parameters{Prices: node.prices, Accounts: accounts, FirstAddress: w.addresses[0]}).Encode()
 	return protocol.Preparation{
-		Parameters: encoded, ChannelLimit: len(parameters.Accounts), KeyCost: chain.GasPerKey, CostLimit: w.config.MaxGas, CostUnit: "gas",
-		DelayableReleaseReserve: chain.DelayableDataGas, State: state,
+		Parameters: encoded, ChannelLimit: len(accounts), KeyCost: chain.GasPerKey, CostLimit: w.config.MaxGas, CostUnit: "gas",
+		InitialCost: claimCount * chain.GasPerKey, DelayableReleaseReserve: chain.DelayableDataGas, State: state,
 	}, err
+}
+
+// selectAccounts returns the usable and the unsettled accounts. It fails if node's state allows no sweep.
+func (w *Wallet) selectAccounts(node *session) (usable []chain.Account, unsettled usedNonces, err error) {
+	if err := w.checkBaseFee(node.prices.BaseFee); err != nil {
+		return nil, nil, err
+	}
+	unsettled, requiredBalance := usedNonces{}, node.prices.GetRequiredBalance()
+	for _, account := range node.accounts {
+		if account.isUnsettled() {
+			unsettled[account.number] = nonceRange{uint64(account.nonce), account.endNonce}
+		} else if account.balance.ToInt().Cmp(requiredBalance) >= 0 {
+			usable = append(usable, chain.Account{Number: account.number, Nonce: uint64(account.nonce)})
+		}
+	}
+	if len(usable) == 0 {
+		return nil, nil, fmt.Errorf("none of the %d accounts has %s wei and no pending transaction; %d have transactions that were not mined",
+			len(w.addresses), requiredBalance, len(unsettled))
+	}
+	return usable, unsettled, nil
 }
 
 // session is a connection to the node, with the state that the node had when it was opened.

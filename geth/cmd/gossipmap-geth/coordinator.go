@@ -17,7 +17,10 @@ import (
 const maxLinkDelay = 5 * time.Second
 
 // baseQuietTime exceeds the period of batches without --max-link-stall, which is at most about 21 s.
-const baseQuietTime = 35 * time.Second
+const baseQuietTime = 25 * time.Second
+
+// baseClaimTime covers the spread of a claim to another cluster's node and back, without --max-link-stall.
+const baseClaimTime = 10 * time.Second
 
 // defaultMaxGas pays for about 260 batches of the largest size.
 const defaultMaxGas = 60_000_000
@@ -65,7 +68,7 @@ func newCoordinatorCommand() *cobra.Command {
 		if config.MaxLinkStall, err = command.Flags().GetDuration("max-link-stall"); err != nil {
 			return nil, err
 		}
-		config.QuietTime = baseQuietTime + config.MaxLinkStall
+		config.QuietTime, config.ClaimTime = baseQuietTime+config.MaxLinkStall, baseClaimTime+config.MaxLinkStall
 		return wallet.New(config, secret)
 	})
 	readSecret = addSecretFlag(command)

@@ -50,3 +50,13 @@ func TestKeyCountsIncludeBatchThatLeaderChangeAbandons(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, saved)
 }
+
+func TestCostIncludesPreparationOnce(t *testing.T) {
+	s := newChargedScript(t, protocol.Preparation{KeyCost: 10, InitialCost: 7, CostLimit: 66})
+	s.addBatch(3)
+	s.advanceTime(timing.LeaderTick)
+	s.changeLeader()
+	cost, _ := s.GetCost()
+	require.EqualValues(t, 47, cost)
+	require.NotNil(t, s.chargeBatch(1))
+}
