@@ -2,6 +2,7 @@ package directory
 
 import (
 	"bytes"
+	"encoding/csv"
 	"regexp"
 	"slices"
 	"strings"
@@ -82,12 +83,53 @@ func (s *commentScanner) isCommentStart(previous byte, rest []byte) bool {
 	}
 }
 
-// removeRowComment ends row at a # that cannot be data: in an address, a port or a region, or after the last column.
-func (m fieldMapping) removeRowComment(paths, row []string) []string {
+// rowSource shows how the latest row of reader is written in lines, those of its document.
+type rowSource struct {
+	reader *csv.Reader
+	lines  [][]byte
+}
+
+// newRowSource leaves lines empty if text has no #.
+func newRowSource(reader *csv.Reader, text []byte) rowSource {
+	if !bytes.ContainsRune(text, '#') {
+		return rowSource{reader: reader}
+	}
+	return rowSource{reader, bytes.Split(text, []byte("\n"))}
+}
+
+// splitAtField splits the line of the field with index at the start of that field.
+func (s rowSource) splitAtField(index int) (before, after []byte) {
+	number, column := s.reader.FieldPos(index)
+	line := s.lines[number-1]
+	offset := min(column-1, len(line))
+	return line[:offset], line[offset:]
+}
+
+func (s rowSource) isQuoted(index int) bool {
+	_, after := s.splitAtField(index)
+	return bytes.HasPrefix(after, []byte(`"`))
+}
+
+// canContinueComment reports whether the field with index is unquoted and follows a space, as a word of a comment does.
+func (s rowSource) canContinueComment(index int) bool {
+	before, _ := s.splitAtField(index)
+	return bytes.HasSuffix(before, []byte(" ")) && !s.isQuoted(index)
+}
+
+// countFields includes the empty fields that readRow removes.
+func (s rowSource) countFields() int {
+	_, line := s.splitAtField(0)
+	return len(splitFields(string(line), s.reader.Comma))
+}
+
+// removeRowComment returns row without a comment at an unquoted # that cannot be data: in an address, a port or a region,
+// or after the last column. It does not change row, which is the latest of source.
+func (m fieldMapping) removeRowComment(paths, row []string, source rowSource) []string {
 	for index, value := range row {
-		if !strings.Contains(value, "#") {
+		if !strings.Contains(value, "#") || source.isQuoted(index) {
 			continue
 		}
+		hasLaterData := index+1 < len(row) && len(row) <= len(paths) && !source.canContinueComment(index+1)
 		var match []int
 		switch {
 		case index >= len(paths):
@@ -97,12 +139,15 @@ func (m fieldMapping) removeRowComment(paths, row []string) []string {
 		case paths[index] == "":
 		case paths[index] == m.pathsByName[nameAddress], paths[index] == m.pathsByName[namePort]:
 			match = addressCommentPattern.FindStringIndex(value)
-		case paths[index] == m.pathsByName[nameRegion] && (len(row) != len(paths) || index == len(row)-1 || value[0] == '#'): // otherwise later values are data
+		case paths[index] == m.pathsByName[nameRegion] && !hasLaterData &&
+			(index == len(paths)-1 || value[0] == '#' || len(row) != len(paths) && source.countFields() != len(paths)):
 			match = regionCommentPattern.FindStringIndex(value)
 		}
 		if match != nil {
-			end := match[0] + strings.Index(value[match[0]:], "#")
-			return append(row[:index], strings.TrimSpace(value[:end]))
+			row = slices.Clone(row)
+			if row[index] = strings.TrimSpace(value[:match[0]+strings.Index(value[match[0]:], "#")]); !hasLaterData {
+				return row[:index+1]
+			}
 		}
 	}
 	return row

@@ -90,3 +90,23 @@ func TestTicketNumberOptsOutNoPeer(t *testing.T) {
 	listing := readListing(t, Reader{Location: writeFile(t, "address,id\nh:1,#12\nh:2,12\n"), OptOutPath: writeFile(t, `"#12"`)})
 	assert.Equal(t, "12 [h:2] map[]", formatEntries(listing))
 }
+
+func TestNumberSignInRegionKeepsLaterColumns(t *testing.T) {
+	for row, expected := range map[string]string{
+		`"a","h:1","zone #A","geth",""`: "zone #A", `a,h:1,zone #A,geth,`: "zone #A", `a,h:1,zone #A,geth`: "zone #A",
+		`a, h:1, zone #A, geth, `: "zone #A", `a,h:1,#n/a,geth,x`: "#n/a", `a, h:1, "#west", geth`: "#west",
+	} {
+		entry := readListing(t, Reader{Location: writeFile(t, "Peers\nid,address,region,client,note\n"+row)}).Peers[0]
+		assert.Equal(t, []string{expected, "geth"}, []string{entry.Region, entry.Attributes["client"]}, row)
+	}
+}
+
+func TestOptOutMatchesAfterAnyNumberSign(t *testing.T) {
+	for _, rows := range []string{"a,h:1,zone #A,192.0.2.2:1,", "a, h:1, zone #A, 192.0.2.2:1", "a,h:1\na,#N/A,,192.0.2.2:1,", "a,h:1\na, #N/A, eu, 192.0.2.2:1"} {
+		location := writeFile(t, "id,address,region,alternate_addresses,client\nb,h:2\n"+rows)
+		assert.Equal(t, "b [h:2] map[]", formatEntries(readListing(t, Reader{Location: location, OptOutPath: writeFile(t, "192.0.2.2")})), rows)
+	}
+	for _, line := range []string{"ticket #12:a", "ticket #12:192.0.2.2:1", "ticket #12/3 192.0.2.2", "a #2001:db8::1 was b"} {
+		assert.Equal(t, "b [h:2] map[]", formatEntries(readListing(t, Reader{Location: writeFile(t, "a,192.0.2.2:1\nb,h:2"), OptOutPath: writeFile(t, line)})), line)
+	}
+}

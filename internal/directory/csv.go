@@ -78,7 +78,7 @@ func (b *listingBuilder) addCSV(text []byte) error {
 			}
 		}
 	}
-	for err == nil {
+	for source := newRowSource(reader, text); err == nil; {
 		row, line, readErr := readRow(reader)
 		if row == nil {
 			return readErr
@@ -87,7 +87,7 @@ func (b *listingBuilder) addCSV(text []byte) error {
 			paths = append(paths, strconv.Itoa(len(paths)))
 		}
 		if ambiguities[line] == nil && !slices.Equal(row, header) { // concatenated files repeat the header
-			err = b.addRow(line, paths, row)
+			err = b.addRow(line, paths, row, source)
 		}
 	}
 	return err
@@ -141,8 +141,9 @@ func (b *listingBuilder) readHeader(text []byte) (reader *csv.Reader, header, pa
 	if reader, header = findHeader(text, addressPath); slices.Contains(foldNames(header), idPath) || header != nil && idPath == firstAddressPath {
 		return reader, header, foldNames(header), nil
 	}
-	row, line, err := readRow(newCSVReader(text))
-	row = b.mapping.removeRowComment(defaultColumns, row)
+	reader = newCSVReader(text)
+	row, line, err := readRow(reader)
+	row = b.mapping.removeRowComment(defaultColumns, row, newRowSource(reader, text))
 	if err == nil && (header != nil || len(b.Fields) > 0 || len(row) > len(defaultColumns) || len(row) > 1 && !strings.Contains(row[1], ":")) {
 		err = fmt.Errorf("line %d has %d fields, expected a header with the columns %s and %s, or a row of id, address and region; "+
 			"--directory-fields can name other columns", line, len(row), idPath, addressPath) // the row can have an address or a credential
@@ -169,8 +170,12 @@ func findHeader(text []byte, column string) (*csv.Reader, []string) {
 	return nil, nil
 }
 
-func (b *listingBuilder) addRow(line int, paths, row []string) error {
-	if row = b.mapping.removeRowComment(paths, row); len(row) > len(paths) {
+func (b *listingBuilder) addRow(line int, paths, wholeRow []string, source rowSource) error {
+	row := b.mapping.removeRowComment(paths, wholeRow, source)
+	if end := min(len(wholeRow), len(paths)); len(row) < end && slices.ContainsFunc(paths[len(row):end], b.mapping.namesPeer) {
+		b.matchSkippedRow(paths, wholeRow) // the comment may be data
+	}
+	if len(row) > len(paths) {
 		b.entryCount++
 		b.matchSkippedRow(paths, row)
 		b.skipEntry("line", line, fmt.Errorf("has %d fields, expected at most %d", len(row), len(paths)))
@@ -183,6 +188,11 @@ func (b *listingBuilder) addRow(line int, paths, row []string) error {
 		}
 	}
 	return b.addEntry("line", line, fields)
+}
+
+// namesPeer reports whether path has an id or an address.
+func (m fieldMapping) namesPeer(path string) bool {
+	return path == m.pathsByName[nameID] || path == m.pathsByName[nameAddress] || path == m.pathsByName[nameAlternates]
 }
 
 // matchSkippedRow applies the opt-out list to a row whose columns can be shifted by its excess or missing fields.

@@ -37,9 +37,9 @@ var (
 	// hostSuffixPattern matches a host name or an endpoint that ends in a slash or a transport.
 	hostSuffixPattern = regexp.MustCompile(`(?i)^([^/]*[.:][^/]*)/(tcp|udp)?$`)
 	// optOutContentPattern matches a line up to its comment.
-	optOutContentPattern = regexp.MustCompile(`^\s*(?:(?:"[^"#][^"]*"|"#\d+"|[^#\s])(?:"[^"]*"|#\d+(?:-\d+)*(?:[,;|)\]]|[.:]?(?:\s|$))|[^#])*)?`)
+	optOutContentPattern = regexp.MustCompile(`^\s*(?:(?:"[^"#][^"]*"|"#\d+"|[^#\s])(?:"[^"]*"|#\d+(?:[-/]\d+)*(?:[,;|)\]]|:[^\s:#"]*\.|(?:[.!?]|:[^\s:#"]*)?(?:\s|$))|[^#])*)?`)
 	// referenceNumberPattern matches a number after #. It is an id only in a line that numberedPeerPattern matches.
-	referenceNumberPattern = regexp.MustCompile(`#\d+(?:-\d+)*[.:]?([\s,;|)\]"]|$)`)
+	referenceNumberPattern = regexp.MustCompile(`#\d+(?:[-/]\d+)*(?::|[.!?]?([\s,;|)\]"]|$))`)
 	numberedPeerPattern    = regexp.MustCompile(`(?i)(^|[^\w.-])(id|(peer|node)([_-]?id)?)s?[\s:=]*#\d`)
 	// labelPattern matches LABEL=NAME and LABEL:NAME, but not HOST:PORT or a URL.
 	labelPattern         = regexp.MustCompile(`(?i)^[a-z][\w-]*(?:=(.+)|:(\d*[^\d/].*))$`)

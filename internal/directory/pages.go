@@ -23,6 +23,8 @@ var (
 	pageCountPattern = regexp.MustCompile(`(^|\.)((total|num)?[_-]?pages|last[_-]?page|page[_-]?count)$`)
 	pagePattern      = regexp.MustCompile(`(^|\.)((current[_-]?)?page([_-]?(number|num|no|index))?|per_?page|page_?size|offset|limit)$`)
 	pageSizePattern  = regexp.MustCompile(`(^|\.)((items[_-]?)?per[_-]?page|page[_-]?size|limit|max[_-]?(results|items|records|rows))$`)
+	// wholeCountPattern matches the name of a total that cannot be the count of one page.
+	wholeCountPattern = regexp.MustCompile(`total|found|match|filtered|hit`)
 	// entryCountNamePattern matches the name of a number that can count the entries of one page.
 	entryCountNamePattern = regexp.MustCompile(`^((item|result|row|record)s?[_-]?)?(count|size|length)$|^(items|results|rows|records|to|end|take|top)$|return|show|display|fetched|page|limit`)
 	// These match PATH=VALUE of a flag. Their first group is the path of its object, with a final dot.
@@ -72,7 +74,7 @@ func checkLastPage(last *page, envelope []field, entriesPath string, pageCount, 
 		number := parseCount(f.value)
 		total := totalPattern.FindStringSubmatch(f.path)
 		isTotal := total != nil && (isPage || isBesideEntries(total[1], entriesPath))
-		isAmbiguous := isTotal && strings.TrimPrefix(f.path, total[1]) == "count" // it can be that of the page
+		isAmbiguous := isTotal && !wholeCountPattern.MatchString(f.path[len(total[1]):]) // it can be that of the page
 		hasEnd = hasEnd || number > 0 && (isTotal && !isAmbiguous || pageCountPattern.MatchString(f.path))
 		if number > 0 && number == entryCount && pageSizePattern.MatchString(f.path) {
 			fullPagePath = f.path

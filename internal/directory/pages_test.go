@@ -46,7 +46,7 @@ func TestTotalOfOtherObjectsIsIgnored(t *testing.T) {
 }
 
 func TestFullPageWithoutSignOfEndIsRefused(t *testing.T) {
-	for _, fields := range []string{`"limit":2`, `"offset":0,"limit":2,"count":2`, `"meta":{"page":1,"per_page":2}`} {
+	for _, fields := range []string{`"limit":2`, `"offset":0,"limit":2,"count":2`, `"limit":2,"peer_count":2`, `"limit":2,"meta":{"result_count":2}`, `"meta":{"page":1,"per_page":2}`} {
 		assert.ErrorContains(t, readEnvelopeError(t, "", `{"peers":ENTRIES,`+fields+`}`, ""), "page is full", fields)
 	}
 	for _, fields := range []string{`"limit":3`, `"limit":2,"total":2`, `"limit":2,"next":null`, `"page_size":2,"pages":1`} {
