@@ -17,6 +17,9 @@ type memberRecord struct {
 	Configured string
 	// Superseded is the replicated address at the time when Configured last changed.
 	Superseded addressRecord
+	// Confirmed is the latest move at whose address this member has reached the process with the latest claim,
+	// since Configured last changed. Configured is then outdated, whatever another member's configuration has.
+	Confirmed addressRecord
 }
 
 // addressRecord is the result of one call of SetMemberAddress.
@@ -30,27 +33,27 @@ type addressRecord struct {
 // saveMembers records the configured members, and adds each address that has changed since a move
 // to the overrides of that move in view. It refuses names that differ from the stored ones,
 // since majorities of different sets need not intersect.
-func saveMembers(db *store, config *Config, view clusterView) error {
+func saveMembers(db *store, config *Config, view clusterView) (map[string]memberRecord, error) {
 	stored, err := getRecord[map[string]memberRecord](db, []byte(keyMembers))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if names := slices.Sorted(maps.Keys(stored)); stored != nil && !slices.Equal(names, config.listNames()) {
-		return fmt.Errorf("%w: members are %q, but the store was created with %q", ErrInvalidMember, config.listNames(), names)
+		return nil, fmt.Errorf("%w: members are %q, but the store was created with %q", ErrInvalidMember, config.listNames(), names)
 	}
 	records := make(map[string]memberRecord)
 	for name, address := range config.Members {
 		id := config.listNames().getID(name)
 		record, move := stored[name], view.Moves[id]
 		if record.Configured != address {
-			record = memberRecord{address, move.Record}
+			record = memberRecord{Configured: address, Superseded: move.Record}
 		}
 		if record.Superseded == move.Record && move.selectAddress(address) != address {
 			view.Moves[id] = mergeMoves(move, memberMove{move.Record, []string{address}})
 		}
 		records[name] = record
 	}
-	return db.commitChanges(pebble.Sync, func(batch *pebble.Batch) error {
+	return records, db.commitChanges(pebble.Sync, func(batch *pebble.Batch) error {
 		return errors.Join(setRecord(batch, []byte(keyMembers), records), setRecord(batch, []byte(keyView), view))
 	})
 }
@@ -71,10 +74,13 @@ func (l *loop) loadMembers() (err error) {
 	}
 	l.claim = nameClaim{IncarnationID: l.id}
 	l.updateClaimState()
-	if err := saveMembers(l.db, l.config, l.view); err != nil {
+	records, err := saveMembers(l.db, l.config, l.view)
+	if err != nil {
 		return err
 	}
+	l.confirmedMoves = make(map[uint64]addressRecord)
 	for _, name := range l.names {
+		l.confirmedMoves[l.names.getID(name)] = records[name].Confirmed
 		if name != l.config.Name {
 			l.remotes[l.names.getID(name)] = new(remote)
 		}
@@ -84,7 +90,25 @@ func (l *loop) loadMembers() (err error) {
 }
 
 func (l *loop) getMemberAddress(name string) string {
-	return l.view.Moves[l.names.getID(name)].selectAddress(l.config.Members[name])
+	move := l.view.Moves[l.names.getID(name)]
+	if l.confirmedMoves[l.names.getID(name)] == move.Record {
+		move.Overrides = nil
+	}
+	return move.selectAddress(l.config.Members[name])
+}
+
+// confirmMove updates memberRecord.Confirmed after a report of member id with the latest claim.
+func (l *loop) confirmMove(id uint64) error {
+	name, move := l.names.getName(id), l.view.Moves[id].Record
+	if l.confirmedMoves[id] == move || l.remotes[id].address != move.Address {
+		return nil
+	}
+	records, err := getRecord[map[string]memberRecord](l.db, []byte(keyMembers))
+	if err != nil {
+		return err
+	}
+	records[name], l.confirmedMoves[id] = memberRecord{records[name].Configured, records[name].Superseded, move}, move
+	return l.db.commitChanges(pebble.Sync, func(batch *pebble.Batch) error { return setRecord(batch, []byte(keyMembers), records) })
 }
 
 // updateAddresses disconnects from each process that the view has replaced, and forgets what it has acknowledged.

@@ -23,3 +23,20 @@ func TestOldDiskLearnsOfAMoveBackToTheConfiguredAddress(t *testing.T) {
 	rolledBack.Disk = oldDisk
 	require.Empty(t, listLostKeys(t, cluster.Start(), keys))
 }
+
+func TestPreviousAddressInOneConfigurationDoesNotUndoAMove(t *testing.T) {
+	t.Parallel()
+	cluster := replicatest.NewCluster(t, 3).Start()
+	outdated, unchanged := cluster.Members[0], cluster.Members[1]
+	moveMember(t, cluster, cluster.Members[2], "second.invalid:1")
+	restartWithAddresses(outdated, map[string]string{"c2": "second.invalid:1"})
+	cluster.AwaitCaughtUp()
+	restartWithAddresses(outdated, map[string]string{"c2": "c2.invalid:1"})
+	requireWaitForConnectedMembers(t, outdated, "c2")
+	require.Equal(t, "second.invalid:1", unchanged.GetNode().GetStatus().Members[2].Address)
+	keys := writeKeys(t, cluster, "key", 1)
+
+	restartWithAddresses(outdated, map[string]string{"c2": "second.invalid:1"})
+	restartWithAddresses(unchanged, nil)
+	require.Empty(t, listLostKeys(t, cluster, keys))
+}

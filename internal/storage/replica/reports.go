@@ -101,7 +101,11 @@ func (l *loop) applyReport(id uint64, received report) error {
 	if err := l.compareContents(id, received); err != nil {
 		return err
 	}
-	received.lacksLatestClaim = !l.view.isLatestClaim(id, received.Claim)
+	if received.lacksLatestClaim = !l.view.isLatestClaim(id, received.Claim); !received.lacksLatestClaim {
+		if err := l.confirmMove(id); err != nil {
+			return err
+		}
+	}
 	minimumTerm := l.recovery.addReport(id, received, l.log.last)
 	if l.recovery.needsClaim && l.recovery.isSufficientSet(l.recovery.summarizeReports()) {
 		return l.claimName(l.view)
