@@ -40,6 +40,12 @@ type History struct {
 type AliasedPeer struct {
 	measurement.KnownPeer
 	IDs []string
+	// Network is the network name of the peer's maps. It is nil from an earlier release, until AddMap.
+	Network *string `cbor:",omitempty"`
+}
+
+func (p AliasedPeer) isInNetwork(network string) bool {
+	return p.Network == nil || *p.Network == network
 }
 
 // AddMap adds the latest map. It is idempotent.
@@ -52,21 +58,49 @@ func (h *History) AddMap(manifest snapshot.Manifest, peers []snapshot.Peer) {
 			isAssigned[id] = true
 		}
 	}
-	earlierByID, earlierPeers := h.indexPeers(), h.Peers
+	network := manifest.Provenance.Network
+	earlier, otherPeers := h.selectNetwork(network), h.listPeersOfOtherNetworks(network, answering)
+	earlierByID := earlier.indexPeers()
 	h.Peers = nil
 	for _, peer := range answering {
 		ids := listIDs(peer)
 		for _, id := range listIDs(peer) {
 			ids = appendUnassigned(ids, earlierByID[id].IDs, isAssigned)
 		}
-		h.addPeer(measurement.KnownPeer{ID: peer.ID, PeerDescription: gossip.PeerDescription{Region: peer.Region, Attributes: peer.Attributes}}, ids)
+		h.addPeer(measurement.KnownPeer{ID: peer.ID, PeerDescription: gossip.PeerDescription{Region: peer.Region, Attributes: peer.Attributes}}, ids, network)
 	}
-	for _, peer := range earlierPeers {
-		h.addPeer(peer.KnownPeer, appendUnassigned(nil, peer.IDs, isAssigned))
+	for _, peer := range earlier.Peers {
+		h.addPeer(peer.KnownPeer, appendUnassigned(nil, peer.IDs, isAssigned), network)
 	}
+	h.Peers = append(h.Peers, otherPeers...)
 	h.limitSize()
 	peersByID := h.indexPeers()
 	maps.DeleteFunc(h.Addresses, func(id string, _ []string) bool { return peersByID[id].IDs == nil })
+}
+
+// selectNetwork returns a history that has only the Peers of network.
+func (h *History) selectNetwork(network string) *History {
+	return &History{Peers: slices.DeleteFunc(slices.Clone(h.Peers), func(peer AliasedPeer) bool { return !peer.isInNetwork(network) })}
+}
+
+// listPeersOfOtherNetworks omits those with the ids of several peers in mapped.
+// The rest still apply to opt-outs, because the network may only have been renamed.
+func (h *History) listPeersOfOtherNetworks(network string, mapped []snapshot.Peer) []AliasedPeer {
+	mappedIDs := map[string]string{}
+	for _, peer := range mapped {
+		for _, id := range listIDs(peer) {
+			mappedIDs[id] = peer.ID
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(h.Peers), func(peer AliasedPeer) bool {
+		matchedIDs := map[string]bool{}
+		for _, id := range peer.IDs {
+			if mappedID, isMapped := mappedIDs[id]; isMapped {
+				matchedIDs[mappedID] = true
+			}
+		}
+		return peer.isInNetwork(network) || len(matchedIDs) > 1
+	})
 }
 
 // updateBaseline makes a map the baseline unless it is withdrawn or may lack peers.
@@ -157,9 +191,9 @@ func appendUnassigned(ids, candidates []string, isAssigned map[string]bool) []st
 	return ids
 }
 
-func (h *History) addPeer(known measurement.KnownPeer, ids []string) {
+func (h *History) addPeer(known measurement.KnownPeer, ids []string, network string) {
 	if len(ids) > 1 {
-		h.Peers = append(h.Peers, AliasedPeer{known, ids})
+		h.Peers = append(h.Peers, AliasedPeer{known, ids, &network})
 	}
 }
 
@@ -194,18 +228,33 @@ func (h *History) RemoveOptedOut(listing gossip.Directory) gossip.Directory {
 	isOptedOut := func(id string) bool {
 		return listing.IsOptedOut(id) || slices.ContainsFunc(slices.Concat(h.Addresses[id], h.OptOutAddresses[id]), listing.IsOptedOut)
 	}
-	optedOut := History{Peers: slices.DeleteFunc(slices.Clone(h.Peers), func(peer AliasedPeer) bool { return !slices.ContainsFunc(peer.IDs, isOptedOut) })}
-	peersByID := optedOut.indexPeers()
+	isAlias := h.findAliases(isOptedOut)
 	kept := slices.DeleteFunc(slices.Clone(listing.Peers), func(entry gossip.DirectoryEntry) bool {
-		return peersByID[entry.ID].IDs != nil || slices.ContainsFunc(h.OptOutAddresses[entry.ID], listing.IsOptedOut)
+		return isAlias[entry.ID] || slices.ContainsFunc(h.OptOutAddresses[entry.ID], listing.IsOptedOut)
 	})
 	listing.Peers, listing.Omissions.OptOutCount = kept, listing.Omissions.OptOutCount+len(listing.Peers)-len(kept)
 	return listing
 }
 
+// findAliases returns all ids of the Peers that have a selected id. Peers of different networks can share ids.
+func (h *History) findAliases(isSelected func(id string) bool) map[string]bool {
+	isAlias := map[string]bool{}
+	for count := -1; count < len(isAlias); isSelected = func(id string) bool { return isAlias[id] } {
+		count = len(isAlias)
+		for _, peer := range h.Peers {
+			if slices.ContainsFunc(peer.IDs, isSelected) {
+				for _, id := range peer.IDs {
+					isAlias[id] = true
+				}
+			}
+		}
+	}
+	return isAlias
+}
+
 // FindKnownPeers returns measurement.RosterChange.KnownPeers for entries. An earlier description
 // only stands in for the rows that entries lack, and only with attributes that entries still use.
-func (h *History) FindKnownPeers(entries []gossip.DirectoryEntry) map[string]measurement.KnownPeer {
+func (h *History) FindKnownPeers(entries []gossip.DirectoryEntry, network string) map[string]measurement.KnownPeer {
 	if len(entries) == 0 || len(h.Peers) == 0 {
 		return nil
 	}
@@ -217,7 +266,7 @@ func (h *History) FindKnownPeers(entries []gossip.DirectoryEntry) map[string]mea
 		}
 	}
 	known := map[string]measurement.KnownPeer{}
-	for id, peer := range h.indexPeers() {
+	for id, peer := range h.selectNetwork(network).indexPeers() {
 		if !slices.ContainsFunc(peer.IDs, func(id string) bool { return !isListed[id] }) {
 			known[id] = measurement.KnownPeer{ID: peer.ID}
 		} else if isListed[id] {

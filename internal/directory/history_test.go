@@ -25,7 +25,7 @@ func TestIdentitiesOverSeveralMaps(t *testing.T) {
 	} {
 		entries := readListing(t, Reader{Location: writeFile(t, strings.ReplaceAll(step.rows, " ", "\n"))}).Peers
 		var roster measurement.Roster
-		roster.Apply(measurement.RosterChange{Joined: entries, KnownPeers: history.FindKnownPeers(entries), Summary: new(measurement.DirectorySummary)})
+		roster.Apply(measurement.RosterChange{Joined: entries, KnownPeers: history.FindKnownPeers(entries, ""), Summary: new(measurement.DirectorySummary)})
 		identities := roster.ResolveIdentities(func(peer measurement.PeerIndex) *measurement.PeerCalibration {
 			if next := peer + 1; int(next) < len(entries) && entries[next].Address == entries[peer].Address {
 				return &measurement.PeerCalibration{AliasOf: &next}
@@ -43,4 +43,27 @@ func TestIdentitiesOverSeveralMaps(t *testing.T) {
 		require.Equal(t, step.expected, strings.Join(actual, "; "), step.rows)
 		history.AddMap(snapshot.Manifest{}, peers)
 	}
+}
+
+func TestIdentitiesStayWithinTheirNetwork(t *testing.T) {
+	var history History
+	addMap := func(network string, idLists ...string) {
+		var manifest snapshot.Manifest
+		var peers []snapshot.Peer
+		for _, idList := range idLists {
+			ids := strings.Fields(idList)
+			peers = append(peers, snapshot.Peer{ID: ids[0], Aliases: ids[1:], Status: snapshot.StatusMeasured})
+		}
+		manifest.Provenance.Network = network
+		history.AddMap(manifest, peers)
+	}
+	listing := readListing(t, Reader{Location: writeFile(t, "b,h:2\nc,h:3"), OptOutPath: writeFile(t, "a")})
+	addMap("main", "a b")
+	require.Empty(t, history.FindKnownPeers(listing.Peers, "test"))
+	addMap("test", "c b")
+	require.Equal(t, "c", history.FindKnownPeers(listing.Peers, "test")["b"].ID)
+	require.Equal(t, "a", history.FindKnownPeers(listing.Peers, "main")["b"].ID)
+	require.Empty(t, history.RemoveOptedOut(listing).Peers, "the names can be those of one network")
+	addMap("test", "a", "c b")
+	require.Len(t, history.RemoveOptedOut(listing).Peers, 2)
 }

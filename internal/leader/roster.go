@@ -71,7 +71,7 @@ func (r *sweepRun) pollDirectory(now time.Time) {
 		}
 		if d.unapplied != nil {
 			change = r.roster.Compare(*d.unapplied, time.Time{})
-			change.KnownPeers = d.history.FindKnownPeers(change.Joined)
+			change.KnownPeers = d.history.FindKnownPeers(change.Joined, r.record.Provenance.Network)
 		}
 		return nil
 	}, func(now time.Time) {
