@@ -7,11 +7,15 @@ sweep ran for 06:00. After the correction, 12:00 was recorded as missed, and a s
 
 **Fix.** Missed slots are counted from the latest slot that has a record, up to the current one.
 
-**Open.** The two extra sweeps. Continuing from the latest recorded slot would prevent the second, but the same history arises if
-the sweeps for 12:00 and 18:00 ran under fast clocks, and the step back was the correction. Those slots must then be served
+The leader also omits the sweep after the correction, if the slot has a map and, by its monotonic clock, its own latest scheduled map is from that slot.
+The monotonic clock alone would skip a slot after a suspend, in which it stops.
+
+**Open.** The sweep after the step back, and the second one if the leader has changed. The same history arises if
+the sweeps for 12:00 and 18:00 ran under fast clocks, the step back was the correction, and an outage followed. Those slots must then be served
 (`TestSlotOfASweepUnderFastClocksIsServedAfterTheCorrection`). The history cannot tell which clocks were right, and an extra
 sweep is safer than a skipped one.
 
-**Tests.** `TestSweepUnderSlowClocksAddsNoMissedSlot` failed before. `TestKnownBugSlotIsServedTwiceAfterASweepUnderSlowClocks` shows the rest.
+**Tests.** `TestSweepUnderSlowClocksAddsNoMissedSlot` and `TestLeaderThatSweptUnderSlowClocksDoesNotRepeatASlot` failed before.
+`TestKnownBugSlotIsServedTwiceAfterASweepUnderSlowClocks` shows the rest.
 
 **Cost.** If an outage covers a slot that an earlier sweep took under fast clocks, the outage's slots up to that one are not recorded as missed.

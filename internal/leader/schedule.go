@@ -98,6 +98,20 @@ type schedule struct {
 	suspendedAfter measurement.SweepID
 	// lacksProbers is that of the latest poll. hasRecovered is true if a shortage has ended since the latest sweep.
 	lacksProbers, hasRecovered bool
+	// requestedAt is the monotonic time of this leader's latest scheduled request. precedingID is that of the last scheduled record then.
+	requestedAt time.Time
+	precedingID measurement.SweepID
+}
+
+// isSlotServed reports whether the slot of decision has a map, and the latest scheduled sweep has published another
+// since decision.startAt by the monotonic clock. That sweep then has an earlier slot only because the wall clocks were behind.
+func (s *schedule) isSlotServed(history []measurement.Sweep, decision scheduleDecision, clusterTime, now time.Time) bool {
+	last := findLastScheduled(history)
+	return !s.requestedAt.IsZero() && now.Sub(s.requestedAt) <= clusterTime.Sub(decision.startAt) &&
+		last.ID > s.precedingID && last.Outcome == measurement.OutcomePublished && len(removeFutureSweeps(history, clusterTime)) == len(history) &&
+		slices.ContainsFunc(history, func(record measurement.Sweep) bool {
+			return record.Outcome == measurement.OutcomePublished && record.ScheduledFor.Equal(decision.slot)
+		})
 }
 
 // isWaiting reports whether the latest decision holds at clusterTime, and is not due.
@@ -139,6 +153,10 @@ func (l *Leader) followSchedule(history []measurement.Sweep, now time.Time) {
 	clusterTime := l.readClusterTime(now)
 	history = removeRepeatedShortages(history, l.schedule.hasRecovered)
 	decision := decidePreparedSchedule(history, &l.config, clusterTime)
+	if l.schedule.isSlotServed(history, decision, clusterTime, now) {
+		nextSlot := decision.slot.Add(l.config.SweepInterval)
+		decision = scheduleDecision{slot: nextSlot, startAt: nextSlot.Add(-getLeadTime(history, &l.config, clusterTime))}
+	}
 	request := sweepRequest{
 		record:   measurement.Sweep{Settings: l.config.Settings, ScheduledFor: decision.slot, SweepInterval: l.config.SweepInterval},
 		deadline: now.Add(timing.StartTimeout), reply: func(measurement.Sweep, error) {},
@@ -154,6 +172,7 @@ func (l *Leader) followSchedule(history []measurement.Sweep, now time.Time) {
 			"missed %d scheduled sweeps up to %s: %s", decision.missedCount, request.record.ScheduledFor.Format(time.RFC3339), cause), now)
 	case !clusterTime.Before(decision.startAt):
 		l.requests = append(l.requests, request)
+		l.schedule.requestedAt, l.schedule.precedingID = now, findLastScheduled(history).ID
 	}
 }
 

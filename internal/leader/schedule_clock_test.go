@@ -8,6 +8,7 @@ import (
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/knownbug"
+	"gossipmap/internal/timing"
 )
 
 // decideAfterSlowClocks returns the decision at delay after lastSlot, which is the last of three
@@ -34,6 +35,37 @@ func TestSweepUnderSlowClocksAddsNoMissedSlot(t *testing.T) {
 	}
 }
 
+func TestLeaderThatSweptUnderSlowClocksDoesNotRepeatASlot(t *testing.T) {
+	const interval, offset = 6 * time.Hour, -12 * time.Hour
+	for _, isSlotRecorded := range []bool{true, false} { // the monotonic clock of a suspended machine stops
+		s, slot := newScheduleScript(t)
+		if isSlotRecorded {
+			s.addHistory(measurement.Sweep{ScheduledFor: slot, SweepInterval: interval, StartedAt: slot, EndedAt: slot, Outcome: measurement.OutcomePublished})
+		}
+		s.wallOffset = offset
+		s.connectProbers(offset, "p0", "p1")
+		s.advanceTime(3 * time.Second)
+		s.run.endSweep(measurement.OutcomePublished, nil, nil, s.now)
+		s.advanceTime(timing.SettleTimeout + 2*time.Second)
+		misdated := s.getLatestSweep()
+		require.WithinDuration(t, slot.Add(offset), misdated.ScheduledFor, 0)
+
+		s.disconnectProbers()
+		s.wallOffset = 0
+		s.connectProbers(0, "p0", "p1")
+		s.advanceTime(5 * time.Second)
+		if isSlotRecorded {
+			require.Equal(t, misdated.ID, s.getLatestSweep().ID)
+			slot = slot.Add(interval)
+			s.now = slot
+			s.advanceTime(5 * time.Second)
+			require.Equal(t, misdated.ID+1, s.getLatestSweep().ID)
+		}
+		require.WithinDuration(t, slot, s.getLatestSweep().ScheduledFor, 0)
+	}
+}
+
+// A new leader has only the history.
 func TestKnownBugSlotIsServedTwiceAfterASweepUnderSlowClocks(t *testing.T) {
 	decision, lastSlot := decideAfterSlowClocks(12*time.Hour, 2*time.Hour)
 	knownbug.RequireSymptom(t, "sweep-30", decision.slot.Equal(lastSlot), "the next sweep is for %s, and the last served slot is %s", decision.slot, lastSlot)
