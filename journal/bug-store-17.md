@@ -17,6 +17,9 @@ other. Requiring the backup on a majority would end the documented restore of on
 would still create a cluster. `TestKnownBugRestoredMemberFormsASecondClusterWithEmptyProcesses` shows the limit. Replaced processes that kept
 their disks have the claims of [store-22](bug-store-22.md), which cover moves by `--members` too.
 
+The backup has the moved addresses, but dialing them does not close the limit. An unreachable majority looks like a destroyed one, for which a restore
+must proceed. A reachable one would absorb the documented restore of a copy beside a running original. And a backup can precede the moves.
+
 **Tests.** `TestRestoredMemberDoesNotCountReplacedProcesses` fails without the first part, and
 `TestRestoredMemberWaitsForTheQueriesOfARunningMajority` without the second.
 
