@@ -99,6 +99,7 @@ const (
 	ProberOverloaded    = status.ProberOverloaded
 	ProberUnresponsive  = status.ProberUnresponsive
 	ProberDrained       = status.ProberDrained
+	ProberFlapping      = status.ProberFlapping
 	ProberNoConnections = status.ProberNoConnections
 	ProberHighLatency   = status.ProberHighLatency
 	StateLinked         = query.StateLinked

@@ -64,10 +64,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A coordinator has no quorum, is catching up or has a hung disk. Its /readyz states the cause."}
       - alert: GossipmapProberUnresponsive
-        expr: max(gossipmap_probers{state=~"unresponsive|no_connections|high_latency"}) > 0
+        expr: max(gossipmap_probers{state=~"unresponsive|no_connections|high_latency|flapping"}) > 0
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "A prober is unresponsive, reaches no peer or has a slow path to the leader. Repair or drain it."}
+        annotations: {summary: "A prober is unresponsive, keeps no peer connections or has a slow path to the leader. Repair or drain it."}
       - alert: GossipmapCertificateExpiring
         expr: gossipmap_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -61,7 +61,7 @@ func formatCluster(t *table, cluster status.Cluster) {
 
 func countUsableProbers(probers []status.Prober) (count int) {
 	for _, p := range probers {
-		if p.State == status.ProberHealthy || p.State == status.ProberOverloaded {
+		if p.State == status.ProberHealthy || p.State == status.ProberOverloaded || p.State == status.ProberFlapping {
 			count++
 		}
 	}

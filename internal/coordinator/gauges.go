@@ -73,7 +73,7 @@ func (w gaugeWriter) addCluster(cluster status.Cluster, isLeader bool) {
 	}
 	proberCounts := map[status.ProberState]float64{
 		status.ProberHealthy: 0, status.ProberOverloaded: 0, status.ProberUnresponsive: 0, status.ProberDrained: 0,
-		status.ProberNoConnections: 0, status.ProberHighLatency: 0,
+		status.ProberNoConnections: 0, status.ProberHighLatency: 0, status.ProberFlapping: 0,
 	}
 	for _, prober := range cluster.Probers {
 		proberCounts[prober.State]++

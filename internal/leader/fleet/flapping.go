@@ -26,6 +26,19 @@ func (p *Prober) recordLoss(peer measurement.PeerIndex, now time.Time) {
 
 func (p *Prober) isFlapping(peer measurement.PeerIndex) bool { return p.losses[peer].isFlapping }
 
+// hasMostlyFlappingConnections reports whether more connections of the shard are flapping than are steady.
+func (p *Prober) hasMostlyFlappingConnections() bool {
+	flappingCount, steadyCount := 0, 0
+	for peer := range p.shard.EachSet() {
+		if p.isFlapping(measurement.PeerIndex(peer)) {
+			flappingCount++
+		} else if p.usable.Test(peer) {
+			steadyCount++
+		}
+	}
+	return flappingCount > steadyCount
+}
+
 func (p *Placement) updateFlapping(prober *Prober, now time.Time) {
 	for peer, losses := range prober.losses {
 		switch {

@@ -243,6 +243,8 @@ func (f *Fleet) ListProbers(now time.Time) []status.Prober {
 			state = status.ProberHighLatency
 		case p.hasNoConnections(now):
 			state = status.ProberNoConnections
+		case p.hasMostlyFlappingConnections():
+			state = status.ProberFlapping
 		case p.speed < 1 || p.controlLatency > 0:
 			state = status.ProberOverloaded
 		}

@@ -487,7 +487,7 @@ components:
       properties:
         name: {type: string}
         region: {type: string}
-        state: {type: string, enum: [healthy, overloaded, unresponsive, drained, no_connections, high_latency]}
+        state: {type: string, enum: [healthy, overloaded, unresponsive, drained, no_connections, high_latency, flapping]}
         owned_peers: {type: integer}
         witnessed_peers: {type: integer}
         connections: {type: integer}

@@ -97,6 +97,8 @@ const (
 	ProberDrained      ProberState = "drained"
 	// ProberNoConnections reaches none of its peers, although other probers do.
 	ProberNoConnections ProberState = "no_connections"
+	// ProberFlapping has repeatedly lost most of its peer connections.
+	ProberFlapping ProberState = "flapping"
 	// ProberHighLatency gets the leader's commands too late to use them.
 	ProberHighLatency ProberState = "high_latency"
 )

@@ -10,14 +10,14 @@ export function describeProgress({ id, progress }) {
 function listProblems({ node, cluster, sweeps }) {
   const { probers, coordinators, sweep, schedule_paused, min_prober_count } = cluster.body;
   const countProbers = (...states) => (probers ?? []).filter(({ state }) => states.includes(state)).length;
-  const usableCount = countProbers("healthy", "overloaded");
+  const usableCount = countProbers("healthy", "overloaded", "flapping");
   const disconnectedCount = coordinators.filter(({ connected }) => !connected).length;
   const lastSweep = sweep ?? sweeps.body?.sweeps.at(-1);
   return [
     disconnectedCount > 0 && `${formatCount(disconnectedCount, "coordinator")} disconnected`,
     node.body?.disk_full && "disk full",
     usableCount < min_prober_count && `${usableCount} of ${min_prober_count} required probers`,
-    ...["unresponsive", "no_connections", "high_latency", "overloaded"].map((state) => countProbers(state) > 0 && `${formatCount(countProbers(state), "prober")} ${state}`),
+    ...["unresponsive", "no_connections", "high_latency", "flapping", "overloaded"].map((state) => countProbers(state) > 0 && `${formatCount(countProbers(state), "prober")} ${state}`),
     lastSweep?.outcome === "refused" && `sweep ${lastSweep.id} refused`,
     schedule_paused && "schedule paused",
     sweeps.error && "list of sweeps unavailable",

@@ -38,6 +38,7 @@ const terms = new Map([
   ["refused", "error", "The sweep ended without a snapshot, because it could not produce a right map safely."],
   ["healthy", "good", "The prober responds and keeps up with its peers."],
   ["overloaded", "warning", "The prober lags behind its work."],
+  ["flapping", "warning", "The prober repeatedly loses most of its peer connections."],
   ["unresponsive", "error", "The prober does not respond to the leader."],
   ["no_connections", "error", "The prober reaches none of its peers, so other probers serve them."],
   ["high_latency", "error", "The prober gets the leader's commands too late to use them."],
