@@ -21,4 +21,4 @@ their risk rejected the instant, and the sweep had to wait for new fills. Discov
 and the pool keeps the seeds above a large buffer. Two simulated seeds publish 99.98% of the stable links or more after about 1,535 s. One of them took about 1,405 s before the fix.
 
 **Tests.** `TestUndetectedRelayCarriesNoFirstProof` (sweep), `TestStarIsFirstProofOnlyWithRecheck` and `TestOpenBatchGivesNoFirstProofWithExclusiveChannels` (sweep/infer),
-and `TestFirstProofMustBeStrictOrRechecked` (verify). `TestArchiveOfRulesVersion3Verifies` (coordinator) reads an archive that f7c0453 wrote.
+and `TestFirstProofMustBeStrictOrRechecked` (verify). `TestArchivesVerifyUnderTheirRulesVersion` (coordinator) reads an archive that f7c0453 wrote.

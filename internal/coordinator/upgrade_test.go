@@ -218,14 +218,17 @@ func TestStoresOfEarlierReleasesOpenWhole(t *testing.T) {
 	}
 }
 
-// The first proofs of this map are from open batches, which version 4 of the rules rejects.
-func TestArchiveOfRulesVersion3Verifies(t *testing.T) {
+// The first proofs of the map of version 3 are from open batches, which version 4 rejects.
+// The map of version 4 has reused channels and control probes.
+func TestArchivesVerifyUnderTheirRulesVersion(t *testing.T) {
 	t.Parallel()
-	r := release{directory: "testdata/f7c0453"}
-	report, err := evidence.VerifyArchive(bytes.NewReader(r.readFile(t, "snapshot-1-evidence.tar.zst")))
-	require.NoError(t, err)
-	r.requireReport(t, report)
-	require.Equal(t, 3, report.ProofRulesVersion)
+	for version, directory := range map[int]string{3: "testdata/f7c0453", 4: "testdata/f838492"} {
+		r := release{directory: directory}
+		report, err := evidence.VerifyArchive(bytes.NewReader(r.readFile(t, "snapshot-1-evidence.tar.zst")))
+		require.NoError(t, err)
+		r.requireReport(t, report)
+		require.Equal(t, version, report.ProofRulesVersion)
+	}
 }
 
 func TestDownloadsOfEarlierReleasesOpen(t *testing.T) {
