@@ -42,8 +42,9 @@ func (r restoreRecord) checkPosition(last position) error {
 		return nil
 	}
 	return fmt.Errorf("%w at %s, and has writes that the backup lacks: move it away, and start with an empty one; "+
-		"to keep these writes instead, stop all members that still run, move their data directories away, and start all members",
-		ErrDiscardedHistory, r.getTime().Format(time.RFC3339))
+		"to keep these writes instead, find the members whose `gossipmap member list` shows a term of at least %d, stop all members, "+
+		"move only the data directories of those away, and start all members",
+		ErrDiscardedHistory, r.getTime().Format(time.RFC3339), CountRestores(r.Term)*termsPerSecond)
 }
 
 // history identifies the sequence of entries that a member has stored.

@@ -32,8 +32,8 @@ func restoreDisk(t *testing.T, member *replicatest.Member, backup []byte) {
 	require.NoError(t, replica.Restore(member.Config.DataDirectory, bytes.NewReader(backup)))
 }
 
-// requireDiscardedHistory starts member, and requires that it stops with ErrDiscardedHistory.
-func requireDiscardedHistory(t *testing.T, member *replicatest.Member) {
+// requireDiscardedHistory starts member, and requires that it stops with ErrDiscardedHistory. It returns the message.
+func requireDiscardedHistory(t *testing.T, member *replicatest.Member) string {
 	t.Helper()
 	err := member.Open()
 	if err == nil {
@@ -43,6 +43,7 @@ func requireDiscardedHistory(t *testing.T, member *replicatest.Member) {
 		err = member.Close()
 	}
 	require.ErrorIs(t, err, replica.ErrDiscardedHistory)
+	return err.Error()
 }
 
 func TestCrashedMemberWithOneLaterWriteStops(t *testing.T) {
