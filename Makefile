@@ -25,11 +25,11 @@ test-unit:
 
 # These tests use the CPU that the clusters leave idle.
 test-simulated:
-	nice -n 19 $(GO) test -timeout=30m $$($(GO) list ./... | grep -E '$(SIMULATED_PACKAGES)')
+	nice -n 19 $(GO) test -timeout=50m $$($(GO) list ./... | grep -E '$(SIMULATED_PACKAGES)')
 
 # These tests are never cached, because the cache does not track the programs that they build.
 test-cluster:
-	$(GO) test -count=1 -timeout=30m ./internal/lab/harness
+	$(GO) test -count=1 -timeout=50m ./internal/lab/harness
 
 ## lint: run go vet and golangci-lint, with and without failpoints
 lint: bin/golangci-lint

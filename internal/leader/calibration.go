@@ -33,7 +33,7 @@ func (r *sweepRun) saveCalibrations() {
 func (r *sweepRun) describeProgress(now time.Time) *measurement.Progress {
 	progress := *r.view.progress
 	progress.Directory = &measurement.DirectoryStatus{DirectoryOmissions: r.directory.omissions, DialErrors: r.listDialErrors(now)}
-	if r.describePreparation(&progress, now); progress.Phase == measurement.PhasePrepareChannels {
+	if r.describePreparation(&progress, now) {
 		progress.Fraction = updateFraction(&progress, max(0, r.readClusterTime(now).Sub(r.record.StartedAt)))
 	}
 	progress.Phase = cmp.Or(r.executor.GetWaitingPhase(now), progress.Phase)

@@ -25,7 +25,6 @@ func (r *sweepRun) superviseExclusion(now time.Time) bool {
 
 // superviseReuse ends the baseline, starts the fills, and selects the control channels after the proofs.
 func (r *sweepRun) superviseReuse(supervisor *sweep.Supervisor, now time.Time) bool {
-	wait := channel.PreparationTime
 	if count := supervisor.GetBaselineCount(); count > 0 {
 		linkCount, passLayerCount := supervisor.EstimateProofPass()
 		r.executor.StartFills(count, linkCount, passLayerCount, now)
@@ -36,9 +35,10 @@ func (r *sweepRun) superviseReuse(supervisor *sweep.Supervisor, now time.Time) b
 			}, func(time.Time) { r.runtime.Logger.Warn("no control channel is left", "sweep", r.record.ID) })
 			return true
 		}
-		if wait = r.executor.GetPreparationTime(now); r.view.step == sweep.StepPublish { // the map needs no further channel
-			wait = 0
-		}
+	}
+	var wait time.Duration
+	if r.view.step != sweep.StepPublish { // otherwise the map needs no further channel
+		wait = r.executor.GetPreparationTime(now) + r.executor.GetLaterWait()
 	}
 	if duration, maxWindow := r.readClusterTime(now).Sub(r.record.StartedAt)+wait, r.record.Settings.MaxWindow; wait > 0 && duration > maxWindow {
 		r.refuseSweep(measurement.NewRefusal(measurement.RefusalWindow, "the sweep would exceed max_window (%s): "+
@@ -116,12 +116,16 @@ func (r *sweepRun) saveAlarm(alarm *measurement.Alarm, now time.Time) {
 	r.startJob(&r.recordJobs, JobStore, func(ctx context.Context) error { return r.runtime.Store.UpdateSweep(ctx, record) }, nil)
 }
 
-// describePreparation adds the wait for reused channels to progress.
-func (r *sweepRun) describePreparation(progress *measurement.Progress, now time.Time) {
-	if wait := r.executor.GetPreparationTime(now); wait > 0 {
+// describePreparation adds the waits for reused channels to progress, and reports whether there is one.
+func (r *sweepRun) describePreparation(progress *measurement.Progress, now time.Time) bool {
+	wait, laterWait := r.executor.GetPreparationTime(now), r.executor.GetLaterWait()
+	if wait > 0 {
 		progress.Phase = measurement.PhasePrepareChannels
-		progress.RemainingSeconds = wait.Seconds() + max(progress.RemainingSeconds, gossip.ChannelExpiry.Seconds())
 	}
+	if wait+laterWait > 0 {
+		progress.RemainingSeconds = (wait + laterWait).Seconds() + max(progress.RemainingSeconds, gossip.ChannelExpiry.Seconds())
+	}
+	return wait+laterWait > 0
 }
 
 // inheritAlarm makes a new sweep reuse channels if any earlier one has a recent alarm.

@@ -28,6 +28,10 @@ type ChannelHistory struct {
 // IgnoreDuration is how long a peer ignores an expired channel from which it has relayed.
 const IgnoreDuration = 10 * time.Minute
 
+// MinFillRoundCount is the least number of fill rounds of a sweep on reused channels. A round follows each
+// baseline, and consists of fills, their wait and a proof of each link. A keeper that once misses or loses fills relays in one round only.
+const MinFillRoundCount = 2
+
 // Fill describes the first use of a reused channel, in which every peer got versions that no marker replaces.
 type Fill struct {
 	// SequenceCount is the number of sequences with such versions, from 0.

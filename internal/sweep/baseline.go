@@ -4,13 +4,16 @@ import (
 	"time"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/delay"
+	"gossipmap/internal/sweep/infer"
 	"gossipmap/internal/sweep/pairs"
 	"gossipmap/internal/sweep/plan"
 )
 
-// Reused channels exclude every keeper that had a link during their fill. One that joins later
-// cannot have carried a probe before the fills. A sweep therefore decides its pairs before the
-// fills, in its baseline, and publishes only the links that the baseline allows.
+// Reused channels exclude only the keepers that hold their fill. One that has missed or lost it, and so carries
+// a proof, has links afterward and gets later fills. A sweep therefore makes its first proofs on reused channels
+// a baseline, fills new channels, and publishes only the links that the baseline has proved too.
+// The first baseline precedes all fills, and has only open batches.
 
 const (
 	// A baseline is complete with one undecided or unconfirmed pair for every baselineLinkCount candidates,
@@ -18,8 +21,10 @@ const (
 	// The first batches on a dense network decide hardly more pairs than they find candidates.
 	baselineLinkCount  = 16
 	baselineStallCount = 40
-	// A sweep measures once more if joined keepers would take over maxJoinerRiskShare of max_false_links.
+	// Links that are newer than the first baseline are published if joined keepers then take at most maxJoinerRiskShare of max_false_links.
 	maxJoinerRiskShare = 0.1
+	// A sweep measures once more if joined keepers would take over successorRiskShare of max_false_links.
+	successorRiskShare = 0.5
 	// It must have successorTimeFactor times as long left as it has taken since its baseline.
 	successorTimeFactor = 1.25
 	// A map is degraded if the baseline allows less than minAllowedShare of its links.
@@ -66,7 +71,9 @@ type baseline struct {
 	endedAt  time.Time
 	table    *pairs.Table
 	timing   plan.Timing
-	// delays holds the estimates of the links with two proofs, which are more precise than timing.
+	// provedLinks holds the links with a proof on a reused channel, by normalizeProbe. It is nil for the first baseline.
+	provedLinks map[[2]measurement.PeerIndex]bool
+	// delays holds the estimates of provedLinks, which are more precise than timing.
 	delays         map[measurement.Probe]float64
 	passLayerCount int
 	// peers holds those with mostly decided pairs.
@@ -80,12 +87,8 @@ func newBaseline(e *Engine, previous *baseline) *baseline {
 	b := &baseline{
 		previous: previous, endedAt: e.state.GetTime(), table: new(*e.state.GetTable()), timing: e.timing, peers: e.selectDecidedPeers(e.selectMappedPeers()),
 	}
-	if b.delays = map[measurement.Probe]float64{}; e.state.HasInstant() {
-		if proved, err := e.collectProvedMap(); err == nil { // otherwise timing serves
-			for _, link := range proved.links {
-				b.delays[getProbe(link.History)] = link.delay.Estimate
-			}
-		}
+	if previous != nil {
+		b.recordProvedLinks(e)
 	}
 	for history := range e.state.Histories() {
 		if history.IsReopened() || !history.IsOpen() && e.state.GetPairState(history.A, history.B) == pairs.Absent {
@@ -94,6 +97,37 @@ func newBaseline(e *Engine, previous *baseline) *baseline {
 	}
 	b.passLayerCount = int(estimatePassLayerCount(b.table))
 	return b
+}
+
+// recordProvedLinks sets provedLinks and delays.
+func (b *baseline) recordProvedLinks(e *Engine) {
+	b.provedLinks, b.delays = map[[2]measurement.PeerIndex]bool{}, map[measurement.Probe]float64{}
+	var links []measurement.Probe
+	var transits [][]delay.Transit
+	for _, link := range listCandidates(&e.state) {
+		if proofs := e.state.AppendProofs(nil, link); e.state.SummarizeProofs(proofs) >= infer.ProvedExclusively {
+			b.provedLinks[normalizeProbe(getProbe(link))] = true
+			links, transits = append(links, getProbe(link)), append(transits, listTransits(proofs))
+		}
+	}
+	estimates, err := e.estimator.EstimateLinks(transits, b.endedAt)
+	if err != nil { // timing serves instead
+		return
+	}
+	for index, estimate := range estimates.Links {
+		if estimate.Status != delay.StatusUnmeasured {
+			b.delays[links[index]] = estimate.Delay.Estimate
+		}
+	}
+}
+
+func listTransits(proofs []infer.Proof) []delay.Transit {
+	transits := make([]delay.Transit, len(proofs))
+	for index, proof := range proofs {
+		batch, layer := proof.GetLayer()
+		transits[index] = delay.Transit{Batch: batch, Layer: layer, Source: proof.Source, Sink: proof.Sink}
+	}
+	return transits
 }
 
 // selectDecidedPeers returns the members of peers whose pairs with the others are mostly decided.
@@ -118,28 +152,45 @@ func (s *Supervisor) EstimateProofPass() (linkCount, layerCount int) {
 }
 
 func (b *baseline) allowsPair(first, second measurement.PeerIndex) bool {
-	return b == nil || b.peers.Contains(first) && b.peers.Contains(second) && b.table.GetState(first, second) != pairs.Absent && b.previous.allowsPair(first, second)
+	return b == nil || b.peers.Contains(first) && b.peers.Contains(second) && b.table.GetState(first, second) != pairs.Absent &&
+		(b.provedLinks == nil || b.provedLinks[normalizeProbe(measurement.Probe{Source: first, Sink: second})]) && b.previous.allowsPair(first, second)
 }
+
+// omitFirstBaseline returns a copy of b and its predecessors that has only the baselines on reused channels.
+func (b *baseline) omitFirstBaseline() *baseline {
+	if b == nil || b.provedLinks == nil {
+		return nil
+	}
+	copied := *b
+	copied.previous = b.previous.omitFirstBaseline()
+	return &copied
+}
+
+// selectBindingBaselines returns the baselines that must allow a published link. The first is among them only if the risk requires it.
+func (b *baseline) selectBindingBaselines(e *Engine, control *controlTest) *baseline {
+	if later := b.omitFirstBaseline(); later != nil && later.estimateFalseLinks(e, control) <= maxJoinerRiskShare*e.record.Settings.MaxFalseLinks {
+		return later
+	}
+	return b
+}
+
+// countFillRounds includes the round after b.
+func (b *baseline) countFillRounds() int { return 1 + b.omitFirstBaseline().getCount() }
 
 // showsNewPair reports whether a baseline has shown the pair absent, or ended before one of its peers was listed.
 func (b *baseline) showsNewPair(first, second measurement.PeerIndex) bool {
 	return b != nil && (int(max(first, second)) >= b.table.GetPeerCount() || b.table.GetState(first, second) == pairs.Absent || b.previous.showsNewPair(first, second))
 }
 
-// allowsLink reports whether link, which has two proofs, may be published. Without a control probe it needs
-// proofs on the reused channels of b too, because one restart of a keeper cannot follow the fills of both.
-func (b *baseline) allowsLink(control *controlTest, link measurement.Probe, isControlWaived bool) bool {
-	outcome, isAllowed := control.getOutcome(link), b.allowsPair(link.Source, link.Sink)
-	if outcome.hasPassed {
-		return isAllowed
-	}
-	_, wasProved := b.delays[link]
-	return isAllowed && !outcome.isRefuted() && (isControlWaived || b.previous != nil && wasProved)
+// allowsLink reports whether link, which has two proofs, may be published.
+func (b *baseline) allowsLink(control *controlTest, link measurement.Probe) bool {
+	outcome := control.getOutcome(link)
+	return b.allowsPair(link.Source, link.Sink) && (outcome.hasPassed || !outcome.isRefuted() && b.replacesControlProbes())
 }
 
-// isControlWaived reports whether most links of a finished sweep lack a control probe, and a second baseline too.
-func (b *baseline) isControlWaived(e *Engine, control *controlTest) bool {
-	return b.previous == nil && 2*control.countUnconfirmedLinks(e) > len(control.links)
+// replacesControlProbes reports whether the sweep has a further fill round, whose proofs stand for a missing control probe.
+func (b *baseline) replacesControlProbes() bool {
+	return b.countFillRounds() > measurement.MinFillRoundCount
 }
 
 // needsSuccessor reports whether the finished measurement of e should become a further baseline. A false
@@ -147,7 +198,7 @@ func (b *baseline) isControlWaived(e *Engine, control *controlTest) bool {
 func (b *baseline) needsSuccessor(e *Engine, control *controlTest) bool {
 	settings, now := &e.record.Settings, e.state.GetTime()
 	hasTime := successorTimeFactor*now.Sub(b.endedAt).Seconds() < (settings.MaxWindow - now.Sub(e.record.StartedAt)).Seconds()
-	return b.previous == nil && e.checkAssumptions() == nil && hasTime &&
+	return !b.replacesControlProbes() && e.checkAssumptions() == nil && hasTime &&
 		(float64(control.countUnconfirmedLinks(e)) > maxUnconfirmedShare*float64(len(control.links)) ||
-			b.estimateFalseLinks(e, control) > maxJoinerRiskShare*settings.MaxFalseLinks)
+			b.estimateFalseLinks(e, control) > successorRiskShare*settings.MaxFalseLinks)
 }

@@ -7,32 +7,33 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gossipmap/internal/platform/knownbug"
+	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/sweeptest"
-	"gossipmap/snapshot"
+	"gossipmap/internal/verify"
 )
 
-// mapPeerThatMissesTheBaseline returns the map of 150 stable links, of which 3 are those of that peer.
-func mapPeerThatMissesTheBaseline(t *testing.T) *snapshot.Snapshot {
+// startRunWithDisconnectedPeer maps 150 stable links, of which 3 are those of the last peer. No prober reaches it until connectTime.
+func startRunWithDisconnectedPeer(t *testing.T, connectTime time.Duration) (*sweeptest.Network, *sweeptest.Run) {
 	network := sweeptest.NewRandomNetwork(60, 147, 1)
-	network.AddPeer(sweeptest.Peer{Disconnected: sweeptest.Interval{End: time.Minute}}, 20*time.Millisecond, 1, 20, 40)
-	record := sweeptest.NewRecord()
-	record.Settings.Canaries, record.Settings.ReusedChannels = true, true
-	run, err := sweeptest.NewRun(network, record, nil, 1)
-	require.NoError(t, err)
-	result := finishRun(t, run)
-	checkMap(t, network, result)
-	return result
+	network.AddPeer(sweeptest.Peer{Disconnected: sweeptest.Interval{End: connectTime}}, 20*time.Millisecond, 1, 20, 40)
+	return network, startRunWithSettings(t, network, func(s *measurement.Settings) { s.Canaries, s.ReusedChannels = true, true })
 }
 
-func TestLinksOfAPeerThatMissesTheBaselineCountTowardTheGrade(t *testing.T) {
+func TestLinksOfAPeerThatMissesAllBaselinesCountTowardTheGrade(t *testing.T) {
 	t.Parallel()
-	result := mapPeerThatMissesTheBaseline(t)
+	network, run := startRunWithDisconnectedPeer(t, sweeptest.Forever)
+	advanceToLastFillRound(t, run)
+	network.Peers[60].Disconnected.End = run.Elapsed
+	result := finishRun(t, run)
+	checkMap(t, network, result)
 	require.Contains(t, strings.Join(result.Quality.Reasons, "\n"), "3 of the 150 candidate links are undecided")
 }
 
-func TestKnownBugPeerThatMissesTheBaselineLosesItsLinks(t *testing.T) {
+func TestPeerThatMissesTheFirstBaselineKeepsItsLinks(t *testing.T) {
 	t.Parallel()
-	count := len(mapPeerThatMissesTheBaseline(t).Links)
-	knownbug.RequireSymptom(t, "map-30", count == 147, "the map has %d of 150 links", count)
+	network, run := startRunWithDisconnectedPeer(t, time.Minute)
+	result := withCurrentRules(finishRun(t, run))
+	checkMap(t, network, result)
+	require.Len(t, result.Links, 150)
+	require.NoError(t, verify.CheckSnapshot(result, sweeptest.ListEvents(run.Events)))
 }

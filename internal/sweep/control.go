@@ -1,6 +1,7 @@
 package sweep
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -11,8 +12,8 @@ import (
 )
 
 // A keeper relays on a reused channel only if it has lost or never had the fill, and on a control channel only if it has
-// kept its pool since before the fills. No keeper does both, so each proved link must also pass a probe on a control channel.
-// Other keepers do relay those probes, which are therefore no input of inference.
+// kept its pool since before the fills. None that has joined or restarted does both, however often, so each proved link must
+// also pass a probe on a control channel. Other keepers do relay those probes, which are therefore no input of inference.
 
 const (
 	// A pair is refuted by maxMissCount probes whose sink kept its decoy, and is given up after maxAttemptCount probes.
@@ -60,7 +61,7 @@ func (t *controlTest) selectPairs(e *Engine, b *baseline) {
 	if t.links != nil {
 		return
 	}
-	t.links = []measurement.Probe{}
+	t.links, b = []measurement.Probe{}, cmp.Or(b.omitFirstBaseline(), b)
 	for _, link := range listCandidates(&e.state) {
 		if e.state.GetProofStatus(link) == infer.ProvedTwice && b.allowsPair(link.A, link.B) {
 			t.links = append(t.links, getProbe(link))

@@ -3,6 +3,7 @@ package sweep_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -51,7 +52,34 @@ func TestOnlyLinksWithAControlProbeVerify(t *testing.T) {
 			earlier.ProofRulesVersion = 3
 			require.NoError(t, verify.CheckSnapshot(&earlier, sweeptest.ListEvents(slices.DeleteFunc(slices.Clone(run.Events), isControl))))
 			result.Quality.AddReason([]snapshot.ResultKind{snapshot.ResultLinks}, "the control channels were lost")
+			require.ErrorContains(t, verify.CheckSnapshot(result, sweeptest.ListEvents(run.Events)), "no probe on a control channel")
+			result.ProofRulesVersion = 4
 			require.NoError(t, verify.CheckSnapshot(result, sweeptest.ListEvents(run.Events)))
 		})
 	}
+}
+
+// advanceToLastFillRound runs until the last required baseline has ended.
+func advanceToLastFillRound(t *testing.T, run *sweeptest.Run) {
+	t.Helper()
+	for run.GetBaselineCount() < measurement.MinFillRoundCount {
+		require.False(t, run.AdvanceUntil(run.Elapsed+time.Second))
+	}
+}
+
+func TestOnlyLinksWithAPassInAnEarlierFillRoundVerify(t *testing.T) {
+	t.Parallel()
+	run := startRunWithSettings(t, sweeptest.NewRandomNetwork(40, 160, 1), func(s *measurement.Settings) { s.Canaries, s.ReusedChannels = true, true })
+	advanceToLastFillRound(t, run)
+	earlierEvents := run.Events
+	result := withCurrentRules(finishRun(t, run))
+	require.NoError(t, verify.CheckSnapshot(result, sweeptest.ListEvents(run.Events)))
+	for _, event := range earlierEvents {
+		if event.Result != nil && event.Result.Batch.IsFill && !event.Result.Batch.IsControl {
+			event.Result.Batch.Channel.Slot.Channel += 1 << 32
+		}
+	}
+	require.ErrorContains(t, verify.CheckSnapshot(result, sweeptest.ListEvents(run.Events)), "no probe on the reused channels of a baseline")
+	result.ProofRulesVersion = 4
+	require.NoError(t, verify.CheckSnapshot(result, sweeptest.ListEvents(run.Events)))
 }

@@ -2,7 +2,6 @@ package sweep_test
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -27,9 +26,7 @@ func TestSweepIsRefusedIfAllLinksAreNewerThanTheBaseline(t *testing.T) {
 	links := network.Links
 	network.Links = links[:60]
 	run := startRunWithSettings(t, network, func(s *measurement.Settings) { s.Canaries, s.ReusedChannels = true, true })
-	for !slices.ContainsFunc(run.Events, func(event measurement.Event) bool { return event.Alarm != nil }) {
-		require.False(t, run.AdvanceUntil(run.Elapsed+time.Second))
-	}
+	advanceToLastFillRound(t, run)
 	network.Links = links[60:]
 	_, err := run.FinishSweep()
 	require.ErrorContains(t, err, "are newer than the fills")

@@ -143,9 +143,7 @@ func TestLinkThatOpensAfterTheBaselineIsUndecided(t *testing.T) {
 	opened := &network.Links[slices.IndexFunc(network.Links, func(link sweeptest.Link) bool { return link.A != 0 && link.B != 0 })]
 	opened.Closed.End = sweeptest.Forever
 	run := startRunWithCanaries(t, network, 1)
-	for !slices.ContainsFunc(run.Events, hasAlarm) {
-		require.False(t, run.AdvanceUntil(run.Elapsed+time.Second))
-	}
+	advanceToLastFillRound(t, run)
 	opened.Closed.End = 0
 	require.NoError(t, run.ReplaceEngine())
 	result := finishRun(t, run)

@@ -10,8 +10,8 @@ import (
 	"gossipmap/internal/sweep/pairs"
 )
 
-// A link that the baseline allows is still false if a keeper that has joined since the fills carries its
-// proofs, and other relays carry it in the baseline and on the control channels. This file estimates that risk for each link.
+// A link that the baselines allow is still false if in each fill round another keeper between its peers has joined,
+// or gained its first link, since the fills. This file estimates that risk for each link.
 
 const (
 	// falseLinkShare is the share of a keeper's links that pass as links of the peer that it copies.
@@ -31,15 +31,15 @@ var delayChangeShares = [...]float64{0.1, 0.1, 0.15, 0.2, 0.35, 0.1}
 // restrictMap returns the links of proved that the baseline and control allow, with the risk of a joined keeper added.
 func (b *baseline) restrictMap(e *Engine, control *controlTest, proved provedMap) *provedMap {
 	var links []provedLink
-	isControlWaived := b.isControlWaived(e, control)
+	binding := b.selectBindingBaselines(e, control)
 	for _, link := range proved.links {
-		if pair := getProbe(link.History); b.allowsLink(control, pair, isControlWaived) {
+		if pair := getProbe(link.History); binding.allowsLink(control, pair) {
 			links = append(links, link)
-		} else if b.showsNewPair(link.A, link.B) || b.allowsPair(link.A, link.B) && !control.isUnconfirmed(e, pair) { // it is not stable, so the grade does not count it as a candidate
+		} else if b.showsNewPair(link.A, link.B) || binding.allowsPair(link.A, link.B) && !control.isUnconfirmed(e, pair) { // it is not stable, so the grade does not count it as a candidate
 			proved.candidateCount--
 		}
 	}
-	changes, falseCount := make([]int, len(links)), b.estimateFalseLinks(e, control)
+	changes, falseCount := make([]int, len(links)), binding.estimateFalseLinks(e, control)
 	var linkCounts [len(delayChangeShares)]float64
 	for index, link := range links {
 		changes[index] = len(delayChangeShares) - 1
@@ -66,12 +66,13 @@ func (b *baseline) compareDelay(e *Engine, link provedLink) (difference float64,
 	return b.timing.CompareDelay(&e.timing, pair)
 }
 
-// estimateFalseLinks assumes that any hidden peer that joins keeps channels, and that they are replaced as often as listed peers.
+// estimateFalseLinks assumes that any hidden peer that joins keeps channels, and that they join or gain their first link as often as listed peers.
 func (b *baseline) estimateFalseLinks(e *Engine, control *controlTest) float64 {
 	mapped := e.selectMappedPeers()
 	peerCount, relayCount := float64(max(1, mapped.Count())), max(1, e.state.EstimateRelayCount(mapped))
 	joinCount := float64(e.countPeers(func(peer measurement.PeerIndex) bool {
-		return mapped.Contains(peer) && int(peer) >= b.table.GetPeerCount()
+		return mapped.Contains(peer) && (int(peer) >= b.table.GetPeerCount() ||
+			b.peers.Contains(peer) && len(b.table.GetNeighbors(peer)) == 0 && len(e.state.GetTable().GetNeighbors(peer)) > 0)
 	}))
 	allowed, sampleCount := b.sampleAllowedPairs(e)
 	allowed = slices.DeleteFunc(allowed, func(pair measurement.Probe) bool {
@@ -82,11 +83,15 @@ func (b *baseline) estimateFalseLinks(e *Engine, control *controlTest) float64 {
 	// A joiner can also take over the neighbors of the relay that it replaces, after each baseline.
 	// An older keeper must then carry the control probe, unless the link is published without one.
 	unconfirmedShare := float64(control.countUnconfirmedLinks(e)) / float64(max(1, len(control.links)))
-	if b.previous == nil && !b.isControlWaived(e, control) { // those links are not published
+	if !b.replacesControlProbes() { // those links are not published
 		unconfirmedShare = 0
 	}
+	pairsPerRelay := 1.0
+	if b.getCount() < b.countFillRounds() { // without the first baseline, the first joiner can have any neighbors
+		pairsPerRelay = max(1, e.getMeanDegree())
+	}
 	return relayCount*(joinCount+priorJoinCount)/peerCount*e.getMeanDegree()*falseLinkShare*allowedShare +
-		max(unconfirmedShare, b.keeperShare, control.estimateKeeperShare())*relayCount*math.Pow(joinCount/peerCount*falseLinkShare, float64(b.getCount()))
+		max(unconfirmedShare, b.keeperShare, control.estimateKeeperShare())*relayCount*pairsPerRelay*math.Pow(joinCount/peerCount*falseLinkShare, float64(b.countFillRounds()))
 }
 
 // sampleAllowedPairs samples two neighbors of a peer, as those of a keeper would be. It returns those

@@ -101,10 +101,10 @@ func (s *Supervisor) GetBaselineCount() int { return s.baseline.getCount() }
 
 // IsBaselineDue reports whether the driver must make the results so far a baseline, with an alarm before any other step.
 func (s *Supervisor) IsBaselineDue() bool {
-	if s.baseline != nil {
+	if s.GetBaselineCount() >= measurement.MinFillRoundCount {
 		return s.GetStep() == StepPublish && s.baseline.needsSuccessor(s.Engine, &s.control)
 	}
-	return s.needsBaseline() && (s.baselineProgress.isComplete || s.GetStep() == StepCommitInstant)
+	return s.needsBaseline() && s.baselineProgress.isComplete || s.record.Settings.ReusedChannels && s.GetStep() == StepCommitInstant
 }
 
 // GetSecondProofStart returns the earliest release of a second proof, or zero if the sweep has no instant.
@@ -125,6 +125,10 @@ func (s *Supervisor) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 		return nil, err
 	}
 	s.control.selectPairs(s.Engine, s.baseline)
+	if s.checkAssumptions() == nil && !s.baseline.replacesControlProbes() && 2*s.control.countUnconfirmedLinks(s.Engine) > len(s.control.links) {
+		return nil, measurement.NewRefusal(measurement.RefusalWindow,
+			"most links have no probe on a control channel, and max_window (%s) has no time for another wait", s.record.Settings.MaxWindow)
+	}
 	restricted := s.baseline.restrictMap(s.Engine, &s.control, *proved)
 	s.proved = restricted
 	result, err := s.Engine.BuildSnapshot(end)
@@ -135,10 +139,6 @@ func (s *Supervisor) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 		result.Quality.AddReason(missingLinks, "%d of %d proved links are undecided, because they or their peers are newer than the fills of the reused channels, "+
 			"or they have passed no control probe",
 			len(proved.links)-len(restricted.links), len(proved.links))
-	}
-	if err == nil && s.baseline.isControlWaived(s.Engine, &s.control) {
-		result.Quality.AddReason(falseLinks, "the control channels were lost, and max_window (%s) has no time for another wait, "+
-			"so a path through a hidden peer that has restarted can appear as a link", s.record.Settings.MaxWindow)
 	}
 	return result, err
 }

@@ -12,11 +12,14 @@ type baseline struct {
 	peerCount int
 	// isOptional is true if a sweep that did not yet reuse channels may replace it with the next baseline.
 	isOptional bool
+	hasFills   bool
 }
 
 func (v *Verifier) addBaseline() {
-	v.baselines = slices.DeleteFunc(v.baselines, func(earlier baseline) bool { return earlier.isOptional })
-	v.baselines = append(v.baselines, baseline{batches: v.batches, peerCount: len(v.peers), isOptional: !v.settings.ReusedChannels && !v.channels.hasAlarm})
+	added := baseline{batches: v.batches, peerCount: len(v.peers), isOptional: !v.settings.ReusedChannels && !v.channels.hasAlarm, hasFills: len(v.channels.fills) > 0}
+	v.baselines = append(slices.DeleteFunc(v.baselines, func(earlier baseline) bool {
+		return earlier.isOptional || v.version >= fillRoundRulesVersion && added.hasFills && !earlier.hasFills
+	}), added)
 }
 
 // checkBaselines requires that every baseline lists both ends of link, and has no absence of it.

@@ -62,16 +62,29 @@ func (c *proofChecker) hasPass(layers []*layer, link claimedLink) bool {
 
 // checkKeepers requires that no single keeper can have carried all probes of link, whose proofs are valid.
 func (c *proofChecker) checkKeepers(link claimedLink) error {
-	needsControlPass := c.version >= controlRulesVersion && c.channels.hasAlarm && c.settings.ExclusiveChannels
-	if needsControlPass && !c.hasControlPass(link) && !c.hasEarlierPass(link) && !slices.Contains(c.Quality.Weakens, snapshot.ResultLinks) {
-		return errors.New("it has passed no probe on a control channel or on the reused channels of a baseline, and the grade does not state that")
+	if c.version < controlRulesVersion || !c.channels.hasAlarm || !c.settings.ExclusiveChannels {
+		return c.checkBaselines(link)
+	}
+	roundCount, hasControlPass := 1+c.countEarlierRounds(link), c.hasControlPass(link)
+	switch {
+	case c.version < fillRoundRulesVersion:
+		if !hasControlPass && roundCount == 1 && !slices.Contains(c.Quality.Weakens, snapshot.ResultLinks) {
+			return errors.New("it has passed no probe on a control channel or on the reused channels of a baseline, and the grade does not state that")
+		}
+	case roundCount < measurement.MinFillRoundCount:
+		return errors.New("it has passed no probe on the reused channels of a baseline")
+	case roundCount == measurement.MinFillRoundCount && !hasControlPass:
+		return errors.New("it has passed no probe on a control channel or on the reused channels of a further baseline")
 	}
 	return c.checkBaselines(link)
 }
 
-// hasEarlierPass reports whether link has passed a probe on a reused channel before the fills of its proofs.
-func (c *proofChecker) hasEarlierPass(link claimedLink) bool {
-	return slices.ContainsFunc(c.baselines, func(earlier baseline) bool {
-		return slices.ContainsFunc(earlier.batches, func(b *batch) bool { return b.isExclusive && b.fillID != 0 && c.hasPass(b.layers, link) })
-	})
+// countEarlierRounds counts the baselines in which link has passed a probe on a reused channel.
+func (c *proofChecker) countEarlierRounds(link claimedLink) (count int) {
+	for _, earlier := range c.baselines {
+		if slices.ContainsFunc(earlier.batches, func(b *batch) bool { return b.isExclusive && b.fillID != 0 && c.hasPass(b.layers, link) }) {
+			count++
+		}
+	}
+	return count
 }

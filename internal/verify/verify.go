@@ -43,8 +43,10 @@ const (
 	firstProofRulesVersion = 4
 	// controlRulesVersion is the first that requires probes on control channels.
 	controlRulesVersion = 4
+	// fillRoundRulesVersion is the first that requires a pass in each of measurement.MinFillRoundCount fill rounds.
+	fillRoundRulesVersion = 5
 	// RulesVersion is the version under which the leader publishes.
-	RulesVersion = 4
+	RulesVersion = 5
 )
 
 // maxPeerCount bounds the time and memory that an untrusted archive can take.

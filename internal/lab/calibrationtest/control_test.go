@@ -1,6 +1,7 @@
 package calibrationtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -30,17 +31,28 @@ func TestKeeperThatRestartsAfterTheFillsIsNoLink(t *testing.T) {
 	runRingWithKeeper(t, "0s", restartHiddenPeers(5*time.Minute))
 }
 
-// The outage outlasts the control channels.
-const outageDuringTheWait = "faults=[{at: 300s, action: kill, target: all_coordinators, duration: 100s}]"
-
-func TestLossOfTheControlChannelsRepeatsTheWait(t *testing.T) {
-	sweep := runRingWithKeeper(t, "0s", restartHiddenPeers(8*time.Minute, 20*time.Minute), outageDuringTheWait)
-	require.NotContains(t, sweep.Snapshot.Quality.Weakens, snapshot.ResultLinks)
+func TestKeeperThatRestartsInEachFillRoundIsNoLink(t *testing.T) {
+	runRingWithKeeper(t, "0s", restartHiddenPeers(5*time.Minute, 5*time.Minute+addedRoundDuration))
 }
 
-func TestMapWithoutTimeForNewControlChannelsIsDegraded(t *testing.T) {
-	sweep := runRingWithKeeper(t, "0s", simulator.Options{MaxWindow: 20 * time.Minute}, outageDuringTheWait)
-	require.Contains(t, sweep.Snapshot.Quality.Weakens, snapshot.ResultLinks)
+// The outage outlasts the control channels, which start in the last required round.
+var outageDuringTheWait = fmt.Sprintf("faults=[{at: %s, action: kill, target: all_coordinators, duration: 100s}]", 300*time.Second+addedRoundDuration)
+
+func TestLossOfTheControlChannelsRepeatsTheWait(t *testing.T) {
+	for _, offset := range []time.Duration{0, addedRoundDuration} {
+		t.Run(fmt.Sprint(offset), func(t *testing.T) {
+			sweep := runRingWithKeeper(t, "0s", restartHiddenPeers(offset+8*time.Minute, offset+20*time.Minute), outageDuringTheWait)
+			require.NotContains(t, sweep.Snapshot.Quality.Weakens, snapshot.ResultLinks)
+		})
+	}
+}
+
+func TestSweepWithoutTimeForNewControlChannelsIsRefused(t *testing.T) {
+	options := restartHiddenPeers(8*time.Minute, 20*time.Minute)
+	options.MaxWindow = 20*time.Minute + addedRoundDuration
+	sweep := simulateRing(t, "0s", options, defaultReuse, outageDuringTheWait)
+	require.Equal(t, measurement.RefusalWindow, sweep.ReasonCode)
+	require.Contains(t, sweep.Reason, "no probe on a control channel")
 }
 
 // Keepers carry all probes of a pair that the baseline has shown absent, and no relay is detected.

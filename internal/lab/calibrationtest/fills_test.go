@@ -11,13 +11,19 @@ import (
 	"gossipmap/internal/measurement"
 )
 
-// mapRing returns the published sweep of a ring of 20 peers, of which one is a hidden keeper.
-func mapRing(t *testing.T, keeperExpiry string, options simulator.Options, overrides ...string) *simulator.Sweep {
+// simulateRing returns the sweep of a ring of 20 peers, of which one is a hidden keeper.
+func simulateRing(t *testing.T, keeperExpiry string, options simulator.Options, overrides ...string) *simulator.Sweep {
 	t.Helper()
-	sweep := runSmallNetwork(t, options, append([]string{
+	return runSmallNetwork(t, options, append([]string{
 		"network.peers=20", "network.links=20", "network.topology={model: small_world, rewire_probability: 0}", "network.unreachable_fraction=0.05", "mapper.probers=3",
 		"network.peer_classes=[{share: 1, unreachable_only: true, channel_expiry: " + keeperExpiry + "}]",
 	}, overrides...)...).Sweeps[0]
+}
+
+// mapRing is simulateRing, and requires a published map.
+func mapRing(t *testing.T, keeperExpiry string, options simulator.Options, overrides ...string) *simulator.Sweep {
+	t.Helper()
+	sweep := simulateRing(t, keeperExpiry, options, overrides...)
 	require.Equal(t, measurement.OutcomePublished, sweep.Outcome, sweep.Reason)
 	return sweep
 }
@@ -70,6 +76,14 @@ func TestRestartWithWrongWallClocksLeavesNoFalseLink(t *testing.T) {
 }
 
 func TestOutageOfTheCoordinatorsCountsTowardTheWaitForReusedChannels(t *testing.T) {
-	sweep := runRingWithKeeper(t, "120s", simulator.Options{MaxWindow: 20 * time.Minute}, "faults=[{at: 300s, action: kill, target: all_coordinators, duration: 300s}]")
-	require.Less(t, sweep.DurationSeconds, 900.0)
+	var baselineSeconds []float64
+	runRingWithKeeper(t, "120s", simulator.Options{
+		MaxWindow: 20*time.Minute + addedRoundDuration,
+		HandleEvent: func(event measurement.Event, sweep *simulator.Sweep) {
+			if isAlarm(event) {
+				baselineSeconds = append(baselineSeconds, sweep.DurationSeconds)
+			}
+		},
+	}, "faults=[{at: 300s, action: kill, target: all_coordinators, duration: 300s}]")
+	require.Less(t, baselineSeconds[1], 900.0, "the end of the first fill round")
 }

@@ -1,46 +1,17 @@
 package calibrationtest
 
 import (
-	"slices"
 	"testing"
-	"time"
 
 	"gossipmap/internal/lab/simulator"
-	"gossipmap/internal/lab/truth"
-	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/knownbug"
 )
 
-// The keeper gets the control channels and misses every fill. It then regains both neighbors, with the same delays.
-func TestKnownBugKeeperThatIsDisconnectedDuringTheFillsIsPublishedAsALink(t *testing.T) {
-	var cluster *simulator.Cluster
-	hasDisconnected := false
-	sweep := mapRing(t, "0s", simulator.Options{
-		HandleCluster: func(started *simulator.Cluster) { cluster = started },
-		HandleEvent: func(event measurement.Event, _ *simulator.Sweep) {
-			if hasDisconnected || event.Result == nil || !event.Result.Batch.IsControl {
-				return
-			}
-			hasDisconnected = true
-			network := cluster.GetNetwork()
-			actual := network.BuildTruth()
-			keeper := actual.Peers[slices.IndexFunc(actual.Peers, func(peer truth.Peer) bool { return peer.Kind == truth.KindUnreachable })]
-			for index, link := range actual.Links {
-				if link.A == keeper.ID || link.B == keeper.ID {
-					network.InterruptLink(index, 10*time.Minute)
-				}
-			}
-		},
-	}, defaultReuse)
+// The keeper is connected only from the second seeds of each round until the next round has its first control channel.
+func TestKnownBugKeeperThatMissesTheFillsOfBothRoundsIsPublishedAsALink(t *testing.T) {
+	sweep := mapRing(t, "0s", disconnectKeeper(isAlarm, isControlResult), defaultReuse)
 	count := sweep.Score.NeverLinkedCount
 	knownbug.RequireSymptom(t, "map-29", count == 1, "%d published pairs were never linked, and the grade is %s", count, sweep.Snapshot.Quality.Grade)
-}
-
-// A keeper has no link during the fills, and gains new neighbors later.
-func TestKnownBugKeeperThatGainsNeighborsAfterTheFillsIsPublishedAsALink(t *testing.T) {
-	t.Parallel()
-	count := mapKeepersWithLinkChurn(t, "seed=4063").Score.NeverLinkedCount
-	knownbug.RequireSymptom(t, "map-32", count == 1, "%d published pairs were never linked", count)
 }
 
 func TestKnownBugLinksNewerThanTheFillsStayUndecided(t *testing.T) {

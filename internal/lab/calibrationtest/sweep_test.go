@@ -14,6 +14,7 @@ import (
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/lab/truth"
+	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/measurement"
 	engine "gossipmap/internal/sweep"
 	"gossipmap/internal/sweep/calibrate"
@@ -28,9 +29,12 @@ var (
 // extendedTestDuration is the time of 64 gap frames on a small network at a budget of 10.
 const extendedTestDuration = 170 * time.Second
 
+// addedRoundDuration is the wait of the required fill rounds after the first, until their channels are exclusive.
+const addedRoundDuration = (measurement.MinFillRoundCount - 1) * (channel.PreparationTime + gossip.ChannelExpiry)
+
 func runSweeps(t *testing.T, config *scenario.Scenario, options simulator.Options) *simulator.Result {
 	t.Helper()
-	options.TimeLimit = 30 * time.Minute
+	options.TimeLimit = 30*time.Minute + addedRoundDuration
 	if config.Mapper.ReusedChannels || slices.Contains(options.MapperFlags, "--reused-channels") {
 		options.TimeLimit += extendedTestDuration
 	}

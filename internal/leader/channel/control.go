@@ -13,7 +13,7 @@ import (
 const (
 	// controlChannelCount allows for abandoned batches, each of which ends its channel.
 	controlChannelCount = minChannelCount
-	// laterControlChannelCount applies after a second baseline, whose proofs can replace a control probe. Each channel delays the fills.
+	// laterControlChannelCount applies after measurement.MinFillRoundCount rounds, whose proofs can replace a control probe. Each channel delays the fills.
 	laterControlChannelCount = 2
 )
 
@@ -29,7 +29,9 @@ func (p *Pool) HasControlChannel() bool { return len(p.listChannels(true)) > 0 }
 // Once a channel has been seeded again, a new control channel would not cover its proofs.
 func (s *Supply) LacksControlChannels() bool {
 	count := controlChannelCount
-	if s.record.BaselineCount > 1 {
+	if s.record.BaselineCount < measurement.MinFillRoundCount { // the round ends before its instant
+		count = 0
+	} else if s.record.BaselineCount > measurement.MinFillRoundCount {
 		count = laterControlChannelCount
 	}
 	return len(s.record.Channels) == 0 && !s.record.HasSeeded && len(s.Pool.listChannels(true)) < count

@@ -124,6 +124,11 @@ func (s *Supply) GetPreparationTime(now time.Time) time.Duration {
 	return 0
 }
 
+// GetLaterWait returns the usual waits of the required fill rounds that have not started.
+func (s *Supply) GetLaterWait() time.Duration {
+	return time.Duration(max(0, measurement.MinFillRoundCount-s.record.BaselineCount)) * PreparationTime
+}
+
 // IsBufferHalfFull reports whether the sweep buffers channels, and the pool has over half of them.
 func (s *Supply) IsBufferHalfFull() bool {
 	return s.record.BufferSize > 0 && 2*s.Pool.countProofChannels() > s.record.BufferSize

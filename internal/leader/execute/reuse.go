@@ -41,7 +41,7 @@ func (e *Executor) discardBatchesBeforeAlarm(now time.Time) {
 // It ends the batches of the baseline that await their horizon.
 func (e *Executor) StartFills(baselineCount, linkCount, passLayerCount int, now time.Time) {
 	bufferSize := 0
-	if e.sweep.Settings.MaxWindow >= minBufferingWindow {
+	if e.sweep.Settings.MaxWindow >= minBufferingWindow && baselineCount >= measurement.MinFillRoundCount { // an earlier round has no instant
 		bufferSize = channel.ChooseBufferSize(linkCount, passLayerCount, e.rules.budget)
 	}
 	if e.pool.Supply.StartFills(baselineCount, bufferSize, now) {
@@ -66,6 +66,14 @@ func (e *Executor) GetPreparationTime(now time.Time) time.Duration {
 		return 0
 	}
 	return e.pool.Supply.GetPreparationTime(now)
+}
+
+// GetLaterWait returns the waits for reused channels that follow that of GetPreparationTime.
+func (e *Executor) GetLaterWait() time.Duration {
+	if !e.sweep.ReusesChannels() {
+		return 0
+	}
+	return e.pool.Supply.GetLaterWait()
 }
 
 // queueSupplyBatch queues a fill or a second seed if one is due. It reports whether the engine gets no batch now.

@@ -91,3 +91,6 @@ func (r *Run) applyFill(id measurement.BatchID, isControl bool) *measurement.Fil
 	r.applyEvent(measurement.Event{Result: &measurement.Result{Batch: fill, Observations: []*measurement.Observation{observation}}})
 	return &measurement.Fill{SequenceCount: 1 + layerCount, ReleasedAt: fill.ReleasedAt}
 }
+
+// GetBaselineCount returns the number of baselines that the sweep has ended.
+func (r *Run) GetBaselineCount() int { return r.engine.GetBaselineCount() }
