@@ -25,6 +25,7 @@ func (r *sweepRun) superviseExclusion(now time.Time) bool {
 
 // superviseReuse ends the baseline, starts the fills, and selects the control channels after the proofs.
 func (r *sweepRun) superviseReuse(supervisor *sweep.Supervisor, now time.Time) bool {
+	wait := channel.PreparationTime
 	if count := supervisor.GetBaselineCount(); count > 0 {
 		linkCount, passLayerCount := supervisor.EstimateProofPass()
 		r.executor.StartFills(count, linkCount, passLayerCount, now)
@@ -35,10 +36,10 @@ func (r *sweepRun) superviseReuse(supervisor *sweep.Supervisor, now time.Time) b
 			}, func(time.Time) { r.runtime.Logger.Warn("no control channel is left", "sweep", r.record.ID) })
 			return true
 		}
+		wait = r.executor.GetPreparationTime(now)
 	}
-	var wait time.Duration
-	if r.view.step != sweep.StepPublish { // otherwise the map needs no further channel
-		wait = r.executor.GetPreparationTime(now) + r.executor.GetLaterWait()
+	if wait += r.executor.GetLaterWait(); r.view.step == sweep.StepPublish { // the map needs no further channel
+		wait = 0
 	}
 	if duration, maxWindow := r.readClusterTime(now).Sub(r.record.StartedAt)+wait, r.record.Settings.MaxWindow; wait > 0 && duration > maxWindow {
 		r.refuseSweep(measurement.NewRefusal(measurement.RefusalWindow, "the sweep would exceed max_window (%s): "+

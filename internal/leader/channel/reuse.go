@@ -124,9 +124,9 @@ func (s *Supply) GetPreparationTime(now time.Time) time.Duration {
 	return 0
 }
 
-// GetLaterWait returns the usual waits of the required fill rounds that have not started.
+// GetLaterWait returns the usual waits of the required fill rounds after the current one, or after the first while none has started.
 func (s *Supply) GetLaterWait() time.Duration {
-	return time.Duration(max(0, measurement.MinFillRoundCount-s.record.BaselineCount)) * PreparationTime
+	return time.Duration(max(0, measurement.MinFillRoundCount-max(1, s.record.BaselineCount))) * PreparationTime
 }
 
 // IsBufferHalfFull reports whether the sweep buffers channels, and the pool has over half of them.
