@@ -11,15 +11,14 @@ The emulator has neither such a restart nor a pool below 4,096 messages, so evic
 A keeper that has restarted or joined lacks their first sequence. One that has evicted a fill has evicted them first, because it stored them earlier.
 Version 4 of the rules requires that probe.
 
-An outage that outlasts the expiry ends the control channels. The measurement then becomes a second baseline. If the new ones are lost too, a link needs
-proofs in both measurements, which withstands one restart. If `--max-window` has no time for a second baseline, the map is `degraded` and states the risk.
+An outage that outlasts the expiry ends the control channels. A third [fill round](bug-map-29.md) then follows. If its control channels are lost too, a link needs
+proofs in all three, which withstands two restarts. If `--max-window` has no time for that round, the sweep is refused.
+Version 4 published a `degraded` map without control probes instead, which could have a false link. Version 5 has no such waiver.
 
-**Rejected.** Always measuring twice doubles every sweep, and withstands neither two restarts nor a small pool.
-
-**Cost.** 15 to 100 s in most simulated campaign sweeps, and a second wait after such an outage. A link that closes before its control probe is undecided.
+**Cost.** 15 to 100 s in most simulated campaign sweeps, and a further wait after such an outage. A link that closes before its control probe is undecided.
 A channel lasts 192 renewals, so a longer measurement at a low flood limit can lose them: campaign seed 8102 took 11,107 s instead of 7,090 s.
 
-**Remaining.** Two keepers between one pair, of which one has joined, count in `expected_false_links`; a restarted one is not counted. See also [map-29](bug-map-29.md).
+**Remaining.** See [map-29](bug-map-29.md).
 
 **Test.** `TestKeeperThatRestartsAfterTheFillsIsNoLink`, whose case had a false link before, `TestLossOfTheControlChannelsRepeatsTheWait` and
-`TestMapWithoutTimeForNewControlChannelsIsDegraded` in `internal/lab/calibrationtest`; `TestOnlyLinksWithAControlProbeVerify` in `internal/sweep`.
+`TestSweepWithoutTimeForNewControlChannelsIsRefused` in `internal/lab/calibrationtest`; `TestOnlyLinksWithAControlProbeVerify` in `internal/sweep`.

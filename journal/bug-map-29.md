@@ -1,11 +1,20 @@
-# map-29: a keeper that is disconnected during the fills is published as a link
+# map-29: a keeper that is disconnected during the fills is published as a link (partly fixed)
 
-**Open.** **Found by** reasoning about the fix of [map-16](bug-map-16.md), and shown in the simulator.
+**Found by** reasoning about the fix of [map-16](bug-map-16.md), and shown in the simulator.
 
 **Symptom.** A hidden keeper loses both of its links just before the fills, keeps its pool, and regains the same neighbors before the second seeds. A `good` map has its path as a link.
 
 **Cause.** It has the control channels and no fill, so it relays every probe.
 
-**Not tried.** A control channel that advances with each fill would leave such a keeper with a gap. It would outlast the fills in a small pool, so each link would need a probe on both kinds.
+**Fix.** Every sweep has two fill rounds, and a link needs a proof in both. The second round's fills follow the first round's proofs, so a keeper that carried one of those has links again.
+No single outage, partition, join or restart of any length covers both. The first round ends where its instant would be. Version 5 of the rules requires that pass.
 
-**Test**, expected to fail: `TestKnownBugKeeperThatIsDisconnectedDuringTheFillsIsPublishedAsALink` in `internal/lab/calibrationtest`.
+**Cost.** One more wait of about 13 minutes, unless peer churn already caused it. A `--max-window` under 23 minutes is refused. A peer that is unreachable in either round loses its links.
+
+**Open.** A keeper with two outages still passes: it misses the fills of each round, is back with the same neighbors for the seeds and proofs of each, and gets a control channel in between.
+`expected_false_links` does not count that. More rounds would only raise the number of outages. It is not shown to be indistinguishable from a link:
+a control channel that advances in the frame of each fill would leave such a keeper with a gap. That was not built. It takes a message from each fill, which a flood limit of 3 cannot spare,
+and a peer whose gap closes late would relay all later messages at once, above the limit.
+
+**Tests** (lab/calibrationtest). `TestKeeperThatIsDisconnectedDuringTheFillsIsNoLink`, whose outage after the control channels gave a false link before.
+`TestKnownBugKeeperThatMissesTheFillsOfBothRoundsIsPublishedAsALink` is expected to fail. `TestOnlyLinksWithAPassInAnEarlierFillRoundVerify` is in `internal/sweep`.

@@ -8,7 +8,9 @@
 
 **Fix of the grade.** A link counts as a candidate unless a baseline has shown its pair absent, or ended before one of its peers was listed.
 
-**Open.** The links stay undecided. Publishing them needs a baseline that includes the peer, before further fills. That was not tried.
+**Fix of the links.** The second baseline of [map-29](bug-map-29.md) replaces the first, unless keepers that join would then exceed a tenth of `max_false_links`.
 
-**Tests** (`internal/sweep`). `TestLinksOfAPeerThatMissesTheBaselineCountTowardTheGrade` fails without the fix.
-`TestKnownBugPeerThatMissesTheBaselineLosesItsLinks` is expected to fail. The tester's case was not rerun.
+**Remaining.** With that much churn, or if the peer is unreachable for the fills or the proofs of a round, its links stay undecided and count toward the grade.
+
+**Tests** (`internal/sweep`). `TestPeerThatMissesTheFirstBaselineKeepsItsLinks`, whose case had 147 of 150 links before,
+and `TestLinksOfAPeerThatMissesAllBaselinesCountTowardTheGrade`. The tester's case was not rerun.

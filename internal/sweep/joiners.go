@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/infer"
 	"gossipmap/internal/sweep/pairs"
 )
 
@@ -53,8 +54,23 @@ func (b *baseline) restrictMap(e *Engine, control *controlTest, proved provedMap
 		expectedCount := falseCount * delayChangeShares[change]
 		links[index].risk += min(1, expectedCount/(linkCounts[change]-1+priorLinkCount))
 	}
-	proved.links = links
+	proved.links, proved.candidateCount = links, proved.candidateCount-b.countUnprovedNewLinks(e, proved.links)
 	return &proved
+}
+
+// countUnprovedNewLinks counts the candidates of collectProvedLinks that are neither among proved nor stable.
+func (b *baseline) countUnprovedNewLinks(e *Engine, proved []provedLink) (count int) {
+	isProved := make(map[*infer.History]bool, len(proved))
+	for _, link := range proved {
+		isProved[link.History] = true
+	}
+	for _, link := range listCandidates(&e.state) {
+		isAttempted := int(link.B) < e.sequencer.surveyor.corePeerCount && !link.IsReopened() && e.isGradedPeer(link.A) && e.isGradedPeer(link.B)
+		if isAttempted && b.showsNewPair(link.A, link.B) && !isProved[link] {
+			count++
+		}
+	}
+	return count
 }
 
 // compareDelay returns the change of the delay of link since the baseline, in milliseconds, or false if that is unknown.
