@@ -10,4 +10,5 @@
 - **Slow sweeps.** Those that the campaign stopped after an hour are slow, not stalled: at a flood limit of 3 to 5 a channel has one to three layers,
   so the sweep needs several waits. The campaign now allows six hours. The longest of seeds 8100-8176 took 14,237 s.
   Seeds 8108 and 8135, at a limit of 3, are refused after over two hours, with almost no candidate link left.
+  Both replace their links once an hour. Those refusals were not certain earlier: candidates remained until the end, and one published link of two would have made a map.
 - **Test.** `TestPeerChurnWithholdsNoStableLink`, whose case had 11 of 14 stable links before.

@@ -76,6 +76,8 @@ type baseline struct {
 	// delays holds the estimates of provedLinks, which are more precise than timing.
 	delays         map[measurement.Probe]float64
 	passLayerCount int
+	// weightedLinkCount is the result of weighLinks.
+	weightedLinkCount int
 	// peers holds those with mostly decided pairs.
 	peers pairs.Set
 	// keeperShare is the result of estimateKeeperShare for the baseline, or 0 if it had no control batch.
@@ -95,6 +97,7 @@ func newBaseline(e *Engine, previous *baseline) *baseline {
 			b.table.SetState(history.A, history.B, pairs.Absent)
 		}
 	}
+	b.weightedLinkCount = e.weighLinks()
 	b.passLayerCount = int(estimatePassLayerCount(b.table))
 	return b
 }
@@ -146,9 +149,9 @@ func (b *baseline) getCount() int {
 	return 1 + b.previous.getCount()
 }
 
-// EstimateProofPass returns the candidate links of the latest baseline, which must exist, and the layers that prove each once.
+// EstimateProofPass returns the weighted candidate links of the latest baseline, which must exist, and the layers that prove each once.
 func (s *Supervisor) EstimateProofPass() (linkCount, layerCount int) {
-	return s.baseline.table.GetCandidateCount(), s.baseline.passLayerCount
+	return s.baseline.weightedLinkCount, s.baseline.passLayerCount
 }
 
 func (b *baseline) allowsPair(first, second measurement.PeerIndex) bool {

@@ -51,6 +51,8 @@ type Engine struct {
 	// inFlight holds the planned batches without a result, oldest first.
 	inFlight      []plannedBatch
 	remeasurement repetition
+	// earlierLinks is the result of listObservedLinks for the previous engine of the sweep, if any.
+	earlierLinks map[measurement.Probe]time.Time
 	// work and proved describe the applied events, and are nil until they are needed.
 	work   *work
 	proved *provedMap
@@ -111,6 +113,7 @@ func (e *Engine) Apply(event measurement.Event) {
 	case event.Instant != nil:
 		e.markBatchesBeforeInstant()
 		e.receipts.SetInstant(*event.Instant)
+		e.estimator.AddInstant(*event.Instant)
 		e.remeasurement = repetition{}
 	case event.Result != nil:
 		e.inFlight = slices.DeleteFunc(e.inFlight, func(planned plannedBatch) bool { return planned.id <= event.Result.Batch.ID })

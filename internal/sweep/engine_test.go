@@ -20,10 +20,11 @@ func TestStaticNetworkIsMappedExactly(t *testing.T) {
 	runSeeds(t, 6, func(t *testing.T, seed uint64) {
 		peerCount := 8 + 20*int(seed)
 		network := sweeptest.NewRandomNetwork(peerCount, 3*peerCount, seed)
-		result := finishRun(t, startRun(t, network, seed))
+		run := startRun(t, network, seed)
+		result := finishRun(t, run)
 
 		assert.Equal(t, 1.0, checkMap(t, network, result))
-		assert.Less(t, result.Coverage.ExpectedFalseLinks, 0.01)
+		assert.Less(t, estimateLikelyFalseLinks(t, sweeptest.NewRecord(), run), 0.01)
 		result.Coverage.ExpectedFalseLinks, result.Coverage.AbsenceHorizonMs = 0, 0
 		assert.Equal(t, snapshot.Coverage{AbsentPairCount: int64(peerCount*(peerCount-1)/2 - 3*peerCount)}, result.Coverage)
 		for _, peer := range result.Peers {

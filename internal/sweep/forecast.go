@@ -49,7 +49,7 @@ func (f *riskForecast) update(s *sequencer) {
 	if f.expiresAt <= s.pace.probingTime {
 		f.expiresAt, f.exposureTime = s.pace.probingTime+max(forecastLifetime, s.pace.probingTime/8), time.Time{}
 		previousRate := f.rates.closureRate
-		f.rates, f.links = estimateChurnRates(&s.state, s.receipts, f.exclusiveOnly), listCandidates(&s.state)
+		f.rates, f.links = estimateChurnRates(s.Engine, f.exclusiveOnly), listCandidates(&s.state)
 		// During a pass the rate seems to fall, because a closure shows later than a proof.
 		f.rates.closureRate = max(f.rates.closureRate, math.Sqrt(f.rates.closureRate*previousRate), s.knownClosureRate)
 		f.returnRates = f.rates.listReturnRates(f.links)

@@ -60,12 +60,13 @@ func (b *baseline) restrictMap(e *Engine, control *controlTest, proved provedMap
 
 // countUnprovedNewLinks counts the candidates of collectProvedLinks that are neither among proved nor stable.
 func (b *baseline) countUnprovedNewLinks(e *Engine, proved []provedLink) (count int) {
+	graded := e.selectGradedPeers()
 	isProved := make(map[*infer.History]bool, len(proved))
 	for _, link := range proved {
 		isProved[link.History] = true
 	}
 	for _, link := range listCandidates(&e.state) {
-		isAttempted := int(link.B) < e.sequencer.surveyor.corePeerCount && !link.IsReopened() && e.isGradedPeer(link.A) && e.isGradedPeer(link.B)
+		isAttempted := int(link.B) < e.sequencer.surveyor.corePeerCount && !link.IsReopened() && graded.Contains(link.A) && graded.Contains(link.B)
 		if isAttempted && b.showsNewPair(link.A, link.B) && !isProved[link] {
 			count++
 		}

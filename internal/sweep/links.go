@@ -37,6 +37,8 @@ type provedMap struct {
 	delayReasons []string
 	delays       *delay.Result
 	churn        churnRates
+	// closureRateBound gives the risks of links. likelyRisk is their sum at churn.closureRate, which guides the planning.
+	closureRateBound, likelyRisk float64
 }
 
 // collectProvedMap withholds a proved link that has no delay, or whose delay changed between its proofs.
@@ -46,9 +48,14 @@ func (e *Engine) collectProvedMap() (*provedMap, error) {
 	}
 	links, candidateCount := e.collectProvedLinks()
 	churn := make(chan churnRates, 1)
+	var bounded churnRates
+	var likelyRisk float64
 	go func() { // the estimator reads neither the state nor the risks
-		rates := estimateChurnRates(&e.state, e.receipts, e.state.HasExclusiveFirstPasses())
+		rates := estimateChurnRates(e, e.state.HasExclusiveFirstPasses())
 		rates.assignRisks(links, e.state.GetInstant())
+		bounded, likelyRisk = rates, sumRisks(links)
+		bounded.closureRate = e.computeClosureRateBound(rates)
+		bounded.assignRisks(links, e.state.GetInstant())
 		churn <- rates
 	}()
 	transits := make([][]delay.Transit, len(links))
@@ -61,7 +68,8 @@ func (e *Engine) collectProvedMap() (*provedMap, error) {
 		return nil, measurement.NewRefusal(RefusalDelays, "estimate the delays of %d links: %v", len(links), err)
 	}
 	proved := &provedMap{links: links[:0], candidateCount: candidateCount, delayReasons: estimates.DegradedReasons, delays: estimates, churn: rates}
-	acceptsSuspects := sumRisks(links) <= negligibleRisk
+	proved.closureRateBound, proved.likelyRisk = bounded.closureRate, likelyRisk
+	acceptsSuspects := likelyRisk <= negligibleRisk
 	for index, estimate := range estimates.Links {
 		link := links[index]
 		isAccepted := estimate.Status == delay.StatusMeasured || estimate.Status == delay.StatusSuspect && acceptsSuspects
@@ -89,7 +97,7 @@ func (e *Engine) collectProvedLinks() ([]provedLink, int) {
 		}
 	}
 	var candidateCount atomic.Int64
-	peers, listed := e.state.SelectPeers(e.state.IsDistinctPeer), e.state.SelectPeers(e.isGradedPeer)
+	peers, listed := e.state.SelectPeers(e.state.IsDistinctPeer), e.selectGradedPeers()
 	parallel.ProcessRanges(len(links), linksPerTask, func(start, end int) {
 		var proofs []infer.Proof
 		var count int64

@@ -135,9 +135,11 @@ func TestPrematureInstantIsRepeated(t *testing.T) {
 func TestOutageAfterTheInstantRepeatsItOnlyIfTheRiskRequires(t *testing.T) {
 	t.Parallel()
 	network := sweeptest.NewRandomNetwork(60, 900, 1)
-	usual := finishRun(t, startRunWithSettings(t, network, keepSettings))
+	usual := startRunWithSettings(t, network, keepSettings)
+	finishRun(t, usual)
+	usualRisk := estimateLikelyFalseLinks(t, sweeptest.NewRecord(), usual)
 	for limitFactor, isRepeated := range map[float64]bool{4: true, 1000: false} {
-		run := startRunWithSettings(t, network, func(s *measurement.Settings) { s.MaxFalseLinks = limitFactor * usual.Coverage.ExpectedFalseLinks })
+		run := startRunWithSettings(t, network, func(s *measurement.Settings) { s.MaxFalseLinks = limitFactor * usualRisk })
 		advanceToInstant(t, run)
 		run.Elapsed += 3 * time.Minute
 		eventCount, outageEnd := len(run.Events), run.Elapsed

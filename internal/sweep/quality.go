@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/pairs"
 	"gossipmap/snapshot"
 )
 
@@ -40,17 +41,26 @@ func (e *Engine) gradeDirectory(result *snapshot.Snapshot, quality *snapshot.Qua
 	}
 }
 
-// isGradedPeer is isListedPeer, and also true for a peer that has left since the instant, which the map describes.
-func (e *Engine) isGradedPeer(peer measurement.PeerIndex) bool {
-	return e.state.IsPeer(peer) && !e.state.HasLeftBefore(peer, e.state.GetInstant())
+// selectGradedPeers returns the peers that are listed under any of their ids, or have left since the instant, which the map describes.
+func (e *Engine) selectGradedPeers() pairs.Set {
+	graded := e.state.SelectPeers(func(peer measurement.PeerIndex) bool {
+		return e.state.IsPeer(peer) && !e.state.HasLeftBefore(peer, e.state.GetInstant())
+	})
+	for entry, isListed := range e.state.GetRoster().Listed {
+		if tested := e.state.GetCalibration(measurement.PeerIndex(entry)); isListed && tested != nil && tested.AliasOf != nil {
+			graded.Add(*tested.AliasOf)
+		}
+	}
+	return graded
 }
 
 // gradeSnapshot returns the quality of result, whose links are those of proved.
 func (e *Engine) gradeSnapshot(result *snapshot.Snapshot, proved *provedMap) snapshot.Quality {
 	quality := snapshot.Quality{Grade: snapshot.GradeGood, Reasons: []string{}}
-	peerCount := e.countPeers(e.isGradedPeer)
+	graded := e.selectGradedPeers()
+	peerCount := graded.Count()
 	unknownCount := e.countPeers(func(peer measurement.PeerIndex) bool {
-		return e.isGradedPeer(peer) && result.Peers[peer].UndecidedByDefault
+		return graded.Contains(peer) && result.Peers[peer].UndecidedByDefault
 	})
 	if float64(unknownCount) > maxUnknownPeerShare*float64(peerCount) {
 		quality.AddReason(missingPeers, "%d of the %d listed peers that answered are unknown or undecided by default", unknownCount, peerCount)

@@ -72,7 +72,7 @@ func TestHiddenPathsDoNotCountAsClosedLinks(t *testing.T) {
 		require.NoError(t, err)
 		result := finishRun(t, run)
 		require.EqualValues(t, 1, checkMap(t, network, result))
-		require.Less(t, result.Coverage.ExpectedFalseLinks, 0.001)
+		require.Less(t, estimateLikelyFalseLinks(t, record, run), 0.001)
 	})
 }
 

@@ -29,3 +29,14 @@ func (e *Engine) listImpreciseLinks() []*infer.History {
 	}
 	return slices.Concat(proved.imprecise, proved.changed)
 }
+
+// laterRiskFactor allows for the proofs of a later instant being further from it, because fewer channels are left.
+const laterRiskFactor = 4
+
+// canRecoverChangedLinks reports whether a later instant is due for the links that are withheld for a changed delay.
+// No probe tells a stalled echo before the instant from a reopened link, but both agree with themselves across a later one.
+func canRecoverChangedLinks(s *sequencer) bool {
+	proved, err := s.collectProvedMap() // BuildSnapshot reports an error
+	return err == nil && float64(len(proved.changed)) > maxLostShare*float64(proved.candidateCount) &&
+		laterRiskFactor*proved.likelyRisk < s.record.Settings.MaxFalseLinks && hasSpareTime(s)
+}

@@ -20,18 +20,22 @@ const (
 	// negligibleRisk is the expected number of reopened links up to which the risk does not
 	// affect the order of the proofs, and a small change of a delay counts as jitter.
 	negligibleRisk = 0.002
+	// usualOdds is the most that pairHistogram.getMeanOdds returns for a large network without clusters.
+	usualOdds = 0.25
 )
 
 // churnRates gives the chance, for each second, that a link closes, and that its pair is then linked again.
 type churnRates struct {
 	closureRate float64
-	odds        *pairHistogram
+	// sample is the basis of closureRate.
+	sample closureSample
+	odds   *pairHistogram
 	// redialRate is the return rate beyond that of a steady state. hasExcessReturns is true if it is above 0.
 	redialRate       float64
 	hasExcessReturns bool
 }
 
-func estimateChurnRates(state *infer.State, receipts *receipt.Tracker, exclusiveOnly bool) churnRates {
+func measureChurn(state *infer.State, receipts *receipt.Tracker, exclusiveOnly bool) infer.Churn {
 	churn := state.MeasureChurn(exclusiveOnly)
 	if receipts != nil { // a pair that a relay has carried looks like a link that closed, so only receipts observe links
 		churn.LinkSeconds = min(churn.LinkSeconds, float64(len(churn.Links))*state.GetTime().Sub(receipts.GetStartTime()).Seconds())
@@ -41,7 +45,13 @@ func estimateChurnRates(state *infer.State, receipts *receipt.Tracker, exclusive
 			}
 		}
 	}
-	rates := churnRates{closureRate: estimateClosureRate(&churn), odds: newPairHistogram(churn.Links, state.GetPeerCount())}
+	return churn
+}
+
+func estimateChurnRates(e *Engine, exclusiveOnly bool) churnRates {
+	state := &e.state
+	churn := measureChurn(state, e.receipts, e.receipts == nil && (exclusiveOnly || state.IsRelayDetected()))
+	rates := churnRates{closureRate: estimateClosureRate(&churn), sample: newClosureSample(churn), odds: newPairHistogram(churn.Links, state.GetPeerCount())}
 	// The returns themselves are too few for a rate, unless peers redial their neighbors.
 	expectedCount := rates.convertOdds(rates.odds.getMeanOdds()) * churn.ClosedSeconds
 	if rates.hasExcessReturns = float64(churn.ReturnCount) > 1+expectedCount+3*math.Sqrt(expectedCount); rates.hasExcessReturns {
@@ -112,4 +122,10 @@ func withholdRiskiest(links []provedLink, excess float64) (kept, withheld []prov
 		}
 	}
 	return kept, withheld
+}
+
+// weighLinks returns the number of links at usualOdds that would have the candidates' risk of reopening, and at least their own number.
+func (e *Engine) weighLinks() int {
+	links := listCandidates(&e.state)
+	return int(float64(len(links)) * max(1, newPairHistogram(links, e.state.GetPeerCount()).getMeanOdds()/usualOdds))
 }

@@ -42,3 +42,9 @@ func (e *Engine) estimateRisk(proved *provedMap) (snapshot.Coverage, error) {
 	}
 	return coverage, nil
 }
+
+// estimateLikelyFalseLinks is estimateRisk at the estimated closure rate, not at its bound.
+func (e *Engine) estimateLikelyFalseLinks(proved *provedMap) float64 {
+	coverage, _ := e.estimateRisk(proved) // the estimate is also valid above the limit
+	return coverage.ExpectedFalseLinks - sumRisks(proved.links) + proved.likelyRisk
+}

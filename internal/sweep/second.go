@@ -125,16 +125,15 @@ func areSecondProofsOver(s *sequencer) bool {
 // Much churn shows only in the second proofs.
 func isLaterInstantSafer(s *sequencer) bool {
 	proved, err := s.collectProvedMap() // BuildSnapshot reports an error
-	if err != nil || sumRisks(proved.links) <= negligibleRisk {
+	if err != nil || proved.likelyRisk <= negligibleRisk {
 		return false
 	}
 	// An undetected relay inflates the closure rate of all passes, and that of few exclusive ones is noisy.
 	isSafer := func(exclusiveOnly bool) bool {
 		later := riskForecast{exclusiveOnly: exclusiveOnly}
-		return later.estimateRefreshedRisk(s) < min(2*s.record.Settings.MaxFalseLinks, sumRisks(proved.links))
+		return later.estimateRefreshedRisk(s) < min(2*s.record.Settings.MaxFalseLinks, proved.likelyRisk)
 	}
-	_, excessError := s.estimateRisk(proved)
-	return excessError != nil && (isSafer(false) || isSafer(s.record.Settings.ExclusiveChannels))
+	return s.estimateLikelyFalseLinks(proved) > s.record.Settings.MaxFalseLinks && (isSafer(false) || isSafer(s.record.Settings.ExclusiveChannels))
 }
 
 func (p *secondProofPhase) listDemand(s *sequencer) demand {
@@ -154,11 +153,14 @@ func (*finishPhase) chooseNext(s *sequencer) phase {
 	if !areSecondProofsOver(s) { // a retraction has voided proofs meanwhile
 		return &secondProofPhase{}
 	}
-	if isLaterInstantSafer(s) && s.rejectInstant() {
+	if (isLaterInstantSafer(s) || canRecoverChangedLinks(s)) && s.rejectInstant() {
 		return nil
 	}
 	if s.rediscovery == nil {
 		return startRediscovery(s)
+	}
+	if needsChurnSample(s) {
+		return newSamplingPhase(s)
 	}
 	return publishPhase{}
 }

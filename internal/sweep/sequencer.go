@@ -60,6 +60,8 @@ type sequencer struct {
 	forecast  riskForecast
 	// rediscovery is nil until that phase has started for the objective.
 	rediscovery *rediscoveryPhase
+	// samplingTime is the probing time of the sampling phases that have ended.
+	samplingTime time.Duration
 	// fraction is the latest Progress.Fraction.
 	fraction float64
 }

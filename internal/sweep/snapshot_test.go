@@ -90,7 +90,7 @@ func TestSlowClosedAndChangedLinksAreUndecided(t *testing.T) {
 	t.Parallel()
 	network := sweeptest.NewRandomNetwork(40, 160, 1)
 	network.Links[0].Delay = 8 * time.Second
-	run := startRun(t, network, 1)
+	run := startRunWithSettings(t, network, func(s *measurement.Settings) { s.MaxWindow = 100 * time.Second }) // no time for a later instant
 	advanceToInstant(t, run)
 	network.Links[3].Closed = sweeptest.Interval{Start: run.Elapsed, End: sweeptest.Forever}
 	network.Links[6].Delay += 200 * time.Millisecond
@@ -171,7 +171,7 @@ func TestRiskiestLinksAreWithheldAboveTheLimit(t *testing.T) {
 		neighbors = append(neighbors, network.AddPeer(sweeptest.Peer{}, 20*time.Millisecond, neighbors...))
 	}
 	limit := finishRun(t, startRun(t, network, 1)).Coverage.ExpectedFalseLinks / 4
-	result := finishRun(t, startRunWithSettings(t, network, func(s *measurement.Settings) { s.MaxFalseLinks = limit }))
+	result := finishRun(t, startRunWithSettings(t, network, func(s *measurement.Settings) { s.MaxFalseLinks, s.MaxWindow = limit, 100*time.Second })) // no time for sampling
 
 	require.NotEmpty(t, result.UncertainLinks)
 	assert.Len(t, network.Links, len(result.Links)+len(result.UncertainLinks))

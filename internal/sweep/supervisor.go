@@ -85,7 +85,9 @@ func (s *Supervisor) Apply(event measurement.Event) {
 	}
 	record := s.record
 	record.Settings.ReusedChannels, record.AlarmAt = true, event.Alarm.At
+	earlierLinks := s.listObservedLinks()
 	s.Engine, _ = New(record, s.previous, s.random.Uint64()) // NewSupervisor has validated the settings
+	s.earlierLinks = earlierLinks
 	for _, peerEvent := range s.peerEvents {
 		s.Engine.Apply(peerEvent)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/lab/simulator/virtual"
 	"gossipmap/internal/platform/knownbug"
@@ -81,4 +82,30 @@ func TestKnownBugClusteredNetworkWithChurnHasLowRecall(t *testing.T) {
 		return stable.GetFraction() < 0.8 && 5*len(sweep.Snapshot.UncertainLinks) > stable.Total
 	})
 	knownbug.RequireSymptom(t, "map-17", isFound, "the map has %s of the stable links, and withholds %d", sweep.Score.Recall.Stable, len(sweep.Snapshot.UncertainLinks))
+}
+
+func TestClusteredNetworkKeepsItsProofsNearTheInstantOnReusedChannels(t *testing.T) {
+	t.Parallel()
+	config, err := scenario.Parse([]byte(`{seed: 1, mapper: {probers: 6}, network: {peers: 100, links: 900, topology: {model: small_world}, churn: {links_per_hour: 0.3}}}`), "")
+	require.NoError(t, err)
+	result, err := simulator.Run(t.Context(), config, simulator.Options{})
+	require.NoError(t, err)
+	sweep := requirePublished(t, result)
+	require.True(t, sweep.Snapshot.Settings.ReusedChannels)
+	var totalGap time.Duration
+	for _, link := range sweep.Snapshot.Links {
+		totalGap += link.Evidence[1].ObservedAt.Time().Sub(link.Evidence[0].ObservedAt.Time())
+	}
+	require.Less(t, totalGap/time.Duration(len(sweep.Snapshot.Links)), 25*time.Second, "mean time between the proofs")
+	require.Empty(t, sweep.Snapshot.UncertainLinks)
+}
+
+// The last measurement alone bounds the churn of these links only at over three closures of each an hour.
+func TestWaitForReusedChannelsBoundsTheChurn(t *testing.T) {
+	t.Parallel()
+	config, err := scenario.Parse([]byte(`{seed: 1, mapper: {probers: 6}, network: {peers: 8, links: 24, topology: {model: random}, churn: {links_per_hour: 0}}}`), "")
+	require.NoError(t, err)
+	result, err := simulator.Run(t.Context(), config, simulator.Options{})
+	require.NoError(t, err)
+	require.Less(t, requirePublished(t, result).Snapshot.Coverage.ExpectedFalseLinks, 0.01)
 }

@@ -58,6 +58,33 @@ func classifyLinks(noise *noiseModel, instant time.Time) []Status {
 	return statuses
 }
 
+// AddInstant records a committed instant. If a link's delay changes across it, an estimate for a later one ignores its earlier samples.
+func (e *Estimator) AddInstant(instant time.Time) { e.instants = append(e.instants, instant) }
+
+// fitCurrentSamples is fitOffsets without the samples that precede a change of their link's delay across
+// an instant before the given one. Those have stalled, or have timed an earlier connection.
+func (e *Estimator) fitCurrentSamples(links []linkSamples, instant time.Time) (*offsetFit, error) {
+	fit, err := e.fitOffsets(links)
+	for _, earlier := range e.instants {
+		if err == nil && earlier.Before(instant) && !fit.relay.hasAnnouncements() && fit.removeObsoleteSamples(earlier) {
+			fit, err = e.fitOffsets(links)
+		}
+	}
+	return fit, err
+}
+
+// removeObsoleteSamples invalidates f if it returns true.
+func (f *offsetFit) removeObsoleteSamples(instant time.Time) (hasRemoved bool) {
+	noise := newNoiseModels(f, slices.Collect(f.iteratePairs(f.links, 1)))
+	for index, status := range classifyLinks(noise[waveClass], instant) {
+		if link := &f.links[index]; status != StatusMeasured {
+			link.samples = slices.DeleteFunc(link.samples, func(timing sample) bool { return f.batches[timing.batch].releasedAt.Before(instant) })
+			hasRemoved = true
+		}
+	}
+	return hasRemoved
+}
+
 // measureChange returns the smallest disagreement between a sample before the instant and
 // one after it, at a noise level of 1. It returns 0 without such a pair, or if one is within threshold.
 func measureChange(noise *noiseModel, link *linkSamples, samples []*sample, instant time.Time, threshold float64) (change float64) {

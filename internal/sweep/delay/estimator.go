@@ -42,6 +42,8 @@ type Estimator struct {
 	roundTripChanges []changeSummary
 	// maxJitter is the most jitter that the quiet moments of the sweep allow.
 	maxJitter float64
+	// instants is in ascending order.
+	instants []time.Time
 }
 
 // NewEstimator returns an estimator without data.

@@ -56,7 +56,7 @@ type Result struct {
 // EstimateLinks returns the delay of each link, given all of its proofs in release order.
 // It fails only if the solver does.
 func (e *Estimator) EstimateLinks(links [][]Transit, instant time.Time) (*Result, error) {
-	fit, err := e.fitOffsets(e.collectSamples(links))
+	fit, err := e.fitCurrentSamples(e.collectSamples(links), instant)
 	if err != nil {
 		return nil, fmt.Errorf("fit the clock offsets: %w", err)
 	}

@@ -37,10 +37,9 @@ func (s *State) HasExclusiveFirstPasses() bool {
 	return 2*count > s.openPairCount
 }
 
-// MeasureChurn observes each link from its first pass. With exclusiveOnly, or if a relay is detected,
+// MeasureChurn observes each link from its first pass. With exclusiveOnly,
 // that must be exclusive: a pair that a relay has carried looks like a link that closed.
 func (s *State) MeasureChurn(exclusiveOnly bool) (churn Churn) {
-	exclusiveOnly = exclusiveOnly || s.isRelayDetected
 	parts := make([]Churn, (len(s.peers)+peersPerTask-1)/peersPerTask)
 	parallel.ProcessRanges(len(s.peers), peersPerTask, func(start, end int) { parts[start/peersPerTask] = s.measureChurnInRange(start, end, exclusiveOnly) })
 	for _, part := range parts {
