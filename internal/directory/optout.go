@@ -37,10 +37,13 @@ var (
 	// hostSuffixPattern matches a host name or an endpoint that ends in a slash or a transport.
 	hostSuffixPattern = regexp.MustCompile(`(?i)^([^/]*[.:][^/]*)/(tcp|udp)?$`)
 	// optOutContentPattern matches a line up to its comment.
-	optOutContentPattern = regexp.MustCompile(`^\s*(?:(?:"[^"#][^"]*"|"#\d+"|[^#\s])(?:"[^"]*"|#\d+(?:[-/]\d+)*(?:[,;|)\]]|:[^\s:#"]*\.|(?:[.!?]|:[^\s:#"]*)?(?:\s|$))|[^#])*)?`)
+	optOutContentPattern = regexp.MustCompile(`^\s*(?:(?:"[^"#][^"]*"|"#\d+"|[^#\s])(?:"[^"]*"|#(?:\d{1,3}:|\d{5,}:|\d{4}:\[)|` +
+		`#\d+(?:[-/]\d+)*(?:[,;|)\]]|:[^\s:#"]*\.|(?:[.!?]|:[^\s:#"]*)?(?:\s|$))|[^#])*)?`)
 	// referenceNumberPattern matches a number after #. It is an id only in a line that numberedPeerPattern matches.
 	referenceNumberPattern = regexp.MustCompile(`#\d+(?:[-/]\d+)*(?::|[.!?]?([\s,;|)\]"]|$))`)
 	numberedPeerPattern    = regexp.MustCompile(`(?i)(^|[^\w.-])(id|(peer|node)([_-]?id)?)s?[\s:=]*#\d`)
+	// optOutColumnPattern matches a quoted text or a column, either of which can be an id with spaces.
+	optOutColumnPattern = regexp.MustCompile(`"[^"]*"|[^",;|\t]+`)
 	// labelPattern matches LABEL=NAME and LABEL:NAME, but not HOST:PORT or a URL.
 	labelPattern         = regexp.MustCompile(`(?i)^[a-z][\w-]*(?:=(.+)|:(\d*[^\d/].*))$`)
 	bracketedHostPattern = regexp.MustCompile(`^\[[^\[\]]*\]:\d+`)
@@ -257,6 +260,11 @@ func splitOptOutLine(line string) []string {
 	}
 	if whole, _, _ := strings.Cut(line, " #"); len(names) > 1 && !isNetwork(names[0]) {
 		names = append(names, strings.Trim(whole, "\" \t"))
+	}
+	for _, column := range optOutColumnPattern.FindAllString(removeOptOutComment(line), -1) {
+		if column = strings.Trim(column, "\"' "); strings.ContainsFunc(column, isOptOutSeparator) {
+			names = append(names, column, strings.TrimSpace(referenceNumberPattern.ReplaceAllString(column, "$1")))
+		}
 	}
 	bareNames := listBareNames(line)
 	bareNames = append(bareNames, listEmbeddedNames(bareNames)...)

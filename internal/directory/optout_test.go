@@ -66,3 +66,13 @@ func TestEachAddressOfOneValueIsDialedAndMatched(t *testing.T) {
 		assert.Equal(t, kept, formatEntries(readListing(t, Reader{Location: location, OptOutPath: writeFile(t, "::1")})), cell)
 	}
 }
+
+func TestIDWithSeparatorsOptsOutBesideOtherColumns(t *testing.T) {
+	for line, id := range map[string]string{
+		`"relay one",2027-01-08`: "relay one", "relay one\t# by mail": "relay one", `"relay #3","by mail"`: "relay #3", "Acme; relay one #12": "relay one",
+		`id="Acme, Inc" 2027`: "Acme, Inc", "ticket #5:2001:db8::1": "a", "ticket #1234:[2001:db8::1]:9000": "a",
+	} {
+		location := writeFile(t, "id,address\nb,h:2\n\""+id+"\",[2001:db8::1]:9000")
+		assert.Equal(t, "b [h:2] map[]", formatEntries(readListing(t, Reader{Location: location, OptOutPath: writeFile(t, line)})), line)
+	}
+}

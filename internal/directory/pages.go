@@ -25,6 +25,13 @@ var (
 	pageSizePattern  = regexp.MustCompile(`(^|\.)((items[_-]?)?per[_-]?page|page[_-]?size|limit|max[_-]?(results|items|records|rows))$`)
 	// wholeCountPattern matches the name of a total that cannot be the count of one page.
 	wholeCountPattern = regexp.MustCompile(`total|found|match|filtered|hit`)
+	// These match the names of fields that show earlier pages.
+	pageNumberPattern  = regexp.MustCompile(`^(current[_-]?)?page([_-]?(number|num|no|index))?$`)
+	offsetPattern      = regexp.MustCompile(`^(offset|skip|start[_-]?(at|index))$`)
+	previousURLPattern = regexp.MustCompile(`^prev(ious)?(_?page)?(_?url|_?link)?$`)
+	// subsetPattern matches the name of a count of usable peers. Its first group is a negation.
+	subsetPattern = regexp.MustCompile(`(un|in|dis|no[nt][_-]?)?(reach|online|active|a?live|good|healthy|connect|dialable|crawlable|` +
+		`respon(sive|d)|list(ed|ening)|public|succe|valid|available|(^|[_-])(up|ok)($|[_-]))`)
 	// entryCountNamePattern matches the name of a number that can count the entries of one page.
 	entryCountNamePattern = regexp.MustCompile(`^((item|result|row|record)s?[_-]?)?(count|size|length)$|^(items|results|rows|records|to|end|take|top)$|return|show|display|fetched|page|limit`)
 	// These match PATH=VALUE of a flag. Their first group is the path of its object, with a final dot.
@@ -62,6 +69,7 @@ func checkLastPage(last *page, envelope []field, entriesPath string, pageCount, 
 		return err
 	}
 	deniesMore := isLast || pageCount > 1 && next == nil || slices.ContainsFunc(envelope, deniesNextPage)
+	earlierPagePath := findEarlierPageField(envelope, entriesPath, pageCount)
 	for _, name := range []string{"total", "total-count", "total-pages", "next-page", "next-cursor"} {
 		envelope = append(envelope, field{path: name, value: last.header.Get("X-" + name)})
 	}
@@ -70,12 +78,14 @@ func checkLastPage(last *page, envelope []field, entriesPath string, pageCount, 
 	}
 	isPage := slices.ContainsFunc(envelope, func(f field) bool { return pagePattern.MatchString(f.path) })
 	totalPattern, hasEnd, fullPagePath := compileTotalPattern(entriesPath), deniesMore, ""
+	hasAllEntries := false
 	for _, f := range envelope {
 		number := parseCount(f.value)
 		total := totalPattern.FindStringSubmatch(f.path)
 		isTotal := total != nil && (isPage || isBesideEntries(total[1], entriesPath))
 		isAmbiguous := isTotal && !wholeCountPattern.MatchString(f.path[len(total[1]):]) // it can be that of the page
 		hasEnd = hasEnd || number > 0 && (isTotal && !isAmbiguous || pageCountPattern.MatchString(f.path))
+		hasAllEntries = hasAllEntries || isTotal && !isAmbiguous && number == entryCount
 		if number > 0 && number == entryCount && pageSizePattern.MatchString(f.path) {
 			fullPagePath = f.path
 		}
@@ -88,6 +98,9 @@ func checkLastPage(last *page, envelope []field, entriesPath string, pageCount, 
 			return newFurtherEntriesError(f.path, entryCount)
 		}
 	}
+	if earlierPagePath != "" && !hasAllEntries {
+		return newPartialDocumentError(earlierPagePath)
+	}
 	if hasEnd {
 		return nil
 	}
@@ -99,6 +112,26 @@ func checkLastPage(last *page, envelope []field, entriesPath string, pageCount, 
 
 func newFurtherEntriesError(path string, entryCount int) error {
 	return fmt.Errorf("the field %q shows that entries follow the first %d, without a URL that can be read: join all pages in one document without that field", path, entryCount)
+}
+
+func newPartialDocumentError(path string) error {
+	return fmt.Errorf("the field %q shows that the document has only some of the entries: join all pages in one document without that field", path)
+}
+
+// findEarlierPageField returns the path of a field that shows a page before the pageCount that were read, or "".
+func findEarlierPageField(envelope []field, entriesPath string, pageCount int) string {
+	hasPageSize := slices.ContainsFunc(envelope, func(f field) bool { return pageSizePattern.MatchString(f.path) })
+	isOnlyPage := pageCount == 1 && (hasPageSize || slices.ContainsFunc(envelope, deniesNextPage))
+	for _, f := range envelope {
+		nameIndex := strings.LastIndex(f.path, ".") + 1
+		name, number := f.path[nameIndex:], parseCount(f.value)
+		isSign := number > pageCount && pageNumberPattern.MatchString(name) ||
+			isOnlyPage && (number > 1 && offsetPattern.MatchString(name) || strings.ContainsAny(f.value, "/?") && previousURLPattern.MatchString(name))
+		if isSign && isBesideEntries(strings.TrimSuffix(f.path[:nameIndex], "links."), entriesPath) {
+			return f.path
+		}
+	}
+	return ""
 }
 
 // parseCount returns 0 unless value is an integer.
@@ -120,7 +153,7 @@ func checkPageFlags(envelope []field, entriesPath string, pageCount int) (isLast
 		case f.value == "true" && matchesFlag(lastPageFlagPattern):
 			isLast = true
 		case matchesFlag(lastPageFlagPattern), matchesFlag(partialFlagPattern):
-			return false, fmt.Errorf("the field %q shows that the document has only some of the entries: join all pages in one document without that field", f.path)
+			return false, newPartialDocumentError(f.path)
 		}
 	}
 	return isLast, nil
@@ -136,7 +169,7 @@ func checkSummaryTotals(envelope []field, totalPattern *regexp.Regexp, entriesPa
 		}
 		if nameIndex := strings.LastIndex(f.path, ".") + 1; entryCountNamePattern.MatchString(f.path[nameIndex:]) {
 			pageObjects[f.path[:nameIndex]] = pageObjects[f.path[:nameIndex]] || f.path[nameIndex:] != "count" // a sum has a count and a total too
-		} else if summaryPathPattern.MatchString(f.path) || isBesideEntries(f.path[:nameIndex], entriesPath) {
+		} else if subset := subsetPattern.FindStringSubmatch(f.path[nameIndex:]); subset != nil && subset[1] == "" {
 			hasSubsetCount = true
 		}
 	}

@@ -85,3 +85,15 @@ func TestCompleteListWithSummaryOrFlagIsAccepted(t *testing.T) {
 		assert.NoError(t, readEnvelopeError(t, "", `{"peers":ENTRIES,`+fields+`}`, ""), fields)
 	}
 }
+
+func TestLaterPageIsRefused(t *testing.T) {
+	for _, fields := range []string{
+		`"page":2,"per_page":2,"last":true`, `"offset":20,"limit":2,"is_last":true`, `"page":2,"has_more":false`, `"meta":{"offset":20,"limit":50}`,
+		`"previous":"/?page=1","next":null`, `"stats":{"total":4,"num_results":2}`, `"stats":{"total":4,"unreachable":2},"took":2`,
+	} {
+		assert.ErrorContains(t, readEnvelopeError(t, "", `{"peers":ENTRIES,`+fields+`}`, ""), "join all pages", fields)
+	}
+	for _, fields := range []string{`"page":1,"last":true`, `"page":2,"total":2`, `"offset":0,"limit":50`, `"offset":3600`, `"previous":"/crawls/7"`, `"previous":null,"next":null`} {
+		assert.NoError(t, readEnvelopeError(t, "", `{"peers":ENTRIES,`+fields+`}`, ""), fields)
+	}
+}
