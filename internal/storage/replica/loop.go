@@ -138,6 +138,7 @@ func (l *loop) handleEvents(ticks <-chan time.Time) error {
 // stalled are dropped, so a stall of the whole machine causes no election.
 func (l *loop) handleTick() error {
 	l.tickCount++
+	l.alternateAddresses()
 	if l.recovery.hasTarget {
 		l.raft.Tick()
 	}

@@ -10,6 +10,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
+// The timeouts of alternateAddresses. The longer one lets several members reach a process together, as its claim requires.
+const (
+	disconnectedTimeoutTicks = 60
+	unclaimedTimeoutTicks    = 300
+)
+
 // memberRecord decides between a member's configured address and one set by
 // SetMemberAddress: the one that changed last applies. A restore of the cluster voids the latter.
 type memberRecord struct {
@@ -18,7 +24,7 @@ type memberRecord struct {
 	// Superseded is the replicated address at the time when Configured last changed.
 	Superseded addressRecord
 	// Confirmed is the latest move at whose address this member has reached the process with the latest claim,
-	// since Configured last changed. Configured is then outdated, whatever another member's configuration has.
+	// since Configured last changed. That address then has priority over another member's override.
 	Confirmed addressRecord
 }
 
@@ -90,17 +96,45 @@ func (l *loop) loadMembers() (err error) {
 }
 
 func (l *loop) getMemberAddress(name string) string {
-	move := l.view.Moves[l.names.getID(name)]
-	if l.confirmedMoves[l.names.getID(name)] == move.Record {
-		move.Overrides = nil
+	id := l.names.getID(name)
+	if remote := l.remotes[id]; remote != nil && l.hasAmbiguousAddress(id) && !remote.triesOverride {
+		return l.view.Moves[id].Record.Address
 	}
-	return move.selectAddress(l.config.Members[name])
+	return l.view.Moves[id].selectAddress(l.config.Members[name])
+}
+
+// hasAmbiguousAddress reports whether another member's override contradicts the confirmed move of member id.
+func (l *loop) hasAmbiguousAddress(id uint64) bool {
+	move := l.view.Moves[id]
+	return len(move.Overrides) > 0 && l.confirmedMoves[id] == move.Record && move.selectAddress(l.config.Members[l.names.getName(id)]) != move.Record.Address
+}
+
+// alternateAddresses runs at each tick. It tries both addresses of an ambiguous pair until one has the process with the latest claim.
+func (l *loop) alternateAddresses() {
+	for id, remote := range l.remotes {
+		timeoutTicks, isConnected := disconnectedTimeoutTicks, remote.link.isOpen()
+		if isConnected {
+			timeoutTicks = unclaimedTimeoutTicks
+		}
+		switch remote.unconfirmedTickCount++; {
+		case !l.hasAmbiguousAddress(id):
+			remote.unconfirmedTickCount, remote.triesOverride = 0, false
+		case isConnected && l.view.isLatestClaim(id, remote.claim):
+			remote.unconfirmedTickCount = 0
+		case remote.unconfirmedTickCount >= timeoutTicks:
+			remote.unconfirmedTickCount, remote.triesOverride = 0, !remote.triesOverride
+			l.updateAddresses()
+		}
+	}
 }
 
 // confirmMove updates memberRecord.Confirmed after a report of member id with the latest claim.
 func (l *loop) confirmMove(id uint64) error {
 	name, move := l.names.getName(id), l.view.Moves[id].Record
-	if l.confirmedMoves[id] == move || l.remotes[id].address != move.Address {
+	if l.remotes[id].address != move.Address {
+		move = addressRecord{}
+	}
+	if l.confirmedMoves[id] == move {
 		return nil
 	}
 	records, err := getRecord[map[string]memberRecord](l.db, []byte(keyMembers))

@@ -40,3 +40,23 @@ func TestPreviousAddressInOneConfigurationDoesNotUndoAMove(t *testing.T) {
 	restartWithAddresses(unchanged, nil)
 	require.Empty(t, listLostKeys(t, cluster, keys))
 }
+
+func TestUnchangedMemberFollowsAReturnByConfiguration(t *testing.T) {
+	t.Parallel()
+	cluster := replicatest.NewCluster(t, 3).Start()
+	first := cluster.Members[2]
+	second := moveMember(t, cluster, first, "second.invalid:1")
+	restartWithAddresses(cluster.Members[0], map[string]string{"c2": "second.invalid:1"})
+	cluster.AwaitCaughtUp()
+	keys := writeKeys(t, cluster, "key", 1)
+	oldDisk := cluster.Members[1].CopyDisk()
+	second.Stop()
+	cluster.Members[2] = first
+	restartOnEmptyDisk(first)
+	restartWithAddresses(cluster.Members[0], map[string]string{"c2": "c2.invalid:1"})
+	require.Empty(t, listLostKeys(t, cluster, keys))
+
+	cluster.Members[1].Stop()
+	cluster.Members[1].Disk = oldDisk
+	require.Empty(t, listLostKeys(t, cluster.Start(), keys))
+}

@@ -36,6 +36,9 @@ type remote struct {
 	matchedIndex uint64
 	// cancelTransfer is nil unless a state transfer to the member is running.
 	cancelTransfer context.CancelFunc
+	// triesOverride suspends memberRecord.Confirmed. unconfirmedTickCount is the timer of alternateAddresses.
+	triesOverride        bool
+	unconfirmedTickCount int
 }
 
 func (l *loop) recordDialError(id uint64) {
