@@ -10,5 +10,6 @@
 
 **Cost.** It changes address after 3 s without a connection, or 15 s with another process. So after an outdated override, a restart of B can take that much longer,
 and a process at A can take the name while B is down, if a sufficient set of members has A in `--members`.
+While B runs, a member whose `--members` did not change stays there, and the changed ones wait. Stop B, or use `member replace`.
 
 **Test.** `TestUnchangedMemberFollowsAReturnByConfiguration` (`internal/storage/replica`) fails without the fix. The scripts of this bug and of store-26 pass.
