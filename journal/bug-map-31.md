@@ -12,3 +12,5 @@ A withdrawal during the build and its verification counts as one after the publi
 **Cost.** One more read of the manifests for each sweep.
 
 **Test.** `TestMapWithdrawnDuringASweepIsNotItsBaseline` (`internal/leader`).
+
+**Rerun.** On real processes, the map of 15 peers is `good`.
