@@ -25,6 +25,7 @@ func TestStaticNetworkIsMappedExactly(t *testing.T) {
 
 		assert.Equal(t, 1.0, checkMap(t, network, result))
 		assert.Less(t, estimateLikelyFalseLinks(t, sweeptest.NewRecord(), run), 0.01)
+		assert.Less(t, result.Coverage.ExpectedFalseLinks, []float64{0.04, 0.0012, 0.0004}[min(seed, 2)])
 		result.Coverage.ExpectedFalseLinks, result.Coverage.AbsenceHorizonMs = 0, 0
 		assert.Equal(t, snapshot.Coverage{AbsentPairCount: int64(peerCount*(peerCount-1)/2 - 3*peerCount)}, result.Coverage)
 		for _, peer := range result.Peers {

@@ -73,6 +73,7 @@ func TestHiddenPathsDoNotCountAsClosedLinks(t *testing.T) {
 		result := finishRun(t, run)
 		require.EqualValues(t, 1, checkMap(t, network, result))
 		require.Less(t, estimateLikelyFalseLinks(t, record, run), 0.001)
+		require.Less(t, result.Coverage.ExpectedFalseLinks, 0.03)
 	})
 }
 
