@@ -10,6 +10,7 @@
 A model-run tester found a simulated `good` map with a false link under that rule: 20 peers with undetected keepers and 300% link churn an hour, seed 3078.
 `TestControlProbeAdmitsNoLinkThatTheBaselineLacks` fails with the rule.
 
-**What is kept.** Control probes of pairs without a link show how many relays are keepers, so a large network without any needs no second baseline.
+**With two [fill rounds](bug-map-29.md)** a link must be older than the second baseline, so the loss is about the same: `observatory` at 600 peers had 98.6% on seed 1, simulated.
+Where churn keeps the first baseline in force, the links of both waits are lost. A third round after the instant could confirm the newer links. It was not built.
 
 **Test.** `TestKnownBugLinksNewerThanTheFillsStayUndecided` (lab/calibrationtest).

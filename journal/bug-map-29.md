@@ -10,6 +10,8 @@
 No single outage, partition, join or restart of any length covers both. The first round ends where its instant would be. Version 5 of the rules requires that pass.
 
 **Cost.** One more wait of about 13 minutes, unless peer churn already caused it. A `--max-window` under 23 minutes is refused. A peer that is unreachable in either round loses its links.
+On the network of [map-32](bug-map-32.md), seeds 4060-4071 took 1,692 to 1,750 simulated seconds instead of 943 to 1,002. At its 300% link churn an hour the maps have 8 to 41% of the instant's links
+instead of 23 to 41%, and one sweep is refused because no link is old enough.
 
 **Open.** A keeper with two outages still passes: it misses the fills of each round, is back with the same neighbors for the seeds and proofs of each, and gets a control channel in between.
 `expected_false_links` does not count that. More rounds would only raise the number of outages. It is not shown to be indistinguishable from a link:

@@ -124,15 +124,6 @@ func (b *baseline) recordProvedLinks(e *Engine) {
 	}
 }
 
-func listTransits(proofs []infer.Proof) []delay.Transit {
-	transits := make([]delay.Transit, len(proofs))
-	for index, proof := range proofs {
-		batch, layer := proof.GetLayer()
-		transits[index] = delay.Transit{Batch: batch, Layer: layer, Source: proof.Source, Sink: proof.Sink}
-	}
-	return transits
-}
-
 // selectDecidedPeers returns the members of peers whose pairs with the others are mostly decided.
 func (e *Engine) selectDecidedPeers(peers pairs.Set) pairs.Set {
 	count := peers.Count()

@@ -66,8 +66,7 @@ func (b *baseline) countUnprovedNewLinks(e *Engine, proved []provedLink) (count 
 		isProved[link.History] = true
 	}
 	for _, link := range listCandidates(&e.state) {
-		isAttempted := int(link.B) < e.sequencer.surveyor.corePeerCount && !link.IsReopened() && graded.Contains(link.A) && graded.Contains(link.B)
-		if isAttempted && b.showsNewPair(link.A, link.B) && !isProved[link] {
+		if e.isAttemptedLink(link, graded) && b.showsNewPair(link.A, link.B) && !isProved[link] {
 			count++
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"gossipmap/internal/platform/parallel"
 	"gossipmap/internal/sweep/delay"
 	"gossipmap/internal/sweep/infer"
+	"gossipmap/internal/sweep/pairs"
 	"gossipmap/snapshot"
 )
 
@@ -107,14 +108,18 @@ func (e *Engine) collectProvedLinks() ([]provedLink, int) {
 				proofs = e.state.AppendConfirmedProofs(proofs[:0], link.History)
 				e.citeProofs(link, proofs)
 			}
-			isAttempted := int(link.B) < e.sequencer.surveyor.corePeerCount
-			if link.evidence != nil || isAttempted && !link.IsReopened() && listed.Contains(link.A) && listed.Contains(link.B) {
+			if link.evidence != nil || e.isAttemptedLink(link.History, listed) {
 				count++
 			}
 		}
 		candidateCount.Add(count)
 	})
 	return slices.DeleteFunc(links, func(link provedLink) bool { return link.evidence == nil }), int(candidateCount.Load())
+}
+
+// isAttemptedLink reports whether link counts as a candidate even without proofs. graded is the result of selectGradedPeers.
+func (e *Engine) isAttemptedLink(link *infer.History, graded pairs.Set) bool {
+	return int(link.B) < e.sequencer.surveyor.corePeerCount && !link.IsReopened() && graded.Contains(link.A) && graded.Contains(link.B)
 }
 
 // citeProofs sets the evidence and the transits of link, if two of proofs are independent.
@@ -124,9 +129,14 @@ func (e *Engine) citeProofs(link *provedLink, proofs []infer.Proof) {
 		return
 	}
 	link.evidence = []snapshot.Evidence{e.state.BuildEvidence(citations[0]), e.state.BuildEvidence(citations[1])}
-	link.transits = make([]delay.Transit, len(proofs))
+	link.transits = listTransits(proofs)
+}
+
+func listTransits(proofs []infer.Proof) []delay.Transit {
+	transits := make([]delay.Transit, len(proofs))
 	for index, proof := range proofs {
 		batch, layer := proof.GetLayer()
-		link.transits[index] = delay.Transit{Batch: batch, Layer: layer, Source: proof.Source, Sink: proof.Sink}
+		transits[index] = delay.Transit{Batch: batch, Layer: layer, Source: proof.Source, Sink: proof.Sink}
 	}
+	return transits
 }

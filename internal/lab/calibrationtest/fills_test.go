@@ -76,8 +76,9 @@ func TestRestartWithWrongWallClocksLeavesNoFalseLink(t *testing.T) {
 }
 
 func TestOutageOfTheCoordinatorsCountsTowardTheWaitForReusedChannels(t *testing.T) {
+	const firstRoundProofTime = 30 * time.Second
 	var baselineSeconds []float64
-	runRingWithKeeper(t, "120s", simulator.Options{
+	result := runRingWithKeeper(t, "120s", simulator.Options{
 		MaxWindow: 20*time.Minute + addedRoundDuration,
 		HandleEvent: func(event measurement.Event, sweep *simulator.Sweep) {
 			if isAlarm(event) {
@@ -86,4 +87,5 @@ func TestOutageOfTheCoordinatorsCountsTowardTheWaitForReusedChannels(t *testing.
 		},
 	}, "faults=[{at: 300s, action: kill, target: all_coordinators, duration: 300s}]")
 	require.Less(t, baselineSeconds[1], 900.0, "the end of the first fill round")
+	require.Less(t, result.DurationSeconds, 900+(addedRoundDuration+firstRoundProofTime).Seconds())
 }

@@ -44,6 +44,11 @@ func runSweeps(t *testing.T, config *scenario.Scenario, options simulator.Option
 	result, err := simulator.Run(t.Context(), config, options)
 	require.NoError(t, err)
 	requireNoHarm(t, result.Network)
+	for _, sweep := range result.Sweeps {
+		if !slices.ContainsFunc(sweep.Events, isAlarm) { // it has no fill round
+			require.Less(t, sweep.DurationSeconds, (options.TimeLimit - addedRoundDuration).Seconds())
+		}
+	}
 	return result
 }
 
