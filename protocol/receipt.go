@@ -13,7 +13,7 @@ type ReceiptQuerier interface {
 	// QueryReceipts reports whether each of others, which conflict with own, has reached the
 	// peer. It must fail unless the peer still holds own afterwards, and has denied the receipt
 	// of a version that never existed. It sends no marked message, and may run concurrently
-	// with itself and with Send.
+	// with itself and with Send. The test of own takes a round trip after the peer's answer has arrived.
 	QueryReceipts(ctx context.Context, own gossip.Message, others []gossip.Message) ([]bool, error)
 	// DelayRelease keeps the peer from getting release from its neighbors for ReleaseDelay,
 	// unless they relay it within ReleaseDelaySetupTime of the call. release has the rank

@@ -33,6 +33,8 @@ type Observation struct {
 	Horizons []HorizonRecord `json:"horizons,omitempty"`
 	// Receipts holds the answers for Plan.Receipts.
 	Receipts []ReceiptRecord `json:"receipts,omitempty"`
+	// TimedReceipts holds the earlier answers of its origins.
+	TimedReceipts []TimedReceipt `json:"timed_receipts,omitempty"`
 	// These lists hold the indexes into Peers, Peers and Hits of the times that are only upper bounds.
 	InexactEchoes     []int32 `json:"inexact_echoes,omitempty"`
 	InexactRoundTrips []int32 `json:"inexact_round_trips,omitempty"`

@@ -54,13 +54,18 @@ func (r *Result) CollectEchoTimes() EchoTimes {
 	times := EchoTimes{}
 	for _, observation := range r.Observations {
 		for _, record := range observation.Peers {
-			at := observation.EpochTime.Add(record.EchoAt.Duration())
-			if earliest, found := times[record.Peer]; record.EchoAt != 0 && (!found || at.Before(earliest)) {
-				times[record.Peer] = at
+			if record.EchoAt != 0 {
+				times.keepEarliest(record.Peer, observation.EpochTime.Add(record.EchoAt.Duration()))
 			}
 		}
 	}
 	return times
+}
+
+func (t EchoTimes) keepEarliest(peer PeerIndex, at time.Time) {
+	if earliest, found := t[peer]; !found || at.Before(earliest) {
+		t[peer] = at
+	}
 }
 
 // HasLed reports whether both peers echoed the batch, and peer at least MinReceiptLead before partner.

@@ -177,21 +177,14 @@ func (q *checkQuery) handleLoss(bool) { q.batch.unansweredCount-- }
 // prober would look like a receipt.
 func (p *Prober) queryReceipts(batch *batchRecorder) {
 	partnersByPeer := batch.receipts.GroupPartners()
-	newBlocker := func(peer measurement.PeerIndex) gossip.Message {
-		return batch.NewRankedVersion(batch.receipts.Layer, peer, measurement.BlockerRank)
-	}
 	slices.Sort(batch.receiptPeers)
 	for _, index := range slices.Compact(batch.receiptPeers) {
 		peer, partners := p.peersByIndex[index], partnersByPeer[index]
 		if peer == nil || !peer.isUsable() || len(partners) == 0 {
 			continue
 		}
-		var others []gossip.Message
-		for _, partner := range partners {
-			others = append(others, newBlocker(partner))
-		}
 		batch.unansweredCount++
-		p.Runtime.QueryReceipts(peer.stream.connection, newBlocker(index), others, func(isReceived []bool) {
+		p.startReceiptQuery(batch, peer, partners, func(isReceived []bool) {
 			if batch.unansweredCount--; len(isReceived) == len(partners) {
 				batch.receiptRecords = append(batch.receiptRecords, measurement.NewReceiptRecord(index, partners, isReceived))
 			}

@@ -131,6 +131,7 @@ func (p *Prober) HandleTick(lag time.Duration) {
 	p.refillQuota()
 	p.advanceWrites(now)
 	p.advanceChecks(now)
+	p.advanceReceiptPolls(now)
 	if now-p.shardConfirmedAt < timing.Lease { // otherwise the sweep may have ended, and a peer may have opted out
 		p.dials.startDials(now)
 	}

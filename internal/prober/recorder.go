@@ -41,6 +41,8 @@ type batchRecorder struct {
 	receipts       *measurement.ReceiptPlan
 	receiptPeers   []measurement.PeerIndex
 	receiptRecords []measurement.ReceiptRecord
+	receiptPolls   []*receiptPoll
+	timedReceipts  []measurement.TimedReceipt
 }
 
 type batchPeer struct {
@@ -139,6 +141,7 @@ func (b *batchRecorder) recordEcho(stream *Stream, message *gossip.Message, rece
 	if trace.EchoAt == 0 {
 		trace.EchoAt, trace.isEchoInexact = b.getOffset(received), received.IsUpperBound
 		stream.peer.prober.updates.addEvent(control.UpdateReleased, b.id, 0, received.At-stream.getLeg(), peer)
+		b.scheduleReceiptPoll(peer, received.At)
 	}
 }
 
@@ -173,7 +176,7 @@ func (b *batchRecorder) buildObservation(hello control.Hello, scope control.Scop
 	o := &measurement.Observation{
 		Sweep: scope.Sweep, Batch: b.id, Prober: hello.Name, Incarnation: hello.Incarnation,
 		ReleaseLag: summarizeLags(b.releaseLags), MarkerLag: summarizeLags(b.markerLags),
-		Epoch: b.epoch, EpochTime: scope.ClockOrigin.Add(b.epoch), Horizons: b.horizons, Receipts: b.receiptRecords,
+		Epoch: b.epoch, EpochTime: scope.ClockOrigin.Add(b.epoch), Horizons: b.horizons, Receipts: b.receiptRecords, TimedReceipts: b.timedReceipts,
 	}
 	traces := make([]*peerTrace, 0, len(b.peers))
 	for index := range b.peers {

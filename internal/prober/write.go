@@ -133,6 +133,7 @@ func (w *write) handleAnswer(stream *Stream, held []bool, roundTrip time.Duratio
 		updates.addEvent(control.UpdateStaged, w.batch.id, 0, received.At, w.Peer)
 	}
 	if held[0] {
+		w.batch.scheduleReceiptPoll(w.Peer, received.At) // the injector of the release gets no echo
 		updates.addEvent(control.UpdateReleased, w.batch.id, 0, received.At-stream.getLeg(), w.Peer)
 	} else if stored := packBits(held[1:]) & uint64(w.Layers); stored != 0 && stored != uint64(w.Layers) && !w.mayFollowGap() {
 		w.prober.anomalies.IncompleteWriteCount++

@@ -164,7 +164,7 @@ func (m *model) runLayers(candidates []Pair) (tracker *Tracker, layerCount int) 
 			tracker.AddResult(m.probePair(pair[index%2], pair[1-index%2], 0))
 		}
 	}
-	usable := make([]measurement.PeerIndex, listedCount)
+	usable, queryRandom := make([]measurement.PeerIndex, listedCount), rand.New(rand.NewPCG(uint64(len(candidates)), 1))
 	for index := range usable {
 		usable[index] = measurement.PeerIndex(index)
 	}
@@ -177,14 +177,27 @@ func (m *model) runLayers(candidates []Pair) (tracker *Tracker, layerCount int) 
 		plan, observation := tracker.ExtendPlan(measurement.Plan{Layers: []measurement.Layer{{Targets: targets}}}, pairs, usable, m.random), new(measurement.Observation)
 		owners, relayTimes := m.spreadRelease(plan.Origins)
 		for _, peer := range usable {
-			observation.Peers = append(observation.Peers, measurement.PeerRecord{Peer: peer, EchoAt: measurement.Microseconds(1000 * relayTimes[peer])})
+			observation.Peers = append(observation.Peers, measurement.PeerRecord{Peer: peer, EchoAt: measurement.Microseconds(1000 * relayTimes[peer]), RoundTrip: 1})
 		}
 		for peer, partners := range plan.Receipts.GroupPartners() {
-			isReceived := make([]bool, len(partners))
-			for index, partner := range partners {
-				isReceived[index] = slices.ContainsFunc(m.links[peer], func(link modelLink) bool { return owners[link.neighbor] == int(partner) })
+			answerQuery := func(atMs float64) measurement.ReceiptRecord {
+				isReceived := make([]bool, len(partners))
+				for index, partner := range partners {
+					isReceived[index] = slices.ContainsFunc(m.links[peer], func(link modelLink) bool {
+						// During the request wait, a node fetches an announced version from the prober in half of the cases.
+						ageMs := atMs - relayTimes[link.neighbor] - link.delayMs
+						return owners[link.neighbor] == int(partner) && (ageMs >= 500 || ageMs >= 0 && queryRandom.IntN(2) == 0)
+					})
+				}
+				return measurement.NewReceiptRecord(peer, partners, isReceived)
 			}
-			observation.Receipts = append(observation.Receipts, measurement.NewReceiptRecord(peer, partners, isReceived))
+			if observation.Receipts = append(observation.Receipts, answerQuery(math.MaxFloat64)); !slices.Contains(plan.Origins, peer) {
+				continue
+			}
+			for index := range 4 {
+				atMs := relayTimes[peer] + float64(4300+layerCount*309%500+500*index)
+				observation.TimedReceipts = append(observation.TimedReceipts, measurement.TimedReceipt{Answer: answerQuery(atMs), At: measurement.Microseconds(1000 * atMs)})
+			}
 		}
 		tracker.AddResult(&measurement.Result{Batch: &measurement.Batch{Plan: plan}, Observations: []*measurement.Observation{observation}})
 		for _, target := range targets {
@@ -270,4 +283,9 @@ func TestSlowParallelPathsBesideFastPathAreNotConfirmed(t *testing.T) {
 	for seed := range uint64(60) {
 		require.False(t, publishesSlowParallelPaths(seed), "seed %d", seed)
 	}
+}
+
+// With this seed, the paths pass 64 layers in which no leading end pushes its version over a slow link.
+func TestSlowParallelPathsWithoutPushAreNotConfirmed(t *testing.T) {
+	require.False(t, publishesSlowParallelPaths(434))
 }

@@ -11,6 +11,9 @@ import (
 // followUpCount is the number of layers without any receipt that show a link to have closed.
 const followUpCount = 4
 
+// slowPairGain is the least gain of a lead whose pair still lacks direct transits. It is that of a third lead.
+const slowPairGain = 1.0 / 16
+
 // ListPairs returns the pairs for the next receipt layer, or none if no candidate needs one.
 // They include the rejected pairs that the risk estimate still has to classify.
 func (t *Tracker) ListPairs(candidates []Pair) []Pair {
@@ -81,6 +84,9 @@ func (t *Tracker) chooseOrigins(pairs []Pair, layers []measurement.Layer, usable
 			for end, peer := range pair {
 				if h.countMissingLeads() > 0 || !isTarget[measurement.Probe{Source: peer, Sink: pair[1-end]}] || isTarget[measurement.Probe{Source: pair[1-end], Sink: peer}] {
 					gains[end] = math.Ldexp(1, -2*(h.laterLeadCounts[end]+t.countPendingLeads(peer, pair[1-end])))
+				}
+				if h.timedLeadCount >= 2*minLeadCount && h.countMissingTransits() > 0 {
+					gains[end] = max(gains[end], slowPairGain)
 				}
 			}
 			for end, peer := range pair {

@@ -20,6 +20,8 @@ const (
 	minLayerCount = 16
 	maxLayerCount = 96
 	minLeadCount  = 2
+	// maxTimedLeadCount is the number of timed leads after which a pair without enough direct transits is rejected.
+	maxTimedLeadCount = 32
 	// maxUnansweredCount is the number of consecutive failed queries, or failed delays of the
 	// release, after which a peer has failed.
 	maxUnansweredCount = 6
@@ -46,6 +48,17 @@ type history struct {
 	hasEarlierLeads   bool
 	// laterLeadCounts is the part of leadCounts that follows the instant, or all of it before the first instant.
 	laterLeadCounts [2]int
+	// timedLeadCount counts the leads with a timed receipt query, and directCount those that showed a direct transit.
+	timedLeadCount, directCount int
+}
+
+func (h history) countMissingTransits() int {
+	return max(0, measurement.MinDirectTransitCount-h.directCount)
+}
+
+// isTooSlow reports whether slow hidden paths can have carried all receipts of the pair.
+func (h history) isTooSlow() bool {
+	return h.timedLeadCount >= maxTimedLeadCount && h.countMissingTransits() > 0
 }
 
 func (h history) hasMissingReceipt() bool { return h.runLength < h.layerCount }
@@ -54,17 +67,17 @@ func (h history) countMissingLeads() (count int) {
 	for end := range h.leadCounts {
 		count += max(0, minLeadCount-h.leadCounts[end], 1-h.laterLeadCounts[end])
 	}
-	return count
+	return max(count, h.countMissingTransits())
 }
 
 // peerState is the result of testing one peer's memory of rejected versions.
 type peerState struct {
-	unansweredCount, undelayedCount int
-	hasAnswered, hasReceipt         bool
+	unansweredCount, undelayedCount, untimedCount int
+	hasAnswered, hasReceipt                       bool
 }
 
 func (p peerState) isUntestable() bool {
-	return max(p.unansweredCount, p.undelayedCount) >= maxUnansweredCount
+	return max(p.unansweredCount, p.undelayedCount, p.untimedCount) >= maxUnansweredCount
 }
 
 func (p peerState) hasFailed() bool { return p.isUntestable() || p.hasAnswered && !p.hasReceipt }
@@ -124,6 +137,7 @@ func (t *Tracker) AddResult(result *measurement.Result) {
 			t.addLayer(newPair(pair[0], pair[1]), answers, echoTimes, result.Batch.ReleasedAt)
 		}
 	}
+	t.addTimedReceipts(result, echoTimes)
 	t.requiredLayerCount = t.chooseLayerCount()
 }
 
@@ -195,7 +209,8 @@ func (t *Tracker) IsRejected(a, b measurement.PeerIndex) bool {
 		return false
 	}
 	h := t.histories[newPair(a, b)]
-	return h.hasMissingReceipt() || h.layerCount-h.earlierLayerCount >= maxLayerCount && h.countMissingLeads() > 0 || t.peers[a].isUntestable() || t.peers[b].isUntestable()
+	return h.hasMissingReceipt() || h.isTooSlow() || h.layerCount-h.earlierLayerCount >= maxLayerCount && h.countMissingLeads() > 0 ||
+		t.peers[a].isUntestable() || t.peers[b].isUntestable()
 }
 
 // CountMissingLayers returns the least number of further layers that the pair needs.

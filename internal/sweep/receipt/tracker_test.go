@@ -36,9 +36,41 @@ func addLayers(tracker *Tracker, layerCount int, origins []measurement.PeerIndex
 }
 
 func addLayer(tracker *Tracker, plan measurement.Plan, lead time.Duration, records []measurement.ReceiptRecord) {
+	tracker.AddResult(newLayerResult(plan, lead, 0, records))
+}
+
+// newLayerResult returns a layer whose origin has its partner's version after transit.
+func newLayerResult(plan measurement.Plan, lead, transit time.Duration, records []measurement.ReceiptRecord) *measurement.Result {
 	origin := plan.Receipts.Origins[0]
-	echoes := []measurement.PeerRecord{{Peer: origin, EchoAt: 1}, {Peer: 1 - origin, EchoAt: measurement.Microseconds(1 + lead.Microseconds())}}
-	tracker.AddResult(&measurement.Result{Batch: &measurement.Batch{Plan: plan}, Observations: []*measurement.Observation{{Peers: echoes, Receipts: records}}})
+	echoes := []measurement.PeerRecord{{Peer: origin, EchoAt: 1}, {Peer: 1 - origin, EchoAt: measurement.Microseconds(1 + lead.Microseconds()), RoundTrip: 1}}
+	timed := []measurement.TimedReceipt{{Answer: newRecord(origin, 1-origin), At: measurement.Microseconds(1 + (lead + transit).Microseconds())}}
+	return &measurement.Result{Batch: &measurement.Batch{Plan: plan}, Observations: []*measurement.Observation{{Peers: echoes, Receipts: records, TimedReceipts: timed}}}
+}
+
+// All receipts are mutual. A hidden neighbor that misses a lead of 4.2 s is over 1.2 s away.
+func TestLinkNeedsDirectTransits(t *testing.T) {
+	const lead, maxTransit = 4200 * time.Millisecond, 1200 * time.Millisecond
+	runLayers := func(transit time.Duration, modify func(index int, observation *measurement.Observation)) *Tracker {
+		tracker := newTimedTracker(maxFastTransit)
+		for index := range DefaultLayerCount {
+			plan := measurement.Plan{Receipts: &measurement.ReceiptPlan{Pairs: []Pair{{0, 1}}, Origins: []measurement.PeerIndex{measurement.PeerIndex(index % 2)}}}
+			result := newLayerResult(plan, lead, transit, []measurement.ReceiptRecord{newRecord(0, 1), newRecord(1, 0)})
+			if modify != nil {
+				modify(index, result.Observations[0])
+			}
+			tracker.AddResult(result)
+		}
+		return tracker
+	}
+	require.True(t, runLayers(maxTransit, nil).IsConfirmed(0, 1))
+	require.True(t, runLayers(maxTransit+time.Millisecond, nil).IsRejected(0, 1))
+	require.True(t, runLayers(maxTransit, func(_ int, o *measurement.Observation) { o.Peers[1].RoundTrip = 100_000 }).IsRejected(0, 1), "distant witness")
+	require.True(t, runLayers(2*time.Second, func(index int, o *measurement.Observation) {
+		if index == 0 {
+			o.Peers[1].EchoAt += 1_500_000
+		}
+	}).IsRejected(0, 1), "one late echo")
+	require.ErrorContains(t, runLayers(0, func(_ int, o *measurement.Observation) { o.TimedReceipts = nil }).CheckPeers(), "2 of 2 peers failed")
 }
 
 func TestRule(t *testing.T) {

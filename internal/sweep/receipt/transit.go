@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"slices"
 	"time"
 
 	"gossipmap/internal/measurement"
@@ -33,4 +34,41 @@ func (t *Tracker) recordFastPairs(result *measurement.Result, echoTimes measurem
 // MayBeSlow reports whether a fast marker would lower the number of layers that the pair needs.
 func (t *Tracker) MayBeSlow(a, b measurement.PeerIndex) bool {
 	return t != nil && t.configuredLayerCount < slowLayerCount && !t.fastPairs[newPair(a, b)]
+}
+
+// addTimedReceipts counts the timed leads and direct transits of result, and the leading origins without a timed query.
+func (t *Tracker) addTimedReceipts(result *measurement.Result, echoTimes measurement.EchoTimes) {
+	plan, transits := result.Batch.Receipts, result.CollectDirectTransits()
+	isTimed, hasLed := map[measurement.PeerIndex]bool{}, map[measurement.PeerIndex]bool{}
+	for _, observation := range result.Observations {
+		for _, record := range observation.TimedReceipts {
+			isTimed[record.Answer.Peer] = true
+		}
+	}
+	for _, listed := range plan.Pairs {
+		pair := newPair(listed[0], listed[1])
+		h, isTested := t.histories[pair]
+		if !isTested {
+			continue
+		}
+		for end, peer := range pair {
+			if echoTimes.HasLed(peer, pair[1-end]) {
+				if hasLed[peer] = true; isTimed[peer] {
+					h.timedLeadCount++
+				}
+			}
+		}
+		if _, isDirect := transits[pair]; isDirect {
+			h.directCount++
+		}
+		t.histories[pair] = h
+	}
+	for _, peer := range plan.Origins {
+		if state, found := t.peers[peer]; found && hasLed[peer] && !slices.Contains(result.Batch.Unconfirmed, peer) {
+			if state.untimedCount++; isTimed[peer] {
+				state.untimedCount = 0
+			}
+			t.peers[peer] = state
+		}
+	}
 }

@@ -22,13 +22,20 @@ func delayReleases(pools []pool, staged, origins []int) {
 func (r *Run) queryReceipts(result *measurement.Result, pools []pool) {
 	plan, observation := result.Batch.Receipts, result.Observations[0]
 	for peer, partners := range plan.GroupPartners() {
-		isReceived := make([]bool, len(partners))
-		for index, partner := range partners {
-			isReceived[index] = slices.ContainsFunc(pools[r.positions[peer]].links, func(link Link) bool {
-				neighbor := &pools[link.B]
-				return !neighbor.isSilent && neighbor.versions != nil && neighbor.versions[plan.Layer].owner == r.positions[partner]
-			})
+		answerQuery := func(at time.Duration) measurement.ReceiptRecord {
+			isReceived := make([]bool, len(partners))
+			for index, partner := range partners {
+				isReceived[index] = slices.ContainsFunc(pools[r.positions[peer]].links, func(link Link) bool {
+					neighbor := &pools[link.B]
+					return !neighbor.isSilent && neighbor.versions != nil && neighbor.versions[plan.Layer].owner == r.positions[partner] &&
+						neighbor.releasedAt+link.Delay <= at
+				})
+			}
+			return measurement.NewReceiptRecord(peer, partners, isReceived)
 		}
-		observation.Receipts = append(observation.Receipts, measurement.NewReceiptRecord(peer, partners, isReceived))
+		observation.Receipts = append(observation.Receipts, answerQuery(Forever))
+		for at := releaseDelay; at <= releaseDelay+time.Second && slices.Contains(plan.Origins, peer); at += 50 * time.Millisecond {
+			observation.TimedReceipts = append(observation.TimedReceipts, measurement.TimedReceipt{Answer: answerQuery(at), At: measurement.Microseconds(at.Microseconds())})
+		}
 	}
 }
