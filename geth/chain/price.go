@@ -14,8 +14,11 @@ const (
 	// The mapper's ranks lie between minRank and maxRank. A marker has about half of maxRank.
 	minRank = 1 << 16
 	maxRank = 1 << 21
-	// maxKeyCount is the largest number of nonces in a batch.
-	maxKeyCount = 33
+	// replacementRank replaces every marker at a price bump of 1,000%, the highest that calibration supports.
+	replacementRank = maxRank / 2 * 11 * 101 / 100
+	// fundedKeyCount transfers of replacementRank fit in the required balance. A batch has at most 10 nonces
+	// under the default budget, and the largest batch of 33 still gets four times the prices of a marker.
+	fundedKeyCount = 12
 
 	// GasPerKey is the gas of a transfer without data. One version of each nonce is mined.
 	GasPerKey = params.TxGas
@@ -47,26 +50,26 @@ func MayBeVersion(transaction, release *types.Transaction) bool {
 // GetSettlementCaps returns caps that replace any version of a batch at these prices, and leave a miner
 // at least minerTip above the base fee.
 func (p Prices) GetSettlementCaps(minerTip *big.Int) (tipCap, feeCap *big.Int) {
-	if tipCap, feeCap = p.getFeeCaps(maxRank); minerTip.Cmp(tipCap) > 0 {
+	if tipCap, feeCap = p.getFeeCaps(replacementRank); minerTip.Cmp(tipCap) > 0 {
 		tipCap = minerTip
 	}
 	return tipCap, feeCap.Add(feeCap, new(big.Int).Lsh(tipCap, 1))
 }
 
-// GetReplacementFeeCap returns twice the highest fee cap that a marker can have, if its sweep started at these prices or
+// GetReplacementFeeCap returns the fee cap that replaces any marker, if its sweep started at these prices or
 // lower ones, and its account had balance.
 func (p Prices) GetReplacementFeeCap(balance *big.Int) *big.Int {
 	if balance.Cmp(p.GetRequiredBalance()) < 0 { // a sweep at these prices would have omitted the account
-		return new(big.Int).Div(balance, big.NewInt(maxKeyCount*int64(GasPerKey)))
+		return new(big.Int).Div(balance, big.NewInt(fundedKeyCount*int64(GasPerKey)))
 	}
-	_, feeCap := p.getFeeCaps(maxRank)
+	_, feeCap := p.getFeeCaps(replacementRank)
 	return feeCap
 }
 
-// GetRequiredBalance returns the balance with which a pool accepts the largest batch.
+// GetRequiredBalance returns the balance with which a pool accepts a batch and its settlement.
 func (p Prices) GetRequiredBalance() *big.Int {
-	_, feeCap := p.getFeeCaps(maxRank)
-	return feeCap.Mul(feeCap, big.NewInt(maxKeyCount*int64(GasPerKey)))
+	_, feeCap := p.getFeeCaps(replacementRank)
+	return feeCap.Mul(feeCap, big.NewInt(fundedKeyCount*int64(GasPerKey)))
 }
 
 // scalePrice returns the least multiple of rank*weiPerRank that exceeds price*rank/minRank.

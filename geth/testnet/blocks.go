@@ -48,7 +48,7 @@ func (n *Node) Transfer(sender *ecdsa.PrivateKey, recipient common.Address, wei 
 	chainID := n.service.BlockChain().Config().ChainID
 	transaction := types.MustSignNewTx(sender, types.NewLondonSigner(chainID), &types.DynamicFeeTx{
 		ChainID: chainID, Nonce: n.Pool.PoolNonce(crypto.PubkeyToAddress(sender.PublicKey)), To: &recipient, Value: big.NewInt(wei),
-		GasTipCap: big.NewInt(params.GWei), GasFeeCap: big.NewInt(10 * params.GWei), Gas: transferGasLimit,
+		GasTipCap: big.NewInt(max(params.GWei, n.minerTip)), GasFeeCap: big.NewInt(10 * params.GWei), Gas: transferGasLimit,
 	})
 	return errors.Join(n.Pool.Add(types.Transactions{transaction}, true)...)
 }

@@ -36,6 +36,8 @@ type Node struct {
 	stack   *node.Node
 	service *eth.Ethereum
 	meter   *budgetMeter
+	// minerTip is the lowest tip that the node puts in a block, in wei.
+	minerTip int64
 }
 
 // Option changes the settings of a node.
@@ -68,7 +70,7 @@ func StartNode(genesis *core.Genesis, options ...Option) (*Node, error) {
 		return nil, errors.Join(fmt.Errorf("start node: %w", err), stack.Close())
 	}
 	service.SetSynced() // a consensus client would cause this call
-	return &Node{Pool: service.TxPool(), stack: stack, service: service, meter: meter}, nil
+	return &Node{Pool: service.TxPool(), stack: stack, service: service, meter: meter, minerTip: config.Miner.GasPrice.Int64()}, nil
 }
 
 // GetURL returns the enode URL of the node's listener.

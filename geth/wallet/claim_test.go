@@ -32,7 +32,7 @@ func newClaimFixture(t *testing.T, accountCount uint32) *fixture {
 func (f *fixture) fundWallet(t *testing.T, wallet *Wallet, accountCount uint32) {
 	t.Helper()
 	for _, address := range wallet.addresses[:accountCount] {
-		require.NoError(t, f.node.Transfer(f.faucet.Keyring.GetKey(1), address, params.Ether/40))
+		require.NoError(t, f.node.Transfer(f.faucet.Keyring.GetKey(1), address, params.Ether/20))
 	}
 	require.NoError(t, f.node.ProduceBlock(t.Context()))
 }
@@ -60,7 +60,7 @@ func TestOnlyOneOfTwoSimultaneousClustersStarts(t *testing.T) {
 	t.Parallel()
 	for name, secret := range map[string]string{"same secret": testSecret, "different secrets": "secret of another cluster"} {
 		t.Run(name, func(t *testing.T) {
-			const accountCount = 12
+			const accountCount = 9
 			f := newClaimFixture(t, accountCount)
 			f.wallet.config.QuietTime = 3 * pollInterval
 			claimSent := make(chan struct{})

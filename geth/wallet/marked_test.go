@@ -111,8 +111,20 @@ func settleWithPriceBump(t *testing.T, priceBump uint64, blockCount int) int {
 	return f.countMinedMarkedTransactions(t)
 }
 
+func TestNoMarkerIsMinedAtHighPriceBump(t *testing.T) {
+	t.Parallel()
+	for _, priceBump := range []uint64{200, 1000} {
+		for _, blockCount := range []int{0, 60} {
+			t.Run(fmt.Sprintf("price bump %d, %d blocks", priceBump, blockCount), func(t *testing.T) {
+				require.Zero(t, settleWithPriceBump(t, priceBump, blockCount))
+			})
+		}
+	}
+}
+
+// The price bump exceeds the highest that calibration supports.
 func TestKnownBugMinerWithHighPriceBumpMinesMarkers(t *testing.T) {
-	markedCount := settleWithPriceBump(t, 200, 0)
+	markedCount := settleWithPriceBump(t, 2000, 0)
 	knownbug.RequireSymptom(t, "geth-22", markedCount > 0, "blocks contain %d marked transactions, expected 0", markedCount)
 }
 

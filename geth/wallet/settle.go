@@ -266,6 +266,9 @@ func (w *Wallet) sendTransfer(ctx context.Context, node *session, account *accou
 // higher base fee. That does not change the price paid. The last offer raises the tip instead, and so
 // replaces only an earlier settlement whose fee cap has become too low.
 func listOffers(transfer types.DynamicFeeTx, maxFeeCap *big.Int) (offers []types.DynamicFeeTx) {
+	if transfer.GasTipCap.Cmp(maxFeeCap) > 0 {
+		transfer.GasTipCap = maxFeeCap
+	}
 	for ; transfer.GasFeeCap.Cmp(maxFeeCap) < 0; transfer.GasFeeCap = new(big.Int).Lsh(transfer.GasFeeCap, 1) {
 		offers = append(offers, transfer)
 	}

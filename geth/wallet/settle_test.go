@@ -17,8 +17,11 @@ import (
 	"gossipmap/protocol"
 )
 
-func requireGweiTip(_ *p2p.Config, config *ethconfig.Config) {
-	config.Miner.GasPrice = big.NewInt(params.GWei)
+// minerTip exceeds the lowest tip of a settlement.
+const minerTip = 4 * params.GWei
+
+func requireMinerTip(_ *p2p.Config, config *ethconfig.Config) {
+	config.Miner.GasPrice = big.NewInt(minerTip)
 }
 
 func (f *fixture) produceBlocks(t *testing.T, blockCount int) {
@@ -64,8 +67,8 @@ func (f *fixture) prepareSweep(t *testing.T) (preparation protocol.Preparation) 
 func TestSettlementIsMinedAtAnyBaseFee(t *testing.T) {
 	for name, blockCounts := range map[string][2]int{"low": {60, 0}, "fallen during the sweep": {0, 60}} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, 1, requireGweiTip)
-			f.wallet.config.SettlementTip, f.wallet.miningTimeout = params.GWei, 30*time.Second
+			f := newFixture(t, 1, requireMinerTip)
+			f.wallet.config.SettlementTip, f.wallet.miningTimeout = minerTip, 30*time.Second
 			f.fundAccount(t, 1, params.Ether/20)
 			f.produceBlocks(t, blockCounts[0])
 			require.NoError(t, errors.Join(f.node.Pool.Add(f.prepareBatch(t), true)...))
@@ -77,11 +80,11 @@ func TestSettlementIsMinedAtAnyBaseFee(t *testing.T) {
 }
 
 func TestSettlementReplacesEarlierOneWithLowFeeCap(t *testing.T) {
-	f := newFixture(t, 1, requireGweiTip)
-	f.wallet.config.SettlementTip, f.wallet.miningTimeout = params.GWei, 30*time.Second
+	f := newFixture(t, 1, requireMinerTip)
+	f.wallet.config.SettlementTip, f.wallet.miningTimeout = minerTip, 30*time.Second
 	f.fundAccount(t, 1, params.Ether/20)
 	f.produceBlocks(t, 60)
-	chainID, price := f.faucet.Genesis.Config.ChainID, big.NewInt(params.GWei)
+	chainID, price := f.faucet.Genesis.Config.ChainID, big.NewInt(minerTip)
 	earlier := types.MustSignNewTx(f.wallet.keyring.GetKey(1), types.NewLondonSigner(chainID), &types.DynamicFeeTx{
 		ChainID: chainID, GasTipCap: price, GasFeeCap: price, Gas: chain.GasPerKey, To: &f.wallet.addresses[0],
 	})

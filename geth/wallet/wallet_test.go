@@ -140,17 +140,17 @@ func TestSettlementLeavesNextSweepPending(t *testing.T) {
 }
 
 func TestSettlementPaysMinerTip(t *testing.T) {
-	for name, settlementTip := range map[string]uint64{"suggested": 0, "configured": params.GWei, "too low": params.GWei / 2} {
+	for name, settlementTip := range map[string]uint64{"suggested": 0, "configured": minerTip, "too low": minerTip / 2} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, 1, func(_ *p2p.Config, config *ethconfig.Config) { config.Miner.GasPrice = big.NewInt(params.GWei) })
+			f := newFixture(t, 1, func(_ *p2p.Config, config *ethconfig.Config) { config.Miner.GasPrice = big.NewInt(minerTip) })
 			f.fundAccount(t, 1, params.Ether/2)
 			require.NoError(t, errors.Join(f.node.Pool.Add(f.prepareBatch(t), true)...))
 			if f.wallet.config.SettlementTip = settlementTip; name == "too low" {
 				f.wallet.miningTimeout = pollInterval
-				require.ErrorContains(t, f.finishSweep(t), "none of the 4 pending transactions was mined in 2s at a tip of 500000000 wei")
+				require.ErrorContains(t, f.finishSweep(t), "none of the 4 pending transactions was mined in 2s at a tip of 2000000000 wei")
 				_, err := f.wallet.PrepareSweep(t.Context())
 				require.ErrorContains(t, err, "1 have transactions that were not mined")
-				f.wallet.config.SettlementTip, f.wallet.miningTimeout = params.GWei, defaultMiningTimeout
+				f.wallet.config.SettlementTip, f.wallet.miningTimeout = minerTip, defaultMiningTimeout
 			}
 			require.NoError(t, f.finishSweep(t))
 			require.Equal(t, keyCount*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
