@@ -1,6 +1,9 @@
 package protocol
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // Preparer runs in the leading coordinator, for a protocol whose messages depend on the
 // state of the network or have a cost. It is safe for concurrent use.
@@ -49,6 +52,13 @@ type SweepGuard interface {
 	ResumeSweep(saved Preparation) (Preparation, error)
 	// CheckSweep is called every few seconds while the sweep runs.
 	CheckSweep(ctx context.Context) error
+}
+
+// OutageGuard is implemented by a Preparer whose preconditions can be lost while a sweep has no leader.
+type OutageGuard interface {
+	// CheckOutage precedes the first message of a resumed sweep, whose latest saved event was at lastEventAt.
+	// It may block until ctx ends with the sweep. An error is the public reason of a refusal.
+	CheckOutage(ctx context.Context, lastEventAt time.Time) error
 }
 
 // SweepConfigurer is implemented by a Dialer that needs Preparation.Parameters.

@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -121,6 +122,28 @@ func TestClaimBeforeFirstBatchRefusesSweep(t *testing.T) {
 	_, err = other.PrepareSweep(t.Context())
 	require.NoError(t, err)
 	require.ErrorContains(t, f.wallet.CheckSweep(t.Context()), "another cluster is starting")
+}
+
+// The other cluster has the same secret, and releases a batch in each poll interval.
+func TestResumedSweepIsRefusedBesideAnotherCluster(t *testing.T) {
+	const batchCount = 6
+	f := newClaimFixture(t, 1+batchCount)
+	preparation := f.prepareSweep(t)
+	resumed, err := New(f.wallet.config, []byte(testSecret))
+	require.NoError(t, err)
+	require.NoError(t, protocol.OutageGuard(resumed).CheckOutage(t.Context(), time.Time{}), "no batch")
+	resumed.config.QuietTime = time.Minute
+	result := make(chan error, 1)
+	go func() { result <- resumed.CheckOutage(t.Context(), time.Time{}) }()
+	for channel := range uint64(batchCount) {
+		f.addMessages(t, preparation, 1+channel, 0, 1<<19)
+		require.NoError(t, waitFor(t.Context(), pollInterval))
+	}
+	require.ErrorContains(t, <-result, "another cluster has started")
+
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.NoError(t, resumed.CheckOutage(ctx, time.Now()), "a short outage needs no wait")
 }
 
 func TestSweepIsRefusedWithoutWorkingFilter(t *testing.T) {

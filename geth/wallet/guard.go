@@ -3,10 +3,13 @@ package wallet
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/big"
 	"slices"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"gossipmap/protocol"
 )
@@ -40,6 +43,31 @@ func (w *Wallet) CheckSweep(ctx context.Context) error {
 		return fmt.Errorf("another cluster is starting a sweep: its account %s has sent a claim", activity.claims[0].sender)
 	}
 	return w.checkBaseFee(node.prices.BaseFee)
+}
+
+// CheckOutage implements protocol.OutageGuard. If another cluster has had the time to start, it watches the node for as long.
+func (w *Wallet) CheckOutage(ctx context.Context, lastEventAt time.Time) error {
+	w.batchFilter.Store(new(batchFilter)) // the node's filter can hold transactions from before the sweep
+	w.awaitsFirstBatch.Store(false)
+	startTime := w.config.QuietTime + w.config.ClaimTime
+	if time.Since(lastEventAt) < startTime {
+		return nil
+	}
+	for startedAt := time.Now(); ; {
+		activity, err := w.pollActivity(ctx)
+		if time.Since(startedAt) < w.config.ClaimTime { // the previous leader's last release can still be spreading
+			activity.batchSenders = slices.DeleteFunc(activity.batchSenders, func(sender common.Address) bool { return slices.Contains(w.addresses, sender) })
+		}
+		if len(activity.batchSenders)+len(activity.claims) > 0 {
+			return errors.New("another cluster has started a sweep while this one had no leader")
+		}
+		if err != nil || time.Since(startedAt) >= startTime {
+			return err
+		}
+		if err := waitFor(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
 }
 
 // checkBaseFee fails 5 blocks before a release can be mined, because a block lowers the base fee by at most an eighth.

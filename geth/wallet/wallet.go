@@ -48,7 +48,7 @@ type Config struct {
 	ClaimTime time.Duration
 }
 
-// Wallet implements protocol.Preparer, protocol.UsageRecorder and protocol.SweepGuard.
+// Wallet implements protocol.Preparer, protocol.UsageRecorder, protocol.SweepGuard and protocol.OutageGuard.
 type Wallet struct {
 	config     Config
 	keyring    *chain.Keyring

@@ -130,7 +130,9 @@ func (s *savedSweep) prepare(ctx context.Context, store Store, preparer *sweepPr
 		return nil
 	}
 	if saved.Sweep == s.config.Sweep.ID {
-		saved.Preparation, err = preparer.resumeSweep(saved.Preparation)
+		if saved.Preparation, err = preparer.resumeSweep(saved.Preparation); err == nil {
+			err = preparer.checkOutage(ctx, s.config.Anchor.Cluster)
+		}
 	} else {
 		if err := preparer.recordSavedUsage(saved, s.config.State); err != nil {
 			return err

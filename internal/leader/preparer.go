@@ -86,6 +86,17 @@ func (p *sweepPreparer) resumeSweep(saved protocol.Preparation) (protocol.Prepar
 	return saved, nil
 }
 
+func (p *sweepPreparer) checkOutage(ctx context.Context, lastEventAt time.Time) error {
+	guard, ok := p.preparer.(protocol.OutageGuard)
+	if !ok {
+		return nil
+	}
+	checkCtx, cancel := context.WithCancel(p.sweepCtx)
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	return guard.CheckOutage(checkCtx, lastEventAt)
+}
+
 // pollSweepGuard refuses the sweep once the peer protocol's check fails.
 func (r *sweepRun) pollSweepGuard(now time.Time) {
 	guard, ok := r.config.Preparer.(protocol.SweepGuard)

@@ -100,6 +100,7 @@ type guardingPreparer struct {
 	recordingPreparer
 	costLimit uint64
 	checkErr  error
+	outageErr error
 }
 
 func (p *guardingPreparer) ResumeSweep(saved protocol.Preparation) (protocol.Preparation, error) {
@@ -108,6 +109,14 @@ func (p *guardingPreparer) ResumeSweep(saved protocol.Preparation) (protocol.Pre
 }
 
 func (p *guardingPreparer) CheckSweep(context.Context) error { return p.checkErr }
+
+func (p *guardingPreparer) CheckOutage(context.Context, time.Time) error { return p.outageErr }
+
+func TestFailedOutageCheckRefusesResumedSweep(t *testing.T) {
+	s := resumeChargedSweep(t, 21, &guardingPreparer{outageErr: errors.New("another cluster has started")})
+	require.Equal(t, "another cluster has started", s.getLatestSweep().Reason)
+	require.EqualValues(t, 21, s.getLatestSweep().Cost)
+}
 
 // resumeChargedSweep returns a leader without probers that resumes a sweep with cost.
 func resumeChargedSweep(t *testing.T, cost int, successor protocol.Preparer) *script {
