@@ -25,7 +25,9 @@ import (
 
 	"gossipmap/geth/chain"
 	"gossipmap/geth/testnet"
+	"gossipmap/gossip"
 	"gossipmap/internal/platform/knownbug"
+	"gossipmap/protocol"
 )
 
 const (
@@ -182,6 +184,53 @@ func TestStagedBatchIsReleasedAtMinTipAfterGatewayFault(t *testing.T) {
 			require.Zero(t, f.countMinedMarkedTransactions(t))
 		})
 	}
+}
+
+// The release reaches the node after the settlement has read the account as unreleased.
+func TestReleaseThatArrivesDuringSettlementIsReplacedLast(t *testing.T) {
+	f := newFixture(t, 1)
+	f.wallet.releaseInterval = 0
+	f.fundAccount(t, 1, params.Ether/20)
+	preparation := f.prepareSweep(t)
+	require.NoError(t, f.wallet.RecordUsage(preparation, map[uint64]int{1: keyCount}))
+	release := f.prepareRelease(t, preparation)
+	f.addMessages(t, preparation, 1, 1, markerRank)
+	var hasReplacedVersion atomic.Bool
+	f.startGateway(t, f.node, func(transfer *types.Transaction, _ int64) string {
+		f.node.Pool.Add(types.Transactions{release}, true)
+		if transfer.Nonce() > 0 {
+			hasReplacedVersion.Store(true)
+		}
+		assert.True(t, hasReplacedVersion.Load() || transfer.GasTipCap().Uint64() == f.wallet.config.MinTip, "the release is replaced before the versions")
+		return ""
+	})
+	require.NoError(t, f.finishSweep(t))
+	require.Zero(t, f.countMinedMarkedTransactions(t))
+}
+
+func (f *fixture) prepareRelease(t *testing.T, preparation protocol.Preparation) *types.Transaction {
+	t.Helper()
+	signer, err := (&chain.Chain{Genesis: f.faucet.Genesis, Keyring: f.wallet.keyring}).NewSigner(preparation.Parameters)
+	require.NoError(t, err)
+	release, err := signer.SignMessage(gossip.Message{Channel: 1, Rank: protocol.DelayableRank})
+	require.NoError(t, err)
+	return release
+}
+
+// transferInterval stands for the earlier transfers of a large sweep.
+func TestVersionsAreReplacedBeforeFallingBaseFeeAdmitsRelease(t *testing.T) {
+	f := newFixture(t, params.GWei/10)
+	f.wallet.transferInterval = time.Hour
+	f.fundAccount(t, 1, params.Ether/2)
+	f.addMessages(t, f.prepareSweep(t), 1, 0, markerRank)
+	batch, _ := f.node.Pool.ContentFrom(f.wallet.addresses[0])
+	for f.wallet.CheckSweep(t.Context()) == nil {
+		f.produceBlocks(t, 1)
+	}
+	go func() { _ = f.wallet.FinishSweep(t.Context()) }() // the end of the test cancels it
+	require.Eventually(t, func() bool {
+		return !slices.ContainsFunc(batch, func(transaction *types.Transaction) bool { return f.node.Pool.Has(transaction.Hash()) })
+	}, time.Minute, 50*time.Millisecond)
 }
 
 func TestSettlementTimesOutIfAllTransfersAreLost(t *testing.T) {

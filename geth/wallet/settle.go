@@ -178,7 +178,9 @@ func (s *settlement) settleAccount(ctx context.Context, node *session, account *
 		release := template
 		release.GasTipCap, release.GasFeeCap = node.prices.MinTip, node.prices.MinTip
 		_, err := s.replaceNonce(ctx, node, account, release)
-		if isPriceRejection(err) {
+		if hasRejectionText(err, replacementText) { // the release has arrived since account was read
+			err = nil
+		} else if isPriceRejection(err) {
 			_, err = s.replaceNonce(ctx, node, account, template)
 		}
 		if !isRejection(err) {
@@ -234,13 +236,15 @@ func (s *settlement) replaceVersions(ctx context.Context, node *session, account
 	return nil
 }
 
-// replaceNonce sends transfer, records the progress and waits for settlementInterval.
+// replaceNonce sends transfer, records the progress and waits for transferInterval, unless releases can soon be mined.
 func (s *settlement) replaceNonce(ctx context.Context, node *session, account *accountState, transfer types.DynamicFeeTx) (common.Hash, error) {
 	hash, err := s.sendTransfer(ctx, node, account, transfer)
 	if err != nil {
 		return hash, err
 	}
-	err = waitFor(ctx, settlementInterval)
+	if s.checkBaseFee(node.prices.BaseFee) == nil {
+		err = waitFor(ctx, s.transferInterval)
+	}
 	if key := (transferKey{account.number, transfer.Nonce, transfer.GasTipCap.Cmp(node.prices.MinTip) == 0}); !s.acceptedTransfers[key] { // a repetition is no progress
 		s.acceptedTransfers[key], s.progressAt = true, time.Now()
 	}

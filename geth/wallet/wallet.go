@@ -62,7 +62,7 @@ type Wallet struct {
 	// settlementSlot admits one settlement at a time.
 	settlementSlot *semaphore.Weighted
 	// The durations are fields so that tests can shorten them. settlementWait limits the settlement before a sweep.
-	spreadTime, miningTimeout, callTimeout, releaseInterval, settlementWait time.Duration
+	spreadTime, miningTimeout, callTimeout, releaseInterval, settlementWait, transferInterval time.Duration
 }
 
 // New returns the wallet of the accounts that derive from secret. It opens no connection.
@@ -84,7 +84,7 @@ func New(config Config, secret []byte) (*Wallet, error) {
 	w := &Wallet{
 		config: config, keyring: keyring, addresses: addresses, settlementSlot: semaphore.NewWeighted(1), spreadTime: maxSpreadTime,
 		miningTimeout: defaultMiningTimeout, callTimeout: defaultCallTimeout, settlementWait: defaultSettlementWait,
-		releaseInterval: defaultReleaseInterval + config.MaxLinkStall,
+		releaseInterval: defaultReleaseInterval + config.MaxLinkStall, transferInterval: settlementInterval,
 	}
 	w.usedNonces.Store(&usedNonces{})
 	w.batchFilter.Store(new(batchFilter))
