@@ -8,3 +8,5 @@
 - **Rerun.** `budget_exceeded_on_links.py`: a peak of 15 before, 10 after.
 - **Cost.** With geth-2 and geth-10, the fetch time took a map of 32 nodes from 293 s to about 1,100 s, and from 6.2 to 8.4 million gas. The stall adds 30 s to each batch: 6 nodes took 1,092 s with 16 receipt layers.
 - **Open.** A link that opens while batches are unsettled, as after a node restart, fetches them all in one second; go-ethereum enforces no limit. Expected to fail: `TestKnownBugNewLinkFetchesAllPendingBatches` (geth/cmd/gossipmap-geth). The bound needs at most one budget of pending messages, and so each batch settled before the next. That was designed, and not built: a later batch checks each absence horizon, and earlier releases reveal full pools, so both defenses against false absences would have to be replaced. Keeping the horizons means two pending batches of half the budget, and a settlement before each release. By estimate, not measured, that takes a map of 32 nodes from 80 minutes to over 3 hours.
+- **Attempt.** Settling each batch once its checks have ended was built, and dropped. A batch stays pending through its 45 s receipt horizon and the 10 s of its transfers, by when the next is
+  released, so up to two full batches remain, and more while no block is produced. A prober cannot slow the fetch instead: nodes exchange their pools right after their own handshake, and either can be hidden.
