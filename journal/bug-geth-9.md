@@ -38,6 +38,7 @@
     because a user's underpriced transfer of no value and its successor passed as one.
   - *Rerun.* Two clusters with one secret on real nodes: both swept, with a peak of 20 marked transactions a second. Now one waits, and the peak is 10.
   - *Tests.* `geth/wallet/claim_test.go`, `TestCostIncludesPreparationOnce`, `TestFailedOutageCheckRefusesResumedSweep`.
+    The test of simultaneous clusters waits before the first batch. Without that wait it passed even without claims, because the batch itself stopped the other cluster.
   - *Cost.* One account and 21,000 gas for each claim. A sweep first waits 95 s instead of 65 s, and as long again after a long outage.
   - *Limits.* By reading, those in docs/go-ethereum.md under "Other clusters".
 - **Open.** A hidden node that evicts its version between the two ends' relays delivers both receipts (`TestKnownBugEvictingHiddenNodeCarriesBothReceipts`). A false link needs that
