@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/gossip"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator"
+	"gossipmap/internal/measurement"
 )
 
 // simulateSweepStart runs document with mapperFlags, and requires that batches have followed the truncation test.
@@ -72,4 +74,39 @@ func TestShorterSecondFrameDoesNotPassAsAFullTest(t *testing.T) {
 	result := simulateSweepStart(t, document, 0, options, "--reused-channels=false")
 	require.Equal(t, 8, getFinalBudget(result))
 	require.False(t, hasNonExemptDrops(result), "%+v", result.Network)
+}
+
+const twoHiddenLimitClasses = `peer_classes: [{share: 0.5, unreachable_only: true, flood_limit: 8}, {share: 0.5, unreachable_only: true, flood_limit: 4}]`
+
+// The peer of limit 8 splits a frame, and the peer of limit 4 drops messages from both parts.
+func TestTruncationFramesCloseNoLink(t *testing.T) {
+	t.Parallel()
+	const document = `{mapper: {probers: 3}, network: {peers: 16, links: 40, unreachable_fraction: 0.125,
+		delay: {slow_link_fraction: 0.6, slow_link_max: 900ms}, ` + twoHiddenLimitClasses + `}}`
+	for _, flag := range []string{"--reused-channels=true", "--reused-channels=false"} {
+		for _, seed := range []uint64{27, 46, 49, 60} {
+			closedCount := -1
+			options := simulator.Options{TimeLimit: 240 * time.Second}
+			var cluster *simulator.Cluster
+			options.HandleCluster = func(started *simulator.Cluster) { cluster = started }
+			options.HandleEvent = func(event measurement.Event, _ *simulator.Sweep) {
+				if event.Result != nil && closedCount < 0 { // later batches can close the links of a peer that no echo has shown: see budget-5
+					closedCount = cluster.GetNetwork().GetCounters().FloodDisconnects
+				}
+			}
+			simulateSweepStart(t, document, seed, options, flag)
+			assert.Zero(t, closedCount, "seed %d with %s", seed, flag)
+		}
+	}
+}
+
+func TestExtendedTestFindsTheLowerOfTwoHiddenFloodLimits(t *testing.T) {
+	t.Parallel()
+	const document = `{mapper: {probers: 4}, network: {peers: 40, links: 300, unreachable_fraction: 0.05, ` + twoHiddenLimitClasses + `}}`
+	for _, seed := range []uint64{11, 12, 28} { // a gap frame shows the peer of limit 8 first
+		result := simulateSweepStart(t, document, seed, simulator.Options{TimeLimit: 240 * time.Second})
+		assert.LessOrEqual(t, getFinalBudget(result), 4, "seed %d", seed)
+		assert.Zero(t, result.Network.FloodDisconnects, "seed %d", seed)
+		assert.False(t, hasNonExemptDrops(result), "seed %d has %+v", seed, result.Network)
+	}
 }

@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"gossipmap/gossip"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator"
@@ -39,16 +37,6 @@ func TestKnownBugMissedHiddenFloodLimitClosesLinks(t *testing.T) {
 	for _, result := range []*simulator.Result{fastResult, defaultResult} {
 		knownbug.RequireSymptom(t, "budget-5", hasSymptom(result), "seed %d closed %d links at a budget of %d", result.Seed, result.Network.FloodDisconnects, getFinalBudget(result))
 	}
-}
-
-func TestKnownBugTruncationFramesCloseALink(t *testing.T) {
-	t.Parallel()
-	const document = `{mapper: {probers: 3}, network: {peers: 16, links: 40, unreachable_fraction: 0.125, delay: {slow_link_fraction: 0.6, slow_link_max: 900ms},
-		peer_classes: [{share: 0.5, unreachable_only: true, flood_limit: 8}, {share: 0.5, unreachable_only: true, flood_limit: 4}]}}`
-	result, isFound := findSymptom(t, document, simulator.Options{TimeLimit: 40 * time.Second}, func(result *simulator.Result) bool {
-		return result.Network.FloodDisconnects > 0 && !hasNonExemptDrops(result)
-	})
-	knownbug.RequireSymptom(t, "budget-19", isFound, "seed %d has %+v", result.Seed, result.Network)
 }
 
 func TestKnownBugSlowLinksSpreadDropsBeyondTheExemption(t *testing.T) {
@@ -93,20 +81,4 @@ func TestKnownBugLongOutageLeavesTheLowestBudget(t *testing.T) {
 	result := simulateSeed(t, `{mapper: {probers: 4}, network: {peers: 30, links: 90}}`, 0, options)
 	knownbug.RequireSymptom(t, "sweep-12", result.Sweeps[0].BatchCount > 0 && getFinalBudget(result) == budget.MinLimit,
 		"the budget is %d after %d batches", getFinalBudget(result), result.Sweeps[0].BatchCount)
-}
-
-func TestKnownBugSecondHiddenFloodLimitIsNotTested(t *testing.T) {
-	t.Parallel()
-	const document = `{mapper: {probers: 4}, network: {peers: 40, links: 300, unreachable_fraction: 0.05,
-		peer_classes: [{share: 0.5, unreachable_only: true, flood_limit: 8}, {share: 0.5, unreachable_only: true, flood_limit: 4}]}}`
-	config, err := scenario.Parse([]byte(document), "")
-	require.NoError(t, err)
-	var result *simulator.Result
-	isFound := false
-	for config.Seed = 0; config.Seed < maxSeedCount && !isFound; config.Seed++ {
-		result, err = simulator.Run(t.Context(), config, simulator.Options{TimeLimit: 130 * time.Second})
-		require.NoError(t, err)
-		isFound = result.Network.FloodDisconnects > 5 && getFinalBudget(result) == 8
-	}
-	knownbug.RequireSymptom(t, "budget-20", isFound, "seed %d closed %d links at a budget of %d", result.Seed, result.Network.FloodDisconnects, getFinalBudget(result))
 }

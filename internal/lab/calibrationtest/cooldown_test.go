@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/gossip"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/serve/status"
 )
@@ -64,5 +65,30 @@ func TestSweepThatResumesWaitsForAnotherCluster(t *testing.T) {
 				requireNoHarm(t, network.GetCounters())
 			})
 		}
+	}
+}
+
+// Each cancelled sweep can send one truncation frame, and only gap frames show the peer.
+func TestSweepAfterTwoCancellationsSendsGapFrames(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []int{1, 3, 6} {
+		cluster := newTestbed(t, fmt.Sprint("seed=", seed), "mapper.probers=4", "network.peers=40", "network.links=200", "network.unreachable_fraction=0.25",
+			fmt.Sprintf("network.peer_classes=[{share: 0.1, unreachable_only: true, flood_limit: %d}]", hiddenFloodLimit),
+		).startCluster("--reused-channels=true", "--max-link-delay=1s")
+		for range 2 {
+			hasSentFrame := false
+			cluster.CheckFrame = func(_ string, messages []gossip.Message) error {
+				hasSentFrame = hasSentFrame || len(messages) >= hiddenFloodLimit && messages[0].Sequence == 0
+				return nil
+			}
+			cluster.startSweep(status.SweepRequest{})
+			cluster.advanceUntil(func() bool { return hasSentFrame })
+			cluster.AdvanceTime(time.Second)
+			cluster.GetLeader().CancelSweep(cluster.getSweep().ID, cluster.GetWallTime(), func(bool) {})
+			cluster.awaitOutcome()
+		}
+		cluster.startSweep(status.SweepRequest{})
+		require.LessOrEqual(t, cluster.awaitBatches(15).Budget.Limit, hiddenFloodLimit, "seed %d", seed)
+		requireNoHarm(t, cluster.GetCounters())
 	}
 }

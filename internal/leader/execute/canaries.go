@@ -34,7 +34,11 @@ func (e *Executor) stepCanaries(now time.Time) {
 			if seed.Slot.Channel += uint64(firstOffset); b.isRestored {
 				test.SkipSeed(seed)
 			}
-			test.AddSeed(seed, min(b.SeedCount, e.rules.budget)-firstOffset, b.Batch.ReleasedAt, now)
+			channelCount := min(b.SeedCount, e.rules.budget)
+			if gaps := &e.record.GapTest; gaps.Previous.Channel == b.Slot.Channel {
+				channelCount = min(channelCount, int(gaps.GapChannel-b.Slot.Channel))
+			}
+			test.AddSeed(seed, channelCount-firstOffset, b.Batch.ReleasedAt, now)
 		}
 	}
 	if len(e.listUnreleased()) > 0 {

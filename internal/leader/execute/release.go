@@ -145,7 +145,7 @@ func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time
 	}
 	if b.SeedCount > 0 {
 		r.frame = frameSpread{region: r.frame.region}
-		if r.startFrame(b, now); b.GapChannel != 0 {
+		if r.startFrame(b, now); b.IsTruncationTest {
 			r.recordGapRelease(b)
 		}
 	} else if !b.isSeed() {

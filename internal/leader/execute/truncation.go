@@ -10,6 +10,7 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"gossipmap/internal/control"
+	"gossipmap/internal/leader/budget"
 	"gossipmap/internal/leader/fleet"
 	"gossipmap/internal/leader/grant"
 	"gossipmap/internal/measurement"
@@ -41,14 +42,18 @@ func (e *Executor) needsTruncationTest() bool {
 }
 
 func (e *Executor) queueTruncationTest(now time.Time) {
+	if e.releaser.isTestExtended() && !e.needsTruncationTest() {
+		e.finishExtendedTest()
+	}
 	if !e.calibrator.CanReleaseFrame() || e.needsSeed() || !e.needsTruncationTest() || len(e.listUnreleased()) > 0 {
 		return
 	}
 	_, haveReleasesSpread := e.guard.GetBurstTime()
 	switch isExtended, startAt := e.releaser.isTestExtended(), e.predictRelease(now); {
-	case e.calibrator.CountMissingFrames() == 0, isExtended && e.needsGapFrame():
+	case e.calibrator.CountMissingFrames() == 0, (isExtended || e.calibrator.HasTruncatedFrame()) && e.needsGapFrame():
 		e.queueGapFrame(now)
 	case isExtended && !haveReleasesSpread: // the echoes of the previous frame determine the next
+	case isExtended && e.calibrator.HasRecentFrame():
 	case e.needsGapChannel():
 		b := e.queueFrame(e.rules.budget-1, now)
 		b.IsTruncationTest, b.IsContinued, b.GapChannel = true, true, e.allocateChannel()
@@ -107,11 +112,11 @@ func (r *releaser) chooseFrameOrigins(b *batch, now time.Time) []measurement.Pee
 		}
 	}
 	candidates := slices.Concat(slices.Collect(maps.Values(regions))...)
-	switch origin := r.record.GapTest.TruncatedOrigin; {
+	switch origin := r.findRequiredOrigin(b); {
+	case origin != nil && r.placement.IsAvailable(*origin) && b.peers[*origin].isStaged:
+		return slices.DeleteFunc(candidates, func(peer measurement.PeerIndex) bool { return peer != *origin })
 	case b.isGapFrame() && r.isTestExtended():
 		return chooseGapOrigin(b, candidates)
-	case b.IsTruncationTest && origin != nil && len(b.Batch.Origins) == 0 && r.placement.IsAvailable(*origin) && b.peers[*origin].isStaged:
-		return slices.DeleteFunc(candidates, func(peer measurement.PeerIndex) bool { return peer != *origin })
 	}
 	if len(regions[r.frame.region]) < candidateCount {
 		delete(regions, r.frame.region)
@@ -137,10 +142,19 @@ func (b *batch) countReleases() int {
 // getFrameLength is below b.countReleases if the budget has fallen since the release.
 func (r *releaser) getFrameLength(b *batch) int { return min(b.countReleases(), r.rules.budget) }
 
-// fitFrame shortens the unreleased frame of b to the budget.
+// fitFrame shortens the unreleased frame of b to the budget. The parts of a truncated frame can cause two seconds with
+// drops on one link. A second frame that does not wait for the penalty period therefore gets a length that causes none.
 func (r *releaser) fitFrame(b *batch) {
-	if b.countReleases() > r.rules.budget {
-		b.SeedCount, b.GapChannel = r.rules.budget, 0
+	length := r.rules.budget
+	if b.IsTruncationTest && !r.isTestExtended() && r.calibrator.HasTruncatedFrame() {
+		length = min(length, budget.MinLimit)
+	}
+	switch {
+	case b.countReleases() <= length:
+	case b.GapChannel != 0 && length >= budget.MinLimit:
+		b.SeedCount, b.GapChannel = length-1, b.Slot.Channel+uint64(length-1)
+	default:
+		b.SeedCount, b.GapChannel = length, 0
 	}
 }
 
@@ -151,7 +165,7 @@ func (r *releaser) newReleaseGroup(b *batch, now time.Time) *grant.Group {
 	}
 	if b.IsTruncationTest { // the rounding spares most steps a save
 		frameID := b.Batch.ID
-		if b.isGapFrame() {
+		if b.isGapFrame() && r.isTestExtended() { // otherwise it can replace the second frame
 			frameID = 0
 		}
 		r.calibrator.RecordFrame(frameID, r.anchor.Convert(now).Truncate(time.Second).Add(time.Second))
@@ -212,7 +226,7 @@ func (r *releaser) injectFrame(b *batch, group *grant.Group, peer measurement.Pe
 	return granted != nil
 }
 
-func (r *releaser) recordSeedEchoes(b *batch, update fleet.Update) {
+func (r *releaser) recordSeedEchoes(b *batch, update fleet.Update, now time.Time) {
 	if !b.IsTruncationTest {
 		return
 	}
@@ -227,6 +241,7 @@ func (r *releaser) recordSeedEchoes(b *batch, update fleet.Update) {
 		r.recordShortGapEcho(b)
 	default:
 		r.lowerBudget(update.EchoLength)
+		r.moveGapChannel(b, now)
 	}
 }
 
@@ -235,5 +250,6 @@ func (r *releaser) lowerBudget(limit int) {
 		r.logger.Warn("a hidden peer has a lower flood limit; lowering the budget", "sweep", r.sweep.ID, "budget", limit)
 		r.calibrator.RecordTruncation(limit)
 		r.rules.budget = r.calibrator.GetBudget()
+		r.guard.Limit = r.rules.budget // a release can follow in this step
 	}
 }

@@ -16,6 +16,7 @@ func (s State) applyDiscontinuity(discontinuity *ClockDiscontinuity, now time.Ti
 	}
 	for _, at := range []*time.Time{
 		&s.FloodSentAt, &s.FloodIntentAt, &s.CooldownUntil, &s.DropAt, &s.Truncation.CooldownUntil, &s.Truncation.RelayLimitUntil, &s.Truncation.QuietAt,
+		&s.Truncation.PenaltyUntil,
 	} {
 		if !at.IsZero() {
 			*at = at.Add(discontinuity.MaxShift)

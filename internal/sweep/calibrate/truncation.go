@@ -19,6 +19,8 @@ const (
 	relayLimitLifetime = 7 * 24 * time.Hour
 	// grantCooldown is how long after its grant a frame can count toward a ban.
 	grantCooldown = timing.GrantLifetime + floodCooldown
+	// detourLength is the number of slow links that a path around the hidden peers is assumed to have at most.
+	detourLength = 3
 )
 
 // TruncationState is the saved part of the truncation test.
@@ -27,6 +29,11 @@ type TruncationState struct {
 	Frames [truncationFrameCount]measurement.BatchID
 	// IsObserved is true once the probers have received most echoes of one frame of the whole budget.
 	IsObserved bool
+	// IsTruncated is true once an echo has lowered the budget, and IsExtended once the extended test of Frames is complete.
+	IsTruncated bool `cbor:",omitempty"`
+	IsExtended  bool `cbor:",omitempty"`
+	// PenaltyUntil is when the drops of the latest of Frames no longer count toward a ban, if that frame has spread.
+	PenaltyUntil time.Time `cbor:",omitzero"`
 	// Until CooldownUntil the frames can count toward a ban, so they stand for those of a later sweep too.
 	CooldownUntil time.Time
 	// TestedBudget is the budget at the latest frame. PeerID names a tested peer, and so the network.
@@ -41,10 +48,15 @@ type TruncationState struct {
 	QuietAt time.Time
 }
 
+func (s *TruncationState) resetFrames() {
+	s.Frames = [truncationFrameCount]measurement.BatchID{}
+	s.IsObserved, s.IsTruncated, s.IsExtended, s.IsInherited, s.PenaltyUntil = false, false, false, false, time.Time{}
+}
+
 // startSweep returns the state with which a new sweep starts.
 func (s TruncationState) startSweep(now time.Time) TruncationState {
 	if now.After(s.CooldownUntil) {
-		s.Frames, s.IsObserved = [truncationFrameCount]measurement.BatchID{}, false
+		s.resetFrames()
 	}
 	if s.IsInherited = s.Frames[0] != 0; now.After(s.RelayLimitUntil) && !s.IsInherited {
 		s.RelayLimit = 0
@@ -52,8 +64,10 @@ func (s TruncationState) startSweep(now time.Time) TruncationState {
 	if s.QuietAt.Sub(now) > floodCooldown { // the wall clocks have stepped back
 		s.QuietAt = now.Add(floodCooldown)
 	}
-	if s.CooldownUntil.Sub(now) > grantCooldown {
-		s.CooldownUntil = now.Add(grantCooldown)
+	for _, at := range []*time.Time{&s.CooldownUntil, &s.PenaltyUntil} {
+		if at.Sub(now) > grantCooldown {
+			*at = now.Add(grantCooldown)
+		}
 	}
 	return s
 }
@@ -66,9 +80,43 @@ func (c *Calibrator) reviewInheritedFrames() {
 	switch {
 	case !test.IsInherited || !c.events.latest.Ready:
 	case c.getTime().After(test.CooldownUntil):
-		test.Frames, test.IsObserved, test.IsInherited = [truncationFrameCount]measurement.BatchID{}, false, false
-	case test.TestedBudget >= c.GetBudget() && !hasLostResults:
+		test.resetFrames()
+	case test.TestedBudget >= c.GetBudget() && !hasLostResults && !c.lacksGapFrames():
 		test.IsInherited = !slices.ContainsFunc(c.entries, func(e *entry) bool { return c.getID(e.Peer) == test.PeerID })
+	}
+}
+
+// lacksGapFrames reports whether the inherited frames need further gap frames, which only their own sweep can send.
+func (c *Calibrator) lacksGapFrames() bool {
+	if c.config.Sweep.Settings.ReusedChannels {
+		return c.CountMissingFrames() == 0 && !c.state.Truncation.IsExtended
+	}
+	return c.CountMissingFrames() > 0 && c.HasTruncatedFrame()
+}
+
+// RecordExtendedTest saves that all gap frames of the extended test have spread.
+func (c *Calibrator) RecordExtendedTest() {
+	c.state.Truncation.IsExtended = true
+	c.saveState()
+}
+
+// HasTruncatedFrame reports whether an echo of the current test has lowered the budget.
+func (c *Calibrator) HasTruncatedFrame() bool { return c.state.Truncation.IsTruncated }
+
+// HasRecentFrame reports whether the drops of a further frame could share a penalty period with those of the previous one.
+func (c *Calibrator) HasRecentFrame() bool {
+	return c.getTime().Before(c.state.Truncation.PenaltyUntil)
+}
+
+// GetDetourTime returns how long after the last echo of a truncated frame its remaining messages can spread.
+func (c *Calibrator) GetDetourTime() time.Duration {
+	return min(detourLength*c.config.Sweep.Settings.MaxLinkDelay, c.config.Sweep.Settings.AbsenceHorizon)
+}
+
+// extendPenalty notes that a reachable peer can relay the frame of batch at relayedAt. It ignores a gap frame.
+func (c *Calibrator) extendPenalty(batch measurement.BatchID, relayedAt time.Time) {
+	if test := &c.state.Truncation; batch != 0 && slices.Contains(test.Frames[:], batch) {
+		test.PenaltyUntil = relayedAt.Add(c.GetDetourTime() + floodCooldown + gossip.FloodWindow)
 	}
 }
 
@@ -104,12 +152,14 @@ func (c *Calibrator) RecordFrame(batch measurement.BatchID, now time.Time) {
 		test.PeerID = c.getID(c.entries[index].Peer)
 	}
 	test.CooldownUntil, test.TestedBudget = now.Add(grantCooldown), c.GetBudget()
+	c.extendPenalty(batch, now)
 	c.saveState()
 }
 
 // RecordTruncation lowers the budget to the length of an echo that is shorter than its frame.
 func (c *Calibrator) RecordTruncation(echoLength int) {
 	if test := &c.state.Truncation; test.RelayLimit == 0 || echoLength < test.RelayLimit {
+		test.IsTruncated = true
 		if test.RelayLimit, test.RelayLimitUntil = echoLength, c.getTime(); echoLength >= c.config.MinBudget { // a refusal must not outlast its cause
 			test.RelayLimitUntil = test.RelayLimitUntil.Add(relayLimitLifetime)
 		}
@@ -128,6 +178,7 @@ func (c *Calibrator) EndFrame(batch measurement.BatchID, frameLength int, isObse
 	if !test.IsObserved && test.RelayLimit == 0 && batch == test.Frames[truncationFrameCount-1] {
 		test.RelayLimit, test.RelayLimitUntil = max(c.config.MinBudget, observedLength), c.getTime()
 	}
+	c.extendPenalty(batch, c.getTime())
 	c.saveState()
 }
 
