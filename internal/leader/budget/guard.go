@@ -76,6 +76,8 @@ type Guard struct {
 	// PathReserve is how long after the last echo of a release an unstaged peer can relay it. If that
 	// peer then gains a faster link, it relays later batches at the same time.
 	PathReserve time.Duration
+	// SumsOpenBatches makes all open batches within PathReserve fit into one flood window, instead of any two.
+	SumsOpenBatches bool
 	// Releases is in release order. The owner removes those that have settled.
 	Releases []*Release
 }
@@ -98,10 +100,14 @@ func (g *Guard) getSpacedTime(release *Release) time.Time {
 }
 
 // CountOverlap returns the messages of the largest batch that an unstaged peer can relay together
-// with one that follows the queued batches at startAt.
+// with one that follows the queued batches at startAt. With SumsOpenBatches, all open batches count as one.
 func (g *Guard) CountOverlap(startAt time.Time, queued ...Load) (count int) {
+	openCount := 0
 	for _, release := range g.listOverlapping(startAt, queued) {
-		count = max(count, release.CopiedCount)
+		if g.SumsOpenBatches && len(release.Copiers) == 0 {
+			openCount += release.CopiedCount
+		}
+		count = max(count, openCount, release.CopiedCount)
 	}
 	return count
 }

@@ -96,3 +96,8 @@ func (t *Tail) GetPathReserve(settings *measurement.Settings, peerCount int, now
 	}
 	return 0
 }
+
+// HasSlowPaths reports whether a hit has been late enough for three batches to be in flight on one path.
+func (t *Tail) HasSlowPaths(now time.Time) bool {
+	return max(t.GetLateness(now), t.Highest) >= slowPathLateness
+}

@@ -18,6 +18,7 @@ func (e *Executor) applyLimits(now time.Time) {
 	e.guard.Slack, e.guard.ReportSpacing = slack, window+e.getReleaseLead()
 	e.guard.HitReserve, e.guard.Lateness, e.guard.Rates = reserve, tail.GetLateness(now), &tail.Rates
 	e.guard.PathReserve = tail.GetPathReserve(&e.sweep.Settings, peerCount, now)
+	e.guard.SumsOpenBatches = e.sweep.Settings.ReusedChannels && tail.HasSlowPaths(now)
 	if !e.isStopped { // the first full window of the next sweep waits for the rest of the horizon
 		e.guard.HitReserve = max(reserve, e.sweep.Settings.AbsenceHorizon)
 	}
