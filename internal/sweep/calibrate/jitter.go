@@ -20,6 +20,10 @@ const (
 	medianPerMean = 1.146
 	// Sampling alone keeps nearly all estimates within quietFactor times the lowest.
 	quietFactor = 2
+	// Earlier rounds are discarded once riseRoundCount consecutive estimates exceed both riseFactor times the jitter and minRisenJitter.
+	riseRoundCount = 3
+	riseFactor     = 8
+	minRisenJitter = 50 * time.Millisecond
 )
 
 type jitterTest struct {
@@ -86,6 +90,9 @@ func (j *jitterTest) hasEstimate() bool { return len(j.estimates) > 0 }
 func (j *jitterTest) updateEstimate(current time.Duration) time.Duration {
 	if !j.hasEstimate() {
 		return current
+	}
+	if recent := j.estimates[max(0, len(j.estimates)-riseRoundCount):]; slices.Min(recent) > max(riseFactor*current, minRisenJitter) {
+		j.estimates = recent
 	}
 	var sum, count time.Duration
 	for _, estimate := range j.estimates {
