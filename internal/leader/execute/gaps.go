@@ -27,6 +27,8 @@ const (
 	maxGapFrameCount = 6
 	// maxExtendedFrameCount limits the gap frames that follow one truncation frame in the extended test.
 	maxExtendedFrameCount = 64
+	// minLimitFrameCount gap frames look for a peer that jitter has made the first to deliver only some frames.
+	minLimitFrameCount = 16
 )
 
 // gapTest is the saved state of the gap frames.
@@ -161,7 +163,9 @@ func (r *releaser) moveGapChannel(b *batch, now time.Time) {
 func (r *releaser) recordShortGapEcho(b *batch) {
 	test, isBeforeSecondFrame := &r.record.GapTest, r.calibrator.CountMissingFrames() > 0
 	isRecorded := len(b.Batch.Origins) > 0 && slices.Contains(test.RepeatedOrigins, b.Batch.Origins[0])
-	switch {
+	switch gapIndex := int(b.GapChannel - b.Slot.Channel); {
+	case gapIndex < budget.MinLimit:
+		r.lowerBudget(gapIndex)
 	case isRecorded && (isBeforeSecondFrame || b.GapChannel != test.GapChannel):
 	case isBeforeSecondFrame && len(b.Batch.Origins) > 0:
 		test.RepeatedOrigins = append(test.RepeatedOrigins, b.Batch.Origins[0])
@@ -177,9 +181,22 @@ func (r *releaser) checkTruncatedOrigin(b *batch, isObserved bool) {
 	switch test := &r.record.GapTest; {
 	case test.TruncatedOrigin == nil || r.calibrator.CountMissingFrames() > 0:
 	case !b.isGapFrame() && b.countReleases() <= r.rules.budget:
-		r.lowerBudget(budget.MinLimit)
+		r.startMinLimitTest(b)
 	case isObserved && b.GapChannel == test.GapChannel && test.Budget == r.rules.budget && int(b.Slot.ReleaseSequence) >= len(test.RepeatedOrigins):
 		test.TruncatedOrigin, r.changes[state.SweepKey] = nil, &r.record
+	}
+}
+
+// startMinLimitTest sets the lowest budget, and repeats the origins with a short echo to test that budget with the frame of b.
+func (r *releaser) startMinLimitTest(b *batch) {
+	if r.lowerBudget(budget.MinLimit); b.HasSpread || b.GapChannel == 0 {
+		return
+	}
+	test := &r.record.GapTest
+	test.GapChannel, test.Budget, test.PeerCount = b.Slot.Channel+budget.MinLimit-1, budget.MinLimit, 0
+	test.RepeatedOrigins, r.changes[state.SweepKey] = append(test.RepeatedOrigins, *test.TruncatedOrigin), &r.record
+	for index := 0; len(test.RepeatedOrigins) < minLimitFrameCount; index++ {
+		test.RepeatedOrigins = append(test.RepeatedOrigins, test.RepeatedOrigins[index])
 	}
 }
 
