@@ -9,7 +9,7 @@
 1. The first test frame, which has the whole budget, skipped the path reserve after the beacon (seeds 53, 64 and 181).
 2. The path reserve lets two batches take half of the budget each. In seed 155, a replacement of a third shared their second.
 
-**Fix.** The frame now waits if the beacon's gossip left any peer unreached. The second form stays open, as do networks to which the reserve does not apply.
+**Fix.** The frame now waits if the beacon's gossip left any peer unreached. The second form stays open without [reused channels](#the-sum-of-open-batches), as do networks to which the reserve does not apply.
 
 | Attempt | Result | Why it was not kept |
 |---|---|---|
@@ -26,3 +26,16 @@ of an outgoing link. A reserve only covers an assumed delay and number of new li
 **Rerun.** One of the 200 seeds, 13, has one drop, after 67 s.
 
 **Cost.** Up to about 11 s at the start of a sweep on a sparse network with slow links or silent peers. Together with the changes of [budget-9](bug-budget-9.md), the median time to a map on 30 seeds of this case rose from 159 to 173 s.
+
+## The sum of open batches
+
+With reused channels, once a hit has been 2 s late, all open batches within the path reserve must fit into one flood window. Exclusive batches are not added up, because most hidden peers ignore them.
+That removes the second form under the default settings. Simulated, on the network of the expected-to-fail test:
+
+| | Before | After |
+|---|---|---|
+| Sweeps with drops in their first 8 minutes, of 30 | 21 | 0 |
+| Whole sweeps with drops, of 6; all are refused for their churn | 6, with 196 drops | 4, with 82 |
+| Seconds to a map at ordinary churn, 3 seeds | 1,297 to 1,462 | 1,360 to 1,432 |
+
+The remaining drops were not traced. `TestBaselineCausesNoDropAtHiddenPeersThatGainLinks` (lab/audittest) fails without the change.

@@ -16,6 +16,9 @@ Four tests of lab/calibrationtest reached their limits of virtual time for that 
 **What remains.** The test misses a peer that is on no fastest path from any of its origins, and a joiner. It is shorter with `--reused-channels=false`, or if faults end the gap frames of both full frames.
 The same layer on two channels could find more of those peers, and was not built.
 
+On a sparse network of 16 peers with slow links, 39 of 100 simulated default sweeps still missed one such peer and closed links.
+Untried: with reused channels, hidden peers that expire channels relay only the baseline, the fills and the seeds. A budget of 3 for those alone would protect every usable limit without a test, but needs another form of fill and a far longer baseline.
+
 **No complete fix exists.** A hidden peer with one link relays to nobody, so no echo or answer depends on its limit, or on its link. Only a budget at or below that limit protects it.
 
 **Tests.** `TestExtendedTestMeasuresARareHiddenFloodLimit` and `TestExtendedTestContinuesAfterALeaderChange` (lab/audittest). `TestKnownBugMissedHiddenFloodLimitClosesLinks` shows what remains under the default settings.

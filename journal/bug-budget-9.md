@@ -17,6 +17,12 @@ Both tests of removed assumptions fail without their change.
 No mapper can prevent the drops after a rise of jitter. It chooses the spacing of two bursts from past delays, and cannot recall the first. If that one is then delayed by the spacing
 and the second is not, they arrive together. With unbounded delays, that holds for any schedule of more than `budget` messages on a link.
 
+## The estimate of jitter rose too slowly
+
+A trace of 16 simulated sweeps showed drops in two, 20 s and 26 s after the rise. The estimate used the quietest of 40 rounds, and so kept the old spacing for that long.
+It now discards the earlier rounds after three that exceed both 50 ms and eight times the estimate. A trial build without the 50 ms condition had no drop in those 16 sweeps.
+`TestSpacingFollowsARiseOfJitter` (lab/audittest) fails without the change. The cost is a longer spacing while overload delays all pings by that much. The batches of those three rounds remain exposed.
+
 ## Cost of each change by itself
 
 Simulated seconds to a map, on one seed, without reused channels. `observatory` and `living` had 1,000 peers and 8,000 links. Recall of stable links was 100% unless stated.

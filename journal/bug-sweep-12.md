@@ -27,6 +27,9 @@ Once the answer is lost and the channel has expired, both networks are in the sa
 so any further second with over 3 messages to that peer breaks promise 4 there. A mapper cannot tell the two apart, and so must keep to 3 in both until the sweep ends.
 The answer cannot be saved before it arrives, so some outage always loses it. A new sweep has a new exemption, but the promises prefer a slower sweep to a refusal.
 
+Three further options were rejected by reasoning. Leaving the peer untested exceeds its limit on links, for which a reachable peer has no exemption. An earlier sweep's result misses a limit that has fallen since.
+Frames of rising length would only raise the budget that remains, and would lengthen every sweep.
+
 **Test.** `TestKnownBugLongOutageLeavesTheLowestBudget` (lab/audittest).
 
 ## A refusal after many faults (not reproduced)

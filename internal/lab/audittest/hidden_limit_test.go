@@ -12,6 +12,7 @@ import (
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/calibrate"
 )
 
 // simulateSweepStart runs document with mapperFlags, and requires that batches have followed the truncation test.
@@ -108,5 +109,20 @@ func TestExtendedTestFindsTheLowerOfTwoHiddenFloodLimits(t *testing.T) {
 		assert.LessOrEqual(t, getFinalBudget(result), 4, "seed %d", seed)
 		assert.Zero(t, result.Network.FloodDisconnects, "seed %d", seed)
 		assert.False(t, hasNonExemptDrops(result), "seed %d has %+v", seed, result.Network)
+	}
+}
+
+const unusableHiddenLimitDocument = `{mapper: {probers: 4, max_link_delay: 1s}, network: {peers: 40, links: 300, unreachable_fraction: 0.025,
+	peer_classes: [{share: 1, unreachable_only: true, flood_limit: 2}]}}`
+
+func TestUnmeasuredHiddenFloodLimitOfTwoIsRefused(t *testing.T) {
+	t.Parallel()
+	config, err := scenario.Parse([]byte(unusableHiddenLimitDocument), "")
+	require.NoError(t, err)
+	for _, config.Seed = range []uint64{9, 22} { // a gap frame shows the peer, and the second truncation frame does not
+		result, err := simulator.Run(t.Context(), config, simulator.Options{TimeLimit: 125 * time.Second})
+		require.NoError(t, err)
+		assert.Equal(t, calibrate.RefusalFloodLimit, result.Sweeps[0].ReasonCode, "seed %d", config.Seed)
+		assert.Zero(t, result.Network.FloodDisconnects, "seed %d", config.Seed)
 	}
 }

@@ -4,11 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"gossipmap/gossip"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/leader/budget"
 	"gossipmap/internal/platform/knownbug"
+	"gossipmap/internal/sweep/calibrate"
 )
 
 func hasNonExemptDrops(result *simulator.Result) bool {
@@ -60,9 +63,7 @@ func TestKnownBugRisingJitterCausesDrops(t *testing.T) {
 
 func TestKnownBugNewLinkOfHiddenPeerCausesDrops(t *testing.T) {
 	t.Parallel()
-	const document = `{mapper: {probers: 4}, network: {peers: 400, links: 600, unreachable_fraction: 0.85, churn: {links_per_hour: 100},
-		delay: {slow_link_fraction: 0.4, slow_link_max: 6s}}}`
-	result, isFound := findSymptom(t, document, simulator.Options{TimeLimit: 80 * time.Second}, hasNonExemptDrops)
+	result, isFound := findSymptom(t, changingPathsDocument, simulator.Options{TimeLimit: 80 * time.Second}, hasNonExemptDrops)
 	knownbug.RequireSymptom(t, "budget-4", isFound, "seed %d has %+v", result.Seed, result.Network)
 }
 
@@ -81,4 +82,17 @@ func TestKnownBugLongOutageLeavesTheLowestBudget(t *testing.T) {
 	result := simulateSeed(t, `{mapper: {probers: 4}, network: {peers: 30, links: 90}}`, 0, options)
 	knownbug.RequireSymptom(t, "sweep-12", result.Sweeps[0].BatchCount > 0 && getFinalBudget(result) == budget.MinLimit,
 		"the budget is %d after %d batches", getFinalBudget(result), result.Sweeps[0].BatchCount)
+}
+
+func TestKnownBugRetryForgetsAnUnusableHiddenFloodLimit(t *testing.T) {
+	t.Parallel()
+	config, err := scenario.Parse([]byte(unusableHiddenLimitDocument), "", "mapper.sweeps=4")
+	require.NoError(t, err)
+	isFound := false
+	for _, config.Seed = range []uint64{9, 22} {
+		result, err := simulator.Run(t.Context(), config, simulator.Options{TimeLimit: 125 * time.Second, Gap: 2 * time.Minute})
+		require.NoError(t, err)
+		isFound = isFound || result.Sweeps[0].ReasonCode == calibrate.RefusalFloodLimit && result.Network.FloodDisconnects > 0
+	}
+	knownbug.RequireSymptom(t, "budget-22", isFound, "links closed after a refusal: %t", isFound)
 }
