@@ -6,7 +6,7 @@
 |---|---|---|
 | A round trip does not fall | A prober reused a credit 880 ms after the answer. Six simulated sweeps in which round trips fell by 300 ms had no drop. | Removed: `TestCreditIsNotReusedSoonerOnAMeasuredPath` (prober) |
 | A timing batch meets no unknown slow link | The guard reserved nothing for its open roles. The [earlier drops](wave-and-slack.md) were not reproduced again. | Removed: `TestTimingBatchKeepsTheReserveForUnseenSlowLinks` (leader/budget) |
-| Jitter is steady | A rise from 2 to 200 ms caused 8 drops in one of six simulated sweeps. | Open, because no finite spacing covers every rise: `TestKnownBugRisingJitterCausesDrops` (lab/audittest) |
+| Jitter is steady | A rise from 2 to 200 ms caused 8 drops in one of six simulated sweeps. | [Fixed](#the-estimate-of-jitter-rose-too-slowly) for that case: `TestRisingJitterCausesNoDrop` (lab/audittest). No finite spacing covers every rise. |
 | No keeper is undetected | Not reproduced: no drop in about the first two minutes of 44 simulated sweeps, on four networks with keepers | Open, without a test |
 | The clock test finds each asymmetry | Not reproduced on purpose: see below | Open, without a test |
 | The slowest known link bounds the wait after canaries | Not tried separately | Kept. With the longer wait, `TestClusteredNetworkWithChurnHasNoFalseLink` has a false link. |
@@ -21,7 +21,7 @@ and the second is not, they arrive together. With unbounded delays, that holds f
 
 A trace of 16 simulated sweeps showed drops in two, 20 s and 26 s after the rise. The estimate used the quietest of 40 rounds, and so kept the old spacing for that long.
 It now discards the earlier rounds after three that exceed both 50 ms and eight times the estimate. A trial build without the 50 ms condition had no drop in those 16 sweeps.
-`TestSpacingFollowsARiseOfJitter` (lab/audittest) fails without the change. The cost is a longer spacing while overload delays all pings by that much. The batches of those three rounds remain exposed.
+`TestSpacingFollowsARiseOfJitter` (lab/audittest) fails without the change. The cost is a longer spacing while overload delays all pings by that much. The batches of those three rounds remain exposed, but no test shows that: none of the 60 seeds of the former expected-to-fail test has a drop.
 
 ## Cost of each change by itself
 

@@ -32,3 +32,14 @@ func TestSpacingFollowsARiseOfJitter(t *testing.T) {
 	}
 	assert.Greater(t, jitter, risenJitter/2)
 }
+
+func TestRisingJitterCausesNoDrop(t *testing.T) {
+	t.Parallel()
+	options := simulator.Options{TimeLimit: 100 * time.Second, HandleCluster: func(cluster *simulator.Cluster) {
+		cluster.ScheduleAfter(72*time.Second, func() { cluster.GetNetwork().SetJitter(200 * time.Millisecond) })
+	}}
+	for _, seed := range []uint64{5, 10} {
+		result := simulateSeed(t, `{mapper: {probers: 4, max_link_delay: 1s}, network: {peers: 100, links: 2000}}`, seed, options)
+		assert.Zero(t, result.Network.FloodDrops, "seed %d", seed)
+	}
+}

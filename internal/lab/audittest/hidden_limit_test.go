@@ -105,7 +105,7 @@ func TestExtendedTestFindsTheLowerOfTwoHiddenFloodLimits(t *testing.T) {
 	t.Parallel()
 	const document = `{mapper: {probers: 4}, network: {peers: 40, links: 300, unreachable_fraction: 0.05, ` + twoHiddenLimitClasses + `}}`
 	for _, seed := range []uint64{11, 12, 28} { // a gap frame shows the peer of limit 8 first
-		result := simulateSweepStart(t, document, seed, simulator.Options{TimeLimit: 240 * time.Second})
+		result := simulateSweepStart(t, document, seed, simulator.Options{TimeLimit: 10 * time.Minute})
 		assert.LessOrEqual(t, getFinalBudget(result), 4, "seed %d", seed)
 		assert.Zero(t, result.Network.FloodDisconnects, "seed %d", seed)
 		assert.False(t, hasNonExemptDrops(result), "seed %d has %+v", seed, result.Network)

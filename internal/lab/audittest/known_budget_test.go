@@ -52,15 +52,6 @@ func TestKnownBugSlowLinksSpreadDropsBeyondTheExemption(t *testing.T) {
 	knownbug.RequireSymptom(t, "budget-8", isFound, "seed %d has a budget of %d, and %+v", result.Seed, getFinalBudget(result), result.Network)
 }
 
-func TestKnownBugRisingJitterCausesDrops(t *testing.T) {
-	t.Parallel()
-	options := simulator.Options{TimeLimit: 85 * time.Second, HandleCluster: func(cluster *simulator.Cluster) {
-		cluster.ScheduleAfter(72*time.Second, func() { cluster.GetNetwork().SetJitter(200 * time.Millisecond) })
-	}}
-	result, isFound := findSymptom(t, `{mapper: {probers: 4, max_link_delay: 1s}, network: {peers: 100, links: 2000}}`, options, hasNonExemptDrops)
-	knownbug.RequireSymptom(t, "budget-9", isFound, "seed %d has %+v", result.Seed, result.Network)
-}
-
 func TestKnownBugNewLinkOfHiddenPeerCausesDrops(t *testing.T) {
 	t.Parallel()
 	result, isFound := findSymptom(t, changingPathsDocument, simulator.Options{TimeLimit: 80 * time.Second}, hasNonExemptDrops)
