@@ -43,7 +43,7 @@ type Settings struct {
 	// channels after an Alarm. Earlier releases had neither.
 	Canaries bool `json:"canaries,omitempty"`
 	// ReusedChannels requires reused channels from the start. They also exclude the relays that canaries
-	// miss. It is off because it adds 12 minutes: turn it on if hidden peers may run other software (journal/canaries.md).
+	// miss. Without them, a map assumes that hidden peers expire channels.
 	ReusedChannels bool `json:"reused_channels,omitempty"`
 	// AlarmRetention is how long after an Alarm later sweeps get ReusedChannels.
 	AlarmRetention time.Duration `json:"alarm_retention_ns,omitempty"`
