@@ -15,3 +15,5 @@ A budget of 3 also stays untested if a full frame measures it, if a gap frame af
 **Cost.** 16 gap frames at a budget of 3, only after an unmeasured short echo: by estimate 25 s to 3 minutes.
 
 **Tests.** `TestUnmeasuredHiddenFloodLimitOfTwoIsRefused` (lab/audittest) has those 2 seeds. `TestKnownBugRetryForgetsAnUnusableHiddenFloodLimit` shows the retry.
+`TestKnownBugUntestedLowestBudgetClosesLinks` has hidden limits of 8 and 2, with which a model-run tester of the fix saw links close on real processes, as after one cancellation.
+The first test also passes at f838492: its seeds showed the bug only beside the fixes of budget-19 to budget-21.

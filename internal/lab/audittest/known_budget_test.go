@@ -87,3 +87,17 @@ func TestKnownBugRetryForgetsAnUnusableHiddenFloodLimit(t *testing.T) {
 	}
 	knownbug.RequireSymptom(t, "budget-22", isFound, "links closed after a refusal: %t", isFound)
 }
+
+func TestKnownBugUntestedLowestBudgetClosesLinks(t *testing.T) {
+	t.Parallel()
+	config, err := scenario.Parse([]byte(`{mapper: {probers: 4, max_link_delay: 1s}, network: {peers: 20, links: 100, unreachable_fraction: 0.1,
+		peer_classes: [{share: 0.5, unreachable_only: true, flood_limit: 8}, {share: 0.5, unreachable_only: true, flood_limit: 2}]}}`), "")
+	require.NoError(t, err)
+	isFound := false
+	for _, config.Seed = range []uint64{0, 12} {
+		result, err := simulator.Run(t.Context(), config, simulator.Options{TimeLimit: 5 * time.Minute})
+		require.NoError(t, err)
+		isFound = isFound || getFinalBudget(result) == 3 && result.Network.FloodDisconnects > 0
+	}
+	knownbug.RequireSymptom(t, "budget-22", isFound, "links closed at a budget of 3: %t", isFound)
+}
