@@ -35,6 +35,7 @@ type (
 	Microseconds    = measurement.Microseconds
 	LayerMask       = measurement.LayerMask
 	ReceiptRecord   = measurement.ReceiptRecord
+	TimedReceipt    = measurement.TimedReceipt
 	HorizonRecord   = measurement.HorizonRecord
 	DirectoryStatus = measurement.DirectoryStatus
 	DialError       = measurement.DialError
