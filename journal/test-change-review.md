@@ -76,3 +76,29 @@ A model-run reviewer who wrote none of them compared the tests with those of 828
 | All others | As strict or stricter, or their former expectation was the bug. |
 
 `TestComparisonAndTrends` changed after that review. Its peer `leaf` becomes unknown and then unlisted, so two of four links end in 6 hours: 11.55% an hour (client-10).
+
+## Changes for version 5 of the proof rules
+
+A model-run reviewer who wrote none of them compared the tests with those of f838492, from the diffs.
+
+| Test | Verdict |
+|---|---|
+| `runSweeps` in lab/calibrationtest | **Weaker.** Every sweep gets the 740 s of the second fill round, even one without fills. |
+| `TestOutageOfTheCoordinatorsCountsTowardTheWaitForReusedChannels` | Its 900 s now bound the first round, and only `--max-window` bounds the sweep: **looser**. |
+| `TestStaticNetworkIsMappedExactly`, `TestHiddenPathsDoNotCountAsClosedLinks` | **Weaker.** Their limits apply to an internal estimate, because the published `expected_false_links` is now an upper bound (map-10). |
+| `TestRiskiestLinksAreWithheldAboveTheLimit`, `TestSlowClosedAndChangedLinksAreUndecided` | The same assertions, in a window of 100 s. New tests cover sweeps with spare time. |
+| `TestOnlyOneOfTwoSimultaneousClustersStarts` | Stricter than the known-bug test that it replaces. It later gained a wait of 4 s, and so **no longer covers** a batch directly after the preparation. |
+| `TestTruncationFramesCloseNoLink`, `TestExtendedTestFindsTheLowerOfTwoHiddenFloodLimits` | The old expectation was the bug (budget-19, budget-20). They check fixed seeds instead of a search, and the former counts closed links only until the first result. |
+| Tests of baselines and lost control channels | As strict, with their faults moved to the second round. The waived control probe was the bug (map-16). |
+| The `go test` timeouts of the Makefile | **Looser**: 50 minutes for 30. |
+| `TestComparisonAndTrends` (7bbf9c0) | The old expectation was the bug: ln 2 / 6 h is 11.55% an hour. |
+| `TestDelayedReleaseExcludesParallelRelays` (f838492), `TestKnownBugLinksNewerThanTheFillsStayUndecided`, d6dbe09 | As strict. |
+| All others | As strict or stricter, or their former expectation was the bug. The scorer is unchanged. |
+
+These changes of the product loosen a rule or a promise:
+
+- Version 5 verifies a link that the first baseline showed absent, and requires passes in two fill rounds instead.
+- A further round starts at a risk of half of `max_false_links`, not a tenth.
+- Unproved links that are newer than a baseline no longer count toward the grade.
+- An outage that loses the control channels refuses the sweep if `--max-window` has no time for a third round. Its map was `degraded`.
+- On go-ethereum, a link slower than about 1.2 s stays undecided, and `cost` omits the claims of a refused or interrupted preparation.
