@@ -95,6 +95,8 @@ A model-run reviewer who wrote none of them compared the tests with those of f83
 | `TestDelayedReleaseExcludesParallelRelays` (f838492), `TestKnownBugLinksNewerThanTheFillsStayUndecided`, d6dbe09 | As strict. |
 | All others | As strict or stricter, or their former expectation was the bug. The scorer is unchanged. |
 
+After that review, sweeps without fills regained their former limit, the outage test bounds the whole sweep by 1,670 s, and the two tests of `expected_false_links` also bound the published value, by higher limits.
+
 These changes of the product loosen a rule or a promise:
 
 - Version 5 verifies a link that the first baseline showed absent, and requires passes in two fill rounds instead.
