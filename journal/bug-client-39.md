@@ -8,6 +8,6 @@
 
 **Fix.** Each column and quoted text is a name too. Only a number of four digits can start such an address.
 
-**Cost.** `#1234:2001:db8::1` is still a comment.
+**Cost.** `ticket #1234:2001:db8::1` has two readings. It excludes `2001:db8::1`, and the rest of its line is a comment.
 
-**Test.** `TestIDWithSeparatorsOptsOutBesideOtherColumns` (`internal/directory`) fails without the fix. The tester's script passes.
+**Test.** `TestIDWithSeparatorsOptsOutBesideOtherColumns` and `TestAddressAfterFourDigitTicketNumberOptsOut` (`internal/directory`) fail without the fix. The tester's script passes.

@@ -174,14 +174,17 @@ func (b *listingBuilder) buildListing() (*gossip.Directory, error) {
 	}
 	listing, chosen := &gossip.Directory{Omissions: b.omissions}, b.spellings.chooseSpellings()
 	if optOut, optedOut := b.optOut, b.optedOut; b.OptOutPath != "" {
-		listing.IsOptedOut = func(id string) bool { return optedOut[id] || optOut.contains(id) }
+		listing.IsOptedOut = func(id string) bool { return optedOut[id] || optOut.contains(id) || optOut.index.containsID(id) }
+	}
+	for _, peer := range b.peers {
+		b.optOut.index.addListedID(peer.id)
 	}
 	for _, id := range slices.Sorted(maps.Keys(b.skippedOptOuts)) {
 		addresses := b.skippedOptOuts[id]
 		b.optedOut[id], listing.OptedOut = true, append(listing.OptedOut, gossip.DirectoryEntry{ID: id, Address: addresses[0], AlternateAddresses: addresses[1:]})
 	}
 	for _, peer := range b.peers {
-		if b.optedOut[peer.id] {
+		if b.optedOut[peer.id] || b.optOut.index.containsID(peer.id) {
 			listing.OptedOut = append(listing.OptedOut, peer.buildEntry(chosen))
 			listing.Omissions.OptOutCount++
 		} else {

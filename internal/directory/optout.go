@@ -42,6 +42,7 @@ var (
 	// referenceNumberPattern matches a number after #. It is an id only in a line that numberedPeerPattern matches.
 	referenceNumberPattern = regexp.MustCompile(`#\d+(?:[-/]\d+)*(?::|[.!?]?([\s,;|)\]"]|$))`)
 	numberedPeerPattern    = regexp.MustCompile(`(?i)(^|[^\w.-])(id|(peer|node)([_-]?id)?)s?[\s:=]*#\d`)
+	ticketNamePattern      = regexp.MustCompile(`#\d{4}:([^\s,;|)"]+)`)
 	// optOutColumnPattern matches a quoted text or a column, either of which can be an id with spaces.
 	optOutColumnPattern = regexp.MustCompile(`"[^"]*"|[^",;|\t]+`)
 	// labelPattern matches LABEL=NAME and LABEL:NAME, but not HOST:PORT or a URL.
@@ -58,6 +59,7 @@ type optOutList struct {
 	// names holds ids, keys, endpoints and hosts, each in the form of parsedAddress.
 	names    map[string]bool
 	prefixes []netip.Prefix
+	index    optOutIndex
 }
 
 // parsedAddress holds the parts of an address or id, each with one text for all its spellings.
@@ -129,8 +131,12 @@ func readOptOutList(path string, resolveAddress func(string) (string, error)) (o
 				return list, fmt.Errorf("line %d of %s: %w", index+1, path, err)
 			}
 		}
+		if name := findNameAfterTicket(line); name != "" {
+			_ = list.addName(resolveName(name, resolveAddress)) // an invalid name is part of a comment
+		}
 	}
 	delete(list.names, "")
+	list.index = newOptOutIndex(string(text))
 	return list, nil
 }
 
@@ -147,6 +153,20 @@ func resolveName(name string, resolveAddress func(string) (string, error)) strin
 // removeOptOutComment keeps a # within quotes, and that of a number such as "ticket #12".
 func removeOptOutComment(line string) string {
 	return optOutContentPattern.FindString(line)
+}
+
+// findNameAfterTicket returns NAME of "ticket #1234:NAME" if that has the form of a commented IPv6 address, and otherwise "".
+// The rest of a real commented address is the address of no peer.
+func findNameAfterTicket(line string) string {
+	match := ticketNamePattern.FindStringSubmatchIndex(line)
+	if match == nil || strings.TrimSpace(line[:match[0]]) == "" || len(removeOptOutComment(line)) != match[0] {
+		return ""
+	}
+	return strings.TrimRight(line[match[2]:match[3]], ".!?")
+}
+
+func isNameDelimiter(r rune) bool {
+	return isOptOutSeparator(r) || strings.ContainsRune("|<>(){}`#", r) || unicode.Is(unicode.Quotation_Mark, r)
 }
 
 func isOptOutSeparator(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`,;"`, r) }
@@ -247,9 +267,7 @@ func listBareNames(line string) []string {
 	if !numberedPeerPattern.MatchString(content) {
 		content = referenceNumberPattern.ReplaceAllString(content, " $1")
 	}
-	return strings.FieldsFunc(content, func(r rune) bool {
-		return isOptOutSeparator(r) || strings.ContainsRune("|<>(){}`#", r) || unicode.Is(unicode.Quotation_Mark, r)
-	})
+	return strings.FieldsFunc(content, isNameDelimiter)
 }
 
 // splitOptOutLine returns the fields of line, and also the whole line, because an id can contain separators.

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -74,5 +75,60 @@ func TestIDWithSeparatorsOptsOutBesideOtherColumns(t *testing.T) {
 	} {
 		location := writeFile(t, "id,address\nb,h:2\n\""+id+"\",[2001:db8::1]:9000")
 		assert.Equal(t, "b [h:2] map[]", formatEntries(readListing(t, Reader{Location: location, OptOutPath: writeFile(t, line)})), line)
+	}
+}
+
+func listOptedOutIDs(t *testing.T, optOutText string, ids ...string) (optedOut []string) {
+	t.Helper()
+	var document strings.Builder
+	for _, id := range ids {
+		fmt.Fprintf(&document, "{\"id\":%q,\"address\":\"h:1\"}\n", id)
+	}
+	listing := readListing(t, Reader{Location: writeFile(t, document.String()), OptOutPath: writeFile(t, optOutText)})
+	for _, entry := range listing.OptedOut {
+		assert.True(t, listing.IsOptedOut(entry.ID), optOutText)
+		optedOut = append(optedOut, entry.ID)
+	}
+	for _, entry := range listing.Peers {
+		assert.False(t, listing.IsOptedOut(entry.ID), optOutText)
+	}
+	return optedOut
+}
+
+func TestIDWithSeparatorsOptsOutInsideAnyText(t *testing.T) {
+	for _, id := range []string{"relay one", "Relay, Öne", "relay #3", "relay #a", `relay "one"`, "relay(1)", "relay[1]", "bob's", "a|b", "Acme Inc."} {
+		for _, template := range []string{
+			"id=%s", "[%s]", "%s (ticket #12)", "%s.", "'%s' 2027-01-08", "%s 2027-01-08", "“%s”", "- %s", "x\nPlease exclude %s and x # by mail\ny", "ticket #12: %s",
+		} {
+			line := fmt.Sprintf(template, strings.ToUpper(id))
+			assert.Equal(t, []string{id}, listOptedOutIDs(t, line, id, "relay two"), line)
+		}
+		line := `"` + strings.ReplaceAll(id, `"`, `""`) + `",2027`
+		assert.Equal(t, []string{id}, listOptedOutIDs(t, line, id, "relay two"), line)
+	}
+}
+
+func TestIDInsideCommentOrLongerNameDoesNotOptOut(t *testing.T) {
+	for _, text := range []string{"# relay 1", "x # relay 1", "relay 12", "relay 1.5", "relay 1-b", "my_relay 1", "relay,1", "relay\n1", "x #12"} {
+		assert.Empty(t, listOptedOutIDs(t, text, "relay 1", "#12"), text)
+	}
+	ids := []string{"Acme relay", "relay 2", "Acme relay 2"}
+	assert.Equal(t, ids[2:], listOptedOutIDs(t, "[Acme relay 2]", ids...))
+	assert.Equal(t, ids[1:], listOptedOutIDs(t, "Acme relay 2 and relay 2", ids...))
+}
+
+func TestUnlistedIDWithSeparatorsOptsOutItsAlias(t *testing.T) {
+	history := History{Peers: []AliasedPeer{{IDs: []string{"relay one", "a"}}}}
+	listing := readListing(t, Reader{Location: writeFile(t, "a,h:1\nb,h:2"), OptOutPath: writeFile(t, "id=relay one")})
+	assert.Equal(t, "b [h:2] map[]", formatEntries(history.RemoveOptedOut(listing)))
+}
+
+func TestAddressAfterFourDigitTicketNumberOptsOut(t *testing.T) {
+	location := writeFile(t, "a,[2001:db8::1]:9000\nb,h:2")
+	for line, expectedCount := range map[string]int{
+		"ticket #1234:2001:db8::1": 1, "ticket #1234:2001:db8::/32, by mail": 1, "(ticket #1234:2001:db8::1).": 1,
+		"x #2001:db8::1": 0, "x #2001:db8::/999": 0, "#1234:2001:db8::1": 0,
+	} {
+		assert.Len(t, readListing(t, Reader{Location: location, OptOutPath: writeFile(t, line)}).OptedOut, expectedCount, line)
 	}
 }
