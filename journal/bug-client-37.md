@@ -9,6 +9,7 @@ address `#N/A`. `ticket #12:a` excluded nothing, and a full page with `peer_coun
 
 **Fix.** A quoted value has no comment, and a value directly after its separator is data. If a comment still covers the column of an id or address,
 the whole row is compared with the opt-out list. Only a count named `total`, `found` or the like marks a full page as the last.
+A spreadsheet's error value such as `#n/a` also keeps the later columns if a space follows each separator (`TestSpreadsheetErrorKeepsColumnsAfterSpace`).
 
 **Cost.** In `HOST #old,slow`, `slow` is the next column. A complete list that fills its `limit` and has only `peer_count` is refused.
 

@@ -15,6 +15,8 @@ var (
 	// These match around the # of a comment within a value.
 	addressCommentPattern = regexp.MustCompile(`(^|\s|:\d+|^\d+)#|#\s`)
 	regionCommentPattern  = regexp.MustCompile(`\s#(\D|$)|^#([^\dA-Z]|$)`) // a spreadsheet writes errors such as #N/A
+	// errorValuePattern matches a whole value that a spreadsheet writes for a failed formula.
+	errorValuePattern = regexp.MustCompile(`(?i)^#(n/?a|name\?|(div/0|null|num|ref|value|error|spill|calc)!)$`)
 )
 
 // commentScanner finds the comments of a CSV document that show without the meaning of its columns.
@@ -129,7 +131,8 @@ func (m fieldMapping) removeRowComment(paths, row []string, source rowSource) []
 		if !strings.Contains(value, "#") || source.isQuoted(index) {
 			continue
 		}
-		hasLaterData := index+1 < len(row) && len(row) <= len(paths) && !source.canContinueComment(index+1)
+		isErrorValue := source.reader.Comma != ' ' && errorValuePattern.MatchString(value)
+		hasLaterData := index+1 < len(row) && len(row) <= len(paths) && (!source.canContinueComment(index+1) || isErrorValue)
 		var match []int
 		switch {
 		case index >= len(paths):

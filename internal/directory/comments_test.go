@@ -110,3 +110,11 @@ func TestOptOutMatchesAfterAnyNumberSign(t *testing.T) {
 		assert.Equal(t, "b [h:2] map[]", formatEntries(readListing(t, Reader{Location: writeFile(t, "a,192.0.2.2:1\nb,h:2"), OptOutPath: writeFile(t, line)})), line)
 	}
 }
+
+func TestSpreadsheetErrorKeepsColumnsAfterSpace(t *testing.T) {
+	const header = "id,address,region,alternate_addresses,client\nb,h:3\n"
+	for _, row := range []string{"a,h:1,#n/a,h:2,geth", "a,h:1,#n/a,h:2", "a,h:1,#ref!,,geth", "a,#N/A,eu,h:2,geth"} {
+		expected := readListing(t, Reader{Location: writeFile(t, header+row)})
+		assert.Equal(t, expected, readListing(t, Reader{Location: writeFile(t, strings.ReplaceAll(header+row, ",", ", "))}), row)
+	}
+}
