@@ -119,11 +119,13 @@ func (p *jsonParser) readEnvelope(path, entriesPath string) {
 	}
 }
 
-// readRelation reads an element of an array of links, and adds to the envelope that it refers to a next page.
+// readRelation reads an element of an array of links, and adds to the envelope that it refers to a next or previous page.
 func (p *jsonParser) readRelation(path string) {
 	value, err := p.decoder.ReadValue()
 	if p.recordError(err); nextRelationPattern.Match(value) {
 		p.envelope = append(p.envelope, field{path: path + ".next", value: "true"})
+	} else if previousRelationPattern.Match(value) && !emptyRelationPattern.Match(value) {
+		p.envelope = append(p.envelope, field{path: path + ".prev", value: "true"})
 	}
 }
 

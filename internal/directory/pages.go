@@ -25,10 +25,6 @@ var (
 	pageSizePattern  = regexp.MustCompile(`(^|\.)((items[_-]?)?per[_-]?page|page[_-]?size|limit|max[_-]?(results|items|records|rows))$`)
 	// wholeCountPattern matches the name of a total that cannot be the count of one page.
 	wholeCountPattern = regexp.MustCompile(`total|found|match|filtered|hit`)
-	// These match the names of fields that show earlier pages.
-	pageNumberPattern  = regexp.MustCompile(`^(current[_-]?)?page([_-]?(number|num|no|index))?$`)
-	offsetPattern      = regexp.MustCompile(`^(offset|skip|start[_-]?(at|index))$`)
-	previousURLPattern = regexp.MustCompile(`^prev(ious)?(_?page)?(_?url|_?link)?$`)
 	// subsetPattern matches the name of a count of usable peers. Its first group is a negation.
 	subsetPattern = regexp.MustCompile(`(un|in|dis|no[nt][_-]?)?(reach|online|active|a?live|good|healthy|connect|dialable|crawlable|` +
 		`respon(sive|d)|list(ed|ening)|public|succe|valid|available|(^|[_-])(up|ok)($|[_-]))`)
@@ -62,7 +58,8 @@ func isNextURL(current *url.URL, f field) bool {
 }
 
 // checkLastPage fails if last has a sign of further pages other than a URL. Both counts include the earlier pages.
-func checkLastPage(last *page, envelope []field, entriesPath string, pageCount, entryCount int) error {
+// It returns firstPageError, the result of checkFirstPage, unless a total shows that no entry is missing.
+func checkLastPage(last *page, envelope []field, entriesPath string, pageCount, entryCount int, firstPageError error) error {
 	next, _ := findNextPage(last.location, last.header, envelope) // the caller has reported any error
 	isLast, err := checkPageFlags(envelope, entriesPath, pageCount)
 	if err != nil {
@@ -98,6 +95,9 @@ func checkLastPage(last *page, envelope []field, entriesPath string, pageCount, 
 			return newFurtherEntriesError(f.path, entryCount)
 		}
 	}
+	if firstPageError != nil && !hasAllEntries {
+		return firstPageError
+	}
 	if earlierPagePath != "" && !hasAllEntries {
 		return newPartialDocumentError(earlierPagePath)
 	}
@@ -118,17 +118,11 @@ func newPartialDocumentError(path string) error {
 	return fmt.Errorf("the field %q shows that the document has only some of the entries: join all pages in one document without that field", path)
 }
 
-// findEarlierPageField returns the path of a field that shows a page before the pageCount that were read, or "".
+// findEarlierPageField returns the path of a page number above the pageCount that were read, or "".
 func findEarlierPageField(envelope []field, entriesPath string, pageCount int) string {
-	hasPageSize := slices.ContainsFunc(envelope, func(f field) bool { return pageSizePattern.MatchString(f.path) })
-	isOnlyPage := pageCount == 1 && (hasPageSize || slices.ContainsFunc(envelope, deniesNextPage))
-	for _, f := range envelope {
-		nameIndex := strings.LastIndex(f.path, ".") + 1
-		name, number := f.path[nameIndex:], parseCount(f.value)
-		isSign := number > pageCount && pageNumberPattern.MatchString(name) ||
-			isOnlyPage && (number > 1 && offsetPattern.MatchString(name) || strings.ContainsAny(f.value, "/?") && previousURLPattern.MatchString(name))
-		if isSign && isBesideEntries(strings.TrimSuffix(f.path[:nameIndex], "links."), entriesPath) {
-			return f.path
+	for _, p := range listPositions("field", envelope, entriesPath) {
+		if p.kind == positionPageNumber && parseCount(p.value) > pageCount {
+			return p.path
 		}
 	}
 	return ""

@@ -99,6 +99,7 @@ func (r *Reader) readChangedListing(ctx context.Context, location *url.URL) (*go
 // addPages adds current and the pages after it.
 func (b *listingBuilder) addPages(ctx context.Context, current *page) (pageCount int, err error) {
 	isVisited, size, emptyCount := map[string]bool{}, 0, 0
+	var firstPageError error
 	for {
 		if isVisited[current.location.String()], size = true, size+len(current.content); size > maxDocumentSize {
 			return len(isVisited), newSizeError(maxDocumentSize)
@@ -115,8 +116,11 @@ func (b *listingBuilder) addPages(ctx context.Context, current *page) (pageCount
 		if err != nil {
 			return len(isVisited), err
 		}
+		if len(isVisited) == 1 {
+			firstPageError = checkFirstPage(current, next, envelope, b.getEntriesPath(), b.entryCount)
+		}
 		if next == nil || emptyCount == maxEmptyPageCount || emptyCount > 0 && isVisited[next.String()] {
-			return len(isVisited), checkLastPage(current, envelope, b.getEntriesPath(), len(isVisited), b.entryCount)
+			return len(isVisited), checkLastPage(current, envelope, b.getEntriesPath(), len(isVisited), b.entryCount, firstPageError)
 		}
 		if isVisited[next.String()] {
 			return len(isVisited), fmt.Errorf("page %d links to an earlier page", len(isVisited))
