@@ -10,6 +10,6 @@ or a process at A took the name back. No write was lost.
 **Fix.** A member records when it has reached the process with the latest claim at a move's address. It then ignores other members' changes for that move.
 
 **Cost.** A return to A by `--members` takes such a member 3 to 15 s ([store-32](bug-store-32.md)). Each move takes one more fsync,
-and the store gains an optional field. A member that has never reached B, as on an empty disk, still follows the wrong change until its `--members` is corrected or the move is repeated.
+and the store gains an optional field. A member that has never reached B, as on an empty disk, still follows the wrong change until that is corrected ([store-33](bug-store-33.md)) or the move is repeated.
 
 **Test.** `TestPreviousAddressInOneConfigurationDoesNotUndoAMove` (`internal/storage/replica`) fails without the fix. The tester's script passes in all three variants.

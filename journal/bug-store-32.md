@@ -8,7 +8,7 @@
 
 **Fix.** The member stays at B while the process with the latest claim answers there. Otherwise it alternates between both addresses until it finds that process.
 
-**Cost.** It changes address after 3 s without a connection, or 15 s with another process. So after an outdated override, a restart of B can take that much longer,
+**Cost.** It changes address after 3 s without a connection, or 15 s with another process. So until an outdated override is corrected ([store-33](bug-store-33.md)), a restart of B can take that much longer,
 and a process at A can take the name while B is down, if a sufficient set of members has A in `--members`.
 While B runs, a member whose `--members` did not change stays there, and the changed ones wait. Stop B, or use `member replace`.
 

@@ -35,8 +35,8 @@ type loop struct {
 	// view is the value of keyView. isViewStale is true if it may lack an applied move.
 	view        clusterView
 	isViewStale bool
-	// confirmedMoves has memberRecord.Confirmed by Raft ID.
-	confirmedMoves map[uint64]addressRecord
+	// memberRecords has the stored records by Raft ID.
+	memberRecords map[uint64]memberRecord
 	// claim is that of this process. savedClaim is the value of keyClaim.
 	claim, savedClaim nameClaim
 	// isDiskTrusted is true from a start with Config.TrustDisk on a replaced store until its next claim.

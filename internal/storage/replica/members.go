@@ -21,7 +21,8 @@ const (
 type memberRecord struct {
 	// Configured is the address in Config.Members at the last start.
 	Configured string
-	// Superseded is the replicated address at the time when Configured last changed.
+	// Superseded is the replicated address at the time when Configured last changed, or when this member last reached
+	// the process with the latest claim at Configured instead. The member ignores revocations for that move.
 	Superseded addressRecord
 	// Confirmed is the latest move at whose address this member has reached the process with the latest claim,
 	// since Configured last changed. That address then has priority over another member's override.
@@ -37,7 +38,7 @@ type addressRecord struct {
 }
 
 // saveMembers records the configured members, and adds each address that has changed since a move
-// to the overrides of that move in view. It refuses names that differ from the stored ones,
+// to the overrides of that move in view, where it revokes the previous address. It refuses names that differ from the stored ones,
 // since majorities of different sets need not intersect.
 func saveMembers(db *store, config *Config, view clusterView) (map[string]memberRecord, error) {
 	stored, err := getRecord[map[string]memberRecord](db, []byte(keyMembers))
@@ -52,10 +53,16 @@ func saveMembers(db *store, config *Config, view clusterView) (map[string]member
 		id := config.listNames().getID(name)
 		record, move := stored[name], view.Moves[id]
 		if record.Configured != address {
+			move = move.setRevoked(record.Configured, true)
 			record = memberRecord{Configured: address, Superseded: move.Record}
 		}
-		if record.Superseded == move.Record && move.selectAddress(address) != address {
-			view.Moves[id] = mergeMoves(move, memberMove{move.Record, []string{address}})
+		if record.Superseded == move.Record {
+			if move = move.setRevoked(address, false); move.selectAddress(address) != address {
+				move = mergeMoves(move, memberMove{Record: move.Record, Overrides: []string{address}})
+			}
+		}
+		if len(move.Overrides) > 0 {
+			view.Moves[id] = move
 		}
 		records[name] = record
 	}
@@ -84,9 +91,9 @@ func (l *loop) loadMembers() (err error) {
 	if err != nil {
 		return err
 	}
-	l.confirmedMoves = make(map[uint64]addressRecord)
+	l.memberRecords = make(map[uint64]memberRecord)
 	for _, name := range l.names {
-		l.confirmedMoves[l.names.getID(name)] = records[name].Confirmed
+		l.memberRecords[l.names.getID(name)] = records[name]
 		if name != l.config.Name {
 			l.remotes[l.names.getID(name)] = new(remote)
 		}
@@ -100,13 +107,22 @@ func (l *loop) getMemberAddress(name string) string {
 	if remote := l.remotes[id]; remote != nil && l.hasAmbiguousAddress(id) && !remote.triesOverride {
 		return l.view.Moves[id].Record.Address
 	}
-	return l.view.Moves[id].selectAddress(l.config.Members[name])
+	return l.selectLatestAddress(id)
+}
+
+// selectLatestAddress returns the address of member id that changed last. Another member's override does not count once it is revoked.
+func (l *loop) selectLatestAddress(id uint64) string {
+	move, configured := l.view.Moves[id], l.config.Members[l.names.getName(id)]
+	if move.isRevoked(configured) && l.memberRecords[id].Superseded != move.Record {
+		return move.Record.Address
+	}
+	return move.selectAddress(configured)
 }
 
 // hasAmbiguousAddress reports whether another member's override contradicts the confirmed move of member id.
 func (l *loop) hasAmbiguousAddress(id uint64) bool {
 	move := l.view.Moves[id]
-	return len(move.Overrides) > 0 && l.confirmedMoves[id] == move.Record && move.selectAddress(l.config.Members[l.names.getName(id)]) != move.Record.Address
+	return len(move.Overrides) > 0 && l.memberRecords[id].Confirmed == move.Record && l.selectLatestAddress(id) != move.Record.Address
 }
 
 // alternateAddresses runs at each tick. It tries both addresses of an ambiguous pair until one has the process with the latest claim.
@@ -128,20 +144,28 @@ func (l *loop) alternateAddresses() {
 	}
 }
 
-// confirmMove updates memberRecord.Confirmed after a report of member id with the latest claim.
+// confirmMove updates the record of member id after its report with the latest claim.
+// If that came from the address of an override, the override is correct, and is renewed if it was revoked.
 func (l *loop) confirmMove(id uint64) error {
-	name, move := l.names.getName(id), l.view.Moves[id].Record
-	if l.remotes[id].address != move.Address {
-		move = addressRecord{}
+	record, move, address := l.memberRecords[id], l.view.Moves[id], l.remotes[id].address
+	if record.Confirmed = move.Record; slices.Contains(move.Overrides, address) {
+		record.Confirmed, record.Superseded = addressRecord{}, move.Record
 	}
-	if l.confirmedMoves[id] == move {
+	if err := l.saveMemberRecord(id, record); err != nil || !move.isRevoked(address) {
+		return err
+	}
+	return l.mergeView(l.view, clusterView{Moves: map[uint64]memberMove{id: move.setRevoked(address, false)}})
+}
+
+func (l *loop) saveMemberRecord(id uint64, record memberRecord) error {
+	if l.memberRecords[id] == record {
 		return nil
 	}
 	records, err := getRecord[map[string]memberRecord](l.db, []byte(keyMembers))
 	if err != nil {
 		return err
 	}
-	records[name], l.confirmedMoves[id] = memberRecord{records[name].Configured, records[name].Superseded, move}, move
+	records[l.names.getName(id)], l.memberRecords[id] = record, record
 	return l.db.commitChanges(pebble.Sync, func(batch *pebble.Batch) error { return setRecord(batch, []byte(keyMembers), records) })
 }
 

@@ -30,6 +30,8 @@ type remote struct {
 	// claim and clusterID are from the last query or report of the incarnation of link.
 	claim     *nameClaim
 	clusterID uint64
+	// confirmedIDs is from the last report of the incarnation of link under the current view.
+	confirmedIDs []uint64
 	// hasCurrentView is true if the member has shown that its view includes this member's.
 	hasCurrentView bool
 	// matchedIndex is the index at which the last report had this member's content digest, or 0.
@@ -76,7 +78,7 @@ func (l *loop) attachLink(id uint64, connected *link) error {
 		remote.comparison = contentsUncompared
 	}
 	if isNewIncarnation {
-		remote.claim, remote.clusterID = nil, 0
+		remote.claim, remote.clusterID, remote.confirmedIDs = nil, 0, nil
 		l.recovery.startRound()
 	}
 	l.closeDialed()

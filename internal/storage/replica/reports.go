@@ -43,6 +43,9 @@ type report struct {
 	Claim *nameClaim
 	// LinkedIDs has Claim.IncarnationID of the process that the sender reaches as each member, by Raft ID.
 	LinkedIDs map[uint64]uint64
+	// ConfirmedIDs has the Raft IDs of the members with an active override whose process with the
+	// latest claim the sender reaches at the address of the move. Earlier releases send none.
+	ConfirmedIDs []uint64 `cbor:",omitempty"`
 
 	// lacksLatestClaim is set by the receiver.
 	lacksLatestClaim bool
@@ -90,7 +93,7 @@ func (l *loop) answerQuery(id uint64, received query) error {
 		IsRecovered: l.recovery.isReachedBy(l.log.last), IsLeader: status.RaftState == raft.StateLeader,
 		CheckpointIndex: commonIndex, Checkpoint: &common,
 		View: &l.view, HasTarget: l.recovery.hasTarget, RestoredTerm: l.recovery.restoredTerm,
-		Claim: &l.claim, LinkedIDs: l.getLinkedIDs(),
+		Claim: &l.claim, LinkedIDs: l.getLinkedIDs(), ConfirmedIDs: l.listConfirmedIDs(),
 	})
 }
 
@@ -102,7 +105,10 @@ func (l *loop) applyReport(id uint64, received report) error {
 		return err
 	}
 	if received.lacksLatestClaim = !l.view.isLatestClaim(id, received.Claim); !received.lacksLatestClaim {
-		if err := l.confirmMove(id); err != nil {
+		if received.Sequence == l.recovery.round {
+			l.remotes[id].confirmedIDs = received.ConfirmedIDs
+		}
+		if err := errors.Join(l.confirmMove(id), l.revokeUnusedOverrides()); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -28,9 +29,12 @@ type memberMove struct {
 	Record addressRecord
 	// Overrides has the addresses to which any Config.Members changed after the call, in ascending order.
 	Overrides []string
+	// Revisions counts the revocations and renewals of each of Overrides, so an odd value means revoked.
+	// Earlier releases neither store nor send it.
+	Revisions map[string]uint64 `cbor:",omitempty"`
 }
 
-// selectAddress returns configured or the address of the move, whichever changed last.
+// selectAddress returns configured or the address of the move, whichever changed last. It ignores revocations.
 func (m memberMove) selectAddress(configured string) string {
 	if m.Record.Address == "" || slices.Contains(m.Overrides, configured) {
 		return configured
@@ -39,7 +43,7 @@ func (m memberMove) selectAddress(configured string) string {
 }
 
 func (m memberMove) isEqual(other memberMove) bool {
-	return m.Record == other.Record && slices.Equal(m.Overrides, other.Overrides)
+	return m.Record == other.Record && slices.Equal(m.Overrides, other.Overrides) && maps.Equal(m.Revisions, other.Revisions)
 }
 
 func mergeMoves(a, b memberMove) memberMove {
@@ -51,7 +55,13 @@ func mergeMoves(a, b memberMove) memberMove {
 	case order < 0:
 		return b
 	}
-	return memberMove{a.Record, slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Overrides, b.Overrides))))}
+	merged := memberMove{a.Record, slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Overrides, b.Overrides)))), make(map[string]uint64)}
+	for _, address := range merged.Overrides {
+		if revision := max(a.Revisions[address], b.Revisions[address]); revision > 0 {
+			merged.Revisions[address] = revision
+		}
+	}
+	return merged
 }
 
 // mergeViews returns the union of views of one cluster. It omits the moves that precede
@@ -93,6 +103,16 @@ func (v clusterView) includesView(other clusterView) bool {
 		}
 	}
 	return CountRestores(v.Restore.Term) >= CountRestores(other.Restore.Term)
+}
+
+// omitRevisions returns v without memberMove.Revisions.
+func (v clusterView) omitRevisions() clusterView {
+	v.Moves = maps.Clone(v.Moves)
+	for id, move := range v.Moves {
+		move.Revisions = nil
+		v.Moves[id] = move
+	}
+	return v
 }
 
 func areDifferentClusters(a, b uint64) bool { return a != b && a != 0 && b != 0 }

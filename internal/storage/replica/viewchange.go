@@ -47,7 +47,8 @@ func (l *loop) receiveView(sender *remote, received *clusterView, claim *nameCla
 		return err
 	}
 	err := l.mergeView(own, *received)
-	expected := l.view
+	// Revisions select only the address to dial, and a sender of an earlier release cannot confirm them.
+	expected := l.view.omitRevisions()
 	if claim == nil { // an earlier release stores no claims
 		expected.Claims = nil
 	}
@@ -132,7 +133,7 @@ func (l *loop) adoptView(view clusterView) error {
 		return err
 	}
 	for _, id := range slices.Sorted(maps.Keys(l.remotes)) {
-		l.remotes[id].hasCurrentView = false
+		l.remotes[id].hasCurrentView, l.remotes[id].confirmedIDs = false, nil
 		if view.Claims[id] != previous.Claims[id] {
 			l.resetProgress(id)
 		}
