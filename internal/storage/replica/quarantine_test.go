@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"errors"
 	"io"
 	"strings"
 	"sync/atomic"
@@ -32,7 +33,10 @@ func startDamageableMember(t *testing.T, cluster *replicatest.Cluster) (member *
 		replicatest.WaitUntil(t, "the member has an empty store", func() bool {
 			node := member.GetNode()
 			if value, _ := node.GetValue(keys[0]); value != nil { // the writes flush it to a table, whose first read fails
-				commitTransaction(t, cluster, new(replica.Transaction).Put("large", makeValue("large", 1<<20)))
+				leader, leadership := cluster.AwaitLeader()
+				err := leader.GetNode().Write(t.Context(), leadership.Term, new(replica.Transaction).Put("large", makeValue("large", 1<<20)))
+				isExpected := errors.Is(err, replica.ErrNotLeader) || leader == member && errors.Is(err, replica.ErrUnavailable) // member can win an election
+				require.True(t, err == nil || isExpected, "%v", err)
 			}
 			return hasQuarantinedStore(member.Disk) && len(node.GetStatus().WaitingFor) > 0
 		})
