@@ -19,6 +19,7 @@ import (
 	"gossipmap/internal/serve/status"
 	"gossipmap/internal/storage/archive"
 	"gossipmap/internal/storage/replica/replicatest"
+	"gossipmap/internal/verify"
 	"gossipmap/snapshot"
 )
 
@@ -32,16 +33,20 @@ type release struct {
 	eventCounts  map[measurement.SweepID]int
 	spooledBatch measurement.BatchID
 	// spoolCount is the number of probers, from p0 on, that have a spool file.
-	spoolCount int
+	spoolCount   int
+	spoolVersion int
+	// omitsAddresses is true if only the store has the addresses of peers, and the evidence does not.
+	omitsAddresses bool
 }
 
 // releaseDirectory is that of the first release.
 const releaseDirectory = "testdata/17c6da7"
 
 var releases = []release{
-	{releaseDirectory, map[measurement.SweepID]int{1: 13, 2: 2}, 13, 4},
-	{"testdata/f3e1da1", map[measurement.SweepID]int{1: 31, 2: 3}, 32, 4},
-	{"testdata/2190ad8", map[measurement.SweepID]int{1: 57, 2: 7}, 50, 3}, // snapshot 1 is withdrawn
+	{releaseDirectory, map[measurement.SweepID]int{1: 13, 2: 2}, 13, 4, 1, false},
+	{"testdata/f3e1da1", map[measurement.SweepID]int{1: 31, 2: 3}, 32, 4, 1, false},
+	{"testdata/2190ad8", map[measurement.SweepID]int{1: 57, 2: 7}, 50, 3, 1, false}, // snapshot 1 is withdrawn
+	{"testdata/2b2f35d", map[measurement.SweepID]int{1: 52, 2: 7}, 58, 3, 2, true},  // snapshot 1 is withdrawn
 }
 
 func (r release) readFile(t *testing.T, name string) []byte {
@@ -129,6 +134,12 @@ func (r release) requireSweeps(t *testing.T, store *archive.Archive) {
 		var events []measurement.Event
 		for event, err := range store.ReadEvents(t.Context(), id) {
 			require.NoError(t, err)
+			if r.omitsAddresses && event.Roster != nil {
+				for index := range event.Roster.Joined {
+					require.NotEmpty(t, event.Roster.Joined[index].Address)
+					event.Roster.Joined[index].Address = ""
+				}
+			}
 			events = append(events, event)
 		}
 		require.Len(t, events, expectedCount)
@@ -158,9 +169,9 @@ func (r release) requireObservations(t *testing.T, store *archive.Archive) {
 }
 
 // submitSpool starts prober name on its spool of the release, waits for the
-// acknowledgement and returns the spooled bytes.
+// acknowledgement and returns the encoded observation.
 func (r release) submitSpool(t *testing.T, c *testCoordinator, name string) []byte {
-	config, fileName := newProberConfig(t, name, c), fmt.Sprintf("2-%d-%s.v1.cbor", r.spooledBatch, name)
+	config, fileName := newProberConfig(t, name, c), fmt.Sprintf("2-%d-%s.v%d.cbor", r.spooledBatch, name, r.spoolVersion)
 	spooled, path := r.readFile(t, "spool/"+fileName), filepath.Join(config.SpoolDirectory, fileName)
 	require.NoError(t, os.WriteFile(path, spooled, 0o600))
 	startProber(t, config)
@@ -168,7 +179,16 @@ func (r release) submitSpool(t *testing.T, c *testCoordinator, name string) []by
 		_, err := os.Stat(path)
 		return os.IsNotExist(err)
 	})
-	return spooled
+	if r.spoolVersion == 1 {
+		return spooled
+	}
+	var file struct {
+		_        struct{} `cbor:",toarray"`
+		Content  []byte
+		Checksum uint32
+	}
+	require.NoError(t, codec.Unmarshal(spooled, &file))
+	return file.Content
 }
 
 func submitReleaseSpool(t *testing.T, c *testCoordinator, name string) []byte {
@@ -185,7 +205,7 @@ func (r release) requireSpoolSaved(t *testing.T, c *testCoordinator) {
 	}
 }
 
-func (r release) requireStoreOpens(t *testing.T, install func(dataDirectory string) error) {
+func (r release) requireStoreOpens(t *testing.T, isRestored bool, install func(dataDirectory string) error) {
 	t.Parallel()
 	cluster := replicatest.NewDiskCluster(t, 1)
 	require.NoError(t, install(cluster.Members[0].Config.DataDirectory))
@@ -194,12 +214,23 @@ func (r release) requireStoreOpens(t *testing.T, install func(dataDirectory stri
 	r.requireSnapshot(t, store)
 	r.requireSweeps(t, store)
 
-	c := startCoordinator(t, newConfig(t), member)
+	config := newConfig(t)
+	config.Provenance.Simulated = true
+	c := startCoordinator(t, config, member)
 	r.requireSpoolSaved(t, c)
+	if r.spoolCount < 4 { // a drained prober may be listed only once it connects
+		startProber(t, newProberConfig(t, "p3", c))
+	}
 	replicatest.WaitUntil(t, "sweep 2 is resumed or ended, and p3 is drained", func() bool {
 		cluster, err := c.GetCluster(t.Context())
 		sweep, sweepErr := store.GetSweep(t.Context(), 2)
-		isHandled := sweep.Outcome == measurement.OutcomeRefused && strings.Contains(sweep.Reason, "earlier release")
+		expectedOutcome, expectedReason := measurement.OutcomeRefused, "earlier release"
+		if hasCurrentRules := sweep.ProofRulesVersion == verify.RulesVersion; hasCurrentRules && isRestored {
+			expectedOutcome, expectedReason = measurement.OutcomeCancelled, "restored from a backup"
+		} else if hasCurrentRules { // the leader loads the sweep, but reads another directory
+			expectedReason = "the directory no longer lists the network"
+		}
+		isHandled := sweep.Outcome == expectedOutcome && strings.Contains(sweep.Reason, expectedReason)
 		isDrained := func(p status.Prober) bool { return p.Name == "p3" && p.State == status.ProberDrained }
 		return err == nil && sweepErr == nil && isHandled && slices.ContainsFunc(cluster.Probers, isDrained)
 	})
@@ -210,10 +241,10 @@ func TestStoresOfEarlierReleasesOpenWhole(t *testing.T) {
 	t.Parallel()
 	for _, r := range releases {
 		t.Run(r.directory+"/data directory", func(t *testing.T) {
-			r.requireStoreOpens(t, func(path string) error { return os.CopyFS(path, os.DirFS(filepath.Join(r.directory, "data"))) })
+			r.requireStoreOpens(t, false, func(path string) error { return os.CopyFS(path, os.DirFS(filepath.Join(r.directory, "data"))) })
 		})
 		t.Run(r.directory+"/backup", func(t *testing.T) {
-			r.requireStoreOpens(t, func(path string) error { return archive.Restore(path, bytes.NewReader(r.readFile(t, "backup"))) })
+			r.requireStoreOpens(t, true, func(path string) error { return archive.Restore(path, bytes.NewReader(r.readFile(t, "backup"))) })
 		})
 	}
 }
