@@ -54,7 +54,7 @@ func checkFirstPage(first *page, next *url.URL, envelope []field, entriesPath st
 	parameters := listQueryParameters(first.location)
 	positions := slices.Concat(listPositions("field", envelope, entriesPath), listPositions("query parameter", parameters, ""), listHeaderPositions(first))
 	for _, f := range parameters {
-		if cursorPattern.MatchString(f.path) { // only an earlier page can have issued it
+		if isCursorParameter(f) {
 			positions = append(positions, pagePosition{f, positionPrevious, "query parameter"})
 		}
 	}
@@ -105,7 +105,10 @@ func (p pagePosition) namesOtherPage(location *url.URL, positions []pagePosition
 		return false
 	case strings.ContainsAny(p.value, "/?"):
 		target, err := location.Parse(p.value)
-		return err != nil || !extendsURL(target, location) || !extendsURL(location, target)
+		hasPageParameter := slices.ContainsFunc(positions, func(other pagePosition) bool {
+			return other.kind == positionPageNumber && other.source == "query parameter"
+		})
+		return err != nil || !extendsURL(target, location) || !hasPageParameter && !extendsURL(location, target)
 	case cursorPattern.MatchString(p.path):
 		return !hasPageNumber("1")
 	case hasPageNumber(p.value), parseCount(p.value) < 0:
@@ -143,17 +146,22 @@ func listHeaderPositions(current *page) (positions []pagePosition) {
 	if match := rangeOffsetPattern.FindStringSubmatch(current.header.Get("Content-Range")); match != nil {
 		positions = append(positions, pagePosition{field{path: "Content-Range", value: match[1]}, positionOffset, "header"})
 	}
+	for _, h := range listPagingHeaders(current.header) {
+		if pageNumberNamePattern.MatchString(h.path) && parseCount(h.value) > 1 {
+			positions = append(positions, pagePosition{field{path: h.headerName, value: h.value}, positionPageNumber, "header"})
+		}
+	}
 	return positions
 }
 
-// listQueryParameters gives page[number] the path page.number, and $skip the path skip. location may be nil.
+// listQueryParameters gives page[number] the path page.number, and $skip and _skip the path skip. location may be nil.
 func listQueryParameters(location *url.URL) (parameters []field) {
 	if location == nil {
 		return nil
 	}
 	query, replacer := location.Query(), strings.NewReplacer("[", ".", "]", "", "$", "")
 	for _, name := range slices.Sorted(maps.Keys(query)) {
-		parameters = append(parameters, field{path: replacer.Replace(strings.ToLower(name)), value: query.Get(name)})
+		parameters = append(parameters, field{path: replacer.Replace(strings.ToLower(strings.TrimLeft(name, "_"))), value: query.Get(name)})
 	}
 	return parameters
 }

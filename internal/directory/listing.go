@@ -113,6 +113,7 @@ func (b *listingBuilder) matchSkippedEntry(id string, addresses []string) {
 	if b.OptOutPath == "" || id == "" || isOversized(id) {
 		return
 	}
+	b.optOut.index.addListedID(id)
 	for _, value := range addresses {
 		for _, address := range splitAddresses(strings.TrimSpace(value)) {
 			if address = resolveName(address, b.ResolveAddress); len(b.skippedOptOuts[id]) < maxAddressCount && b.optOut.contains(address) {

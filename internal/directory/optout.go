@@ -121,23 +121,36 @@ func readOptOutList(path string, resolveAddress func(string) (string, error)) (o
 	if err != nil {
 		return list, err
 	}
+	var variants []string
 	for index, line := range strings.Split(string(text), "\n") {
-		line = removeObfuscation(line)
-		if err := checkOptOutLine(line); err != nil {
-			return list, fmt.Errorf("line %d of %s: %w", index+1, path, err)
-		}
-		for _, name := range splitOptOutLine(line) {
-			if err := list.addName(resolveName(name, resolveAddress)); err != nil {
+		for _, variant := range listLineVariants(removeObfuscation(line)) {
+			if err := list.addLine(variant, resolveAddress); err != nil {
 				return list, fmt.Errorf("line %d of %s: %w", index+1, path, err)
 			}
-		}
-		if name := findNameAfterTicket(line); name != "" {
-			_ = list.addName(resolveName(name, resolveAddress)) // an invalid name is part of a comment
+			variants = append(variants, variant)
 		}
 	}
 	delete(list.names, "")
-	list.index = newOptOutIndex(string(text))
+	list.index = newOptOutIndex(variants)
 	return list, nil
+}
+
+func (l *optOutList) addLine(line string, resolveAddress func(string) (string, error)) error {
+	if err := checkOptOutLine(line); err != nil {
+		return err
+	}
+	for _, name := range splitOptOutLine(line) {
+		if err := l.addName(resolveName(name, resolveAddress)); err != nil {
+			return err
+		}
+		for _, inner := range listNamesInMarkup(name) {
+			_ = l.addName(resolveName(inner, resolveAddress)) // name itself is valid
+		}
+	}
+	if name := findNameAfterTicket(line); name != "" {
+		_ = l.addName(resolveName(name, resolveAddress)) // an invalid name is part of a comment
+	}
+	return nil
 }
 
 // resolveName returns name itself unless resolveAddress, which may be nil, accepts it.
@@ -171,8 +184,11 @@ func isNameDelimiter(r rune) bool {
 
 func isOptOutSeparator(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`,;"`, r) }
 
-// checkOptOutLine refuses a line that is meant as hosts, but would match only an id with that text.
+// checkOptOutLine refuses a line that is meant as hosts, but would match only an id with that text, and one that may be no comment.
 func checkOptOutLine(line string) error {
+	if leadingNumberColumnPattern.MatchString(line) {
+		return errors.New("it can be a comment or a row that starts with a ticket number, expected a space after the # of a comment, or quotes around the first column")
+	}
 	content, names := removeOptOutComment(line), listBareNames(line)
 	isSplit := hasSplitNetwork(names)
 	names = append(names, listEmbeddedNames(names)...)

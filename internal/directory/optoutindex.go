@@ -19,7 +19,7 @@ var (
 // optOutIndex finds the ids that contain delimiters in the text of an opt-out list. No splitting of a line
 // can show where such an id ends, so each id is searched for instead. The zero value is empty.
 type optOutIndex struct {
-	// suffixes indexes the lines in the form of attribute.Fold.
+	// suffixes indexes the lines in the form of foldColumns.
 	suffixes *suffixarray.Index
 	// isComment has an element for each byte of suffixes.
 	isComment []bool
@@ -27,14 +27,14 @@ type optOutIndex struct {
 	listedEnds map[int]int
 }
 
-func newOptOutIndex(text string) optOutIndex {
+func newOptOutIndex(lines []string) optOutIndex {
 	var folded []byte
 	var isComment []bool
-	for line := range strings.SplitSeq(removeObfuscation(text), "\n") {
+	for _, line := range lines {
 		content := removeOptOutComment(line)
 		addLine := func(line, content string) {
-			commentOffset := len(folded) + len(attribute.Fold(content))
-			for folded = append(folded, attribute.Fold(line)+"\n"...); len(isComment) < len(folded); {
+			commentOffset := len(folded) + len(foldColumns(content))
+			for folded = append(folded, foldColumns(line)+"\n"...); len(isComment) < len(folded); {
 				isComment = append(isComment, len(isComment) >= commentOffset)
 			}
 		}
@@ -45,13 +45,22 @@ func newOptOutIndex(text string) optOutIndex {
 	return optOutIndex{suffixarray.New(folded), isComment, map[int]int{}}
 }
 
+// foldColumns is attribute.Fold, except that it keeps each tab, which ends a column.
+func foldColumns(text string) string {
+	columns := strings.Split(text, "\t")
+	for index, column := range columns {
+		columns[index] = attribute.Fold(column)
+	}
+	return strings.Join(columns, "\t")
+}
+
 // findOccurrences returns the offsets outside comments at which id starts as whole words, and its folded length.
 // It finds neither an id without a delimiter, which optOutList.contains matches, nor a ticket number.
 func (x optOutIndex) findOccurrences(id string) (offsets []int, length int) {
 	if x.suffixes == nil {
 		return nil, 0
 	}
-	id = attribute.Fold(removeObfuscation(id))
+	id = foldColumns(removeObfuscation(id))
 	if !strings.ContainsFunc(id, isNameDelimiter) && !strings.ContainsAny(id, "[]") || referenceNumberPattern.FindString(id) == id {
 		return nil, 0
 	}

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -107,7 +108,7 @@ func checkLastPage(last *page, envelope []field, entriesPath string, pageCount, 
 	if fullPagePath != "" {
 		return fmt.Errorf("the field %q shows that the page is full with %d entries, and none shows that it is the last: join all pages in one document without that field", fullPagePath, entryCount)
 	}
-	return checkSummaryTotals(envelope, totalPattern, entriesPath, entryCount)
+	return cmp.Or(checkSummaryTotals(envelope, totalPattern, entriesPath, entryCount), checkPagingNames(last.header, envelope, entriesPath, pageCount, entryCount))
 }
 
 func newFurtherEntriesError(path string, entryCount int) error {

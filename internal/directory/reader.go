@@ -38,6 +38,8 @@ type Reader struct {
 	etag       string
 	digest     [sha256.Size]byte
 	nextReadAt time.Time
+	// etagExpiresAt limits the use of etag, which does not cover the headers that can show a new second page.
+	etagExpiresAt time.Time
 }
 
 // Validate checks the syntax of Location and Fields, and that OptOutPath is readable.
@@ -70,11 +72,16 @@ func (r *Reader) ReadListing(ctx context.Context) (*gossip.Directory, error) {
 }
 
 func (r *Reader) readChangedListing(ctx context.Context, location *url.URL) (*gossip.Directory, error) {
-	first, err := readPage(ctx, location, r.etag)
+	etag := r.etag
+	if !time.Now().Before(r.etagExpiresAt) {
+		etag = ""
+	}
+	first, err := readPage(ctx, location, etag)
 	if err != nil || first == nil {
 		return nil, err
 	}
-	digest := sha256.Sum256(first.content)
+	r.etagExpiresAt = time.Now().Add(pagedReadInterval)
+	digest := sha256.Sum256(fmt.Append(nil, sha256.Sum256(first.content), listPagingHeaders(first.header), first.header.Get("Content-Range")))
 	if digest == r.digest && !nextLinkPattern.MatchString(first.header.Get("Link")) {
 		return nil, nil
 	}
