@@ -55,6 +55,7 @@ func (b *baseline) restrictMap(e *Engine, control *controlTest, proved provedMap
 		links[index].risk += min(1, expectedCount/(linkCounts[change]-1+priorLinkCount))
 	}
 	proved.links, proved.candidateCount = links, proved.candidateCount-b.countUnprovedNewLinks(e, proved.links)
+	proved.baseline = b
 	return &proved
 }
 

@@ -12,7 +12,7 @@ import (
 const (
 	// maxUnknownPeerShare is a share of the listed peers that have answered a prober.
 	maxUnknownPeerShare = 0.1
-	// maxUnprovedLinkShare is a share of the candidate links between listed peers. It is at least one link.
+	// maxUnprovedLinkShare is a share of the candidate and unprobed links between listed peers. It is at least one link.
 	maxUnprovedLinkShare = 0.005
 	// minBaselinePeerShare is a share of measurement.DirectorySummary.BaselinePeerCount.
 	minBaselinePeerShare = 0.75
@@ -65,8 +65,14 @@ func (e *Engine) gradeSnapshot(result *snapshot.Snapshot, proved *provedMap) sna
 	if float64(unknownCount) > maxUnknownPeerShare*float64(peerCount) {
 		quality.AddReason(missingPeers, "%d of the %d listed peers that answered are unknown or undecided by default", unknownCount, peerCount)
 	}
-	if count := proved.candidateCount - len(result.Links); float64(count) > max(1, maxUnprovedLinkShare*float64(proved.candidateCount)) {
-		quality.AddReason(missingLinks, "%d of the %d candidate links are undecided", count, proved.candidateCount)
+	undecidedCount, unprobedCount := proved.candidateCount-len(result.Links), e.estimateUnprobedLinks(graded, proved.baseline)
+	if float64(undecidedCount+unprobedCount) > max(1, maxUnprovedLinkShare*float64(proved.candidateCount+unprobedCount)) {
+		if undecidedCount > 0 {
+			quality.AddReason(missingLinks, "%d of the %d candidate links are undecided", undecidedCount, proved.candidateCount)
+		}
+		if unprobedCount > 0 {
+			quality.AddReason(missingLinks, "about %d links are among the unprobed pairs of listed peers that answered", unprobedCount)
+		}
 	}
 	e.gradeDirectory(result, &quality)
 	for _, reason := range proved.delayReasons {
