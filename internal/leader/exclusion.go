@@ -38,7 +38,7 @@ func (r *sweepRun) superviseReuse(supervisor *sweep.Supervisor, now time.Time) b
 		}
 		wait = r.executor.GetPreparationTime(now)
 	}
-	if wait += r.executor.GetLaterWait(); r.view.step == sweep.StepPublish { // the map needs no further channel
+	if wait = max(wait+r.executor.GetLaterWait(), r.executor.GetMinRemainingWait(now)); r.view.step == sweep.StepPublish { // the map needs no further channel
 		wait = 0
 	}
 	if duration, maxWindow := r.readClusterTime(now).Sub(r.record.StartedAt)+wait, r.record.Settings.MaxWindow; wait > 0 && duration > maxWindow {

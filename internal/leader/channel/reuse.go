@@ -126,7 +126,26 @@ func (s *Supply) GetPreparationTime(now time.Time) time.Duration {
 
 // GetLaterWait returns the usual waits of the required fill rounds after the current one, or after the first while none has started.
 func (s *Supply) GetLaterWait() time.Duration {
-	return time.Duration(max(0, measurement.MinFillRoundCount-max(1, s.record.BaselineCount))) * PreparationTime
+	return time.Duration(s.countLaterRounds()) * PreparationTime
+}
+
+func (s *Supply) countLaterRounds() int {
+	return max(0, measurement.MinFillRoundCount-max(1, s.record.BaselineCount))
+}
+
+// GetMinRemainingWait returns a lower bound of the time until the last required fill round has an exclusive channel.
+// Each round waits for the expiry twice: after a fill, and after its second seed. An unmeasured expiry counts as 0.
+func (s *Supply) GetMinRemainingWait(now time.Time) time.Duration {
+	expiry := s.Pool.Expiry.Longest
+	roundWait := 2*expiry + measurement.IgnoreDuration
+	laterWait := time.Duration(s.countLaterRounds()) * roundWait
+	switch {
+	case s.record.HasSeeded || !s.Pool.IsEmpty():
+		return laterWait
+	case len(s.record.Channels) == 0:
+		return roundWait + laterWait
+	}
+	return s.GetWait(now) + expiry + laterWait
 }
 
 // IsBufferHalfFull reports whether the sweep buffers channels, and the pool has over half of them.

@@ -76,6 +76,11 @@ func (e *Executor) GetLaterWait() time.Duration {
 	return e.pool.Supply.GetLaterWait()
 }
 
+// GetMinRemainingWait returns a lower bound of the remaining waits of a sweep that reuses channels.
+func (e *Executor) GetMinRemainingWait(now time.Time) time.Duration {
+	return e.pool.Supply.GetMinRemainingWait(now)
+}
+
 // queueSupplyBatch queues a fill or a second seed if one is due. It reports whether the engine gets no batch now.
 func (e *Executor) queueSupplyBatch(request *PlanRequest, queue []*batch, now time.Time) bool {
 	if e.discardBatchesBeforeAlarm(now); !e.sweep.ReusesChannels() || e.needsControl {

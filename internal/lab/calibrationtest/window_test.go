@@ -1,0 +1,34 @@
+package calibrationtest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/lab/simulator"
+	"gossipmap/internal/measurement"
+)
+
+func TestWindowBelowTheFillRoundsIsRefusedOnceTheExpiryIsMeasured(t *testing.T) {
+	for expiry, maxWindow := range map[time.Duration]time.Duration{time.Minute: 25 * time.Minute, 2 * time.Minute: 29 * time.Minute} {
+		t.Run(expiry.String(), func(t *testing.T) {
+			sweep := simulateWithMaxWindow(t, expiry, maxWindow)
+			require.Equal(t, measurement.RefusalWindow, sweep.ReasonCode)
+			require.Less(t, sweep.DurationSeconds, expiry.Seconds()+10)
+		})
+	}
+}
+
+func TestWindowJustAboveTheSweepDurationIsNotRefused(t *testing.T) {
+	t.Parallel()
+	duration := time.Duration(simulateWithMaxWindow(t, 2*time.Minute, 59*time.Minute).DurationSeconds+5) * time.Second
+	sweep := simulateWithMaxWindow(t, 2*time.Minute, duration)
+	require.Equal(t, measurement.OutcomePublished, sweep.Outcome, sweep.Reason)
+}
+
+func simulateWithMaxWindow(t *testing.T, expiry, maxWindow time.Duration) *simulator.Sweep {
+	t.Helper()
+	config := parseScenario(t, defaultReuse, "network.peers=20", "network.links=40", "network.peer_classes=[{share: 1, channel_expiry: "+expiry.String()+"}]")
+	return runSweeps(t, config, simulator.Options{MaxWindow: maxWindow}).Sweeps[0]
+}
