@@ -1,17 +1,25 @@
-# map-33: a peer that remains reachable only under its alias loses its links (open)
+# map-33: a peer that remains reachable only under its alias loses its links (partly fixed)
 
 **Found by** a model-run tester of the maps, on real processes.
 
 **Symptom.** The mapped ids of 2 of 30 peers stopped answering and left the directory in mid-sweep, while their aliases stayed. The maps had 56 to 63 of 70 stable links, and were `good`.
 
-**Cause.** Probers close an alias's connections for the rest of the sweep. The grade took the peer for departed.
+**Cause.** Probers close an alias's connections for the rest of the sweep. The grade had two faults. It took the peer for departed.
+And it counted only candidate links: in the tester's case the ids died after calibration and before the first probe, so none of their 14 links was one.
+Only the limit of 10% unknown peers applied. The same held for any listed peer that the last measurement never probed, such as one that stopped answering in an earlier fill round.
 
-**Partial fix of the grade.** A peer and its candidate links count while any of its ids is listed, which degrades the map in the engine's test.
-But a rerun of the tester's case on real processes still gave a `good` map with 56 of 70 links. That was not traced. Two unknown peers of 30 are within the grade's 10%,
-and their ids may have died before any of their links was a candidate.
+**Fix of the grade.** A peer counts while any of its ids is listed. The links expected among the unprobed pairs of such peers count toward the limit of 0.5% (`estimateUnprobedLinks`).
+The estimate is the density of the probed pairs, or the candidates that a baseline had there if those are more. Joiners, departed and silent peers, and dead entries do not count.
+
+**Cost.** More maps are `degraded`: those with a few reachable keepers, and those whose directory still lists peers that left in mid-sweep, which look like live peers that refuse probers.
+
+**Limit.** A hub that is lost before any probe counts at the mean degree. Among more than about 400 peers, one such peer leaves the map `good`.
+
+**Rerun.** The tester's case on real processes has 56 of 70 links and is `degraded`.
 
 **Why the links stay undecided.** Two repairs were considered, and neither was built. Testing the alias as a new entry gives it no baseline and no membership of the exclusive channels, so none of its links could be published.
 Dialing the mapped entry under the alias's id needs a change of the control protocol, and a new identity test before the first message, because that id may by then belong to another peer and its budget.
 The next sweep maps the peer under its remaining id.
 
-**Tests.** `TestLinksOfPeerWithListedAliasCountTowardTheGrade` and `TestKnownBugPeerThatRemainsUnderItsAliasLosesItsLinks` (sweep).
+**Tests.** In `internal/sweep`: `TestLinksOfPeerWithListedAliasCountTowardTheGrade`, `TestLinksThatWereNeverCandidatesCountTowardTheGrade` and
+`TestGradeUsesTheBaselineDegreeOfAnUnreachablePeer`. `TestKnownBugPeerThatRemainsUnderItsAliasLosesItsLinks` is expected to fail.
