@@ -15,7 +15,8 @@ The estimate is the density of the probed pairs, or the candidates that a baseli
 
 **Limit.** A hub that is lost before any probe counts at the mean degree. Among more than about 400 peers, one such peer leaves the map `good`.
 
-**Rerun.** The tester's case on real processes has 56 of 70 links and is `degraded`.
+**Rerun.** On real processes the tester's case has 56 of 70 links and is `degraded`, with and without reused channels. Its control has all 70 and is `good`.
+The new reason is in none of 32 simulated maps of `peer-churn`, `crawled-directory`, `living` and `mixed-clients` at 120 peers.
 
 **Why the links stay undecided.** Two repairs were considered, and neither was built. Testing the alias as a new entry gives it no baseline and no membership of the exclusive channels, so none of its links could be published.
 Dialing the mapped entry under the alias's id needs a change of the control protocol, and a new identity test before the first message, because that id may by then belong to another peer and its budget.
