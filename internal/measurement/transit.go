@@ -33,6 +33,7 @@ func (r *Result) CollectDirectTransits() map[[2]PeerIndex]time.Duration {
 		return nil
 	}
 	transits, echoTimes, relayTimes := map[[2]PeerIndex]time.Duration{}, r.CollectEchoTimes(), r.estimateRelayTimes()
+	r.removeLateRelayTimes(relayTimes)
 	for _, observation := range r.Observations {
 		for _, record := range observation.TimedReceipts {
 			origin := record.Answer.Peer
@@ -50,6 +51,20 @@ func (r *Result) CollectDirectTransits() map[[2]PeerIndex]time.Duration {
 		}
 	}
 	return transits
+}
+
+// removeLateRelayTimes removes from relayTimes each peer whose version reached an origin before that time. Its echo
+// was late by an unknown duration, which shortens all its transits and lengthens their leads.
+func (r *Result) removeLateRelayTimes(relayTimes EchoTimes) {
+	for _, observation := range r.Observations {
+		for _, record := range observation.TimedReceipts {
+			for _, partner := range record.Answer.Received {
+				if observation.EpochTime.Add(record.At.Duration()).Before(relayTimes[partner]) {
+					delete(relayTimes, partner)
+				}
+			}
+		}
+	}
 }
 
 // estimateRelayTimes returns each peer's earliest echo less half the round trip of its connection.
