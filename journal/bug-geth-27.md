@@ -1,11 +1,17 @@
-# geth-27: a restart of the coordinator and its node refuses the sweep (open)
+# geth-27: a restart of the coordinator and its node refused the sweep
 
 **Found by** a model-run tester of the fix of [geth-9](bug-geth-9.md), which caused it, on real nodes with `--max-link-stall 0`.
 
 **Symptom.** After both were down for 50 s, the sweep was refused because "another cluster has started", in two of two runs. None had.
 
-**Cause**, from the code. The node fetches the sweep's own claim and batches from its neighbors again, and `CheckOutage` counts them.
+**Cause.** The node fetched the sweep's own claim and batches from its neighbors again, and `CheckOutage` counted them.
 
-**No fix has been tried.** The check could omit the accounts that the sweep has recorded as used, and its claim. It stays, because without it two clusters exceed the budget after an outage, which is worse than a refusal.
+**Fix.** A resumed sweep loads its saved accounts and nonces first, and the checks omit those. They already included the claim, so no format changes.
 
-**Test.** `TestKnownBugOwnBatchesRefuseAResumedSweep` (geth/wallet).
+**Rerun.** The sweep continued 38 s after the restart, in one run.
+
+**Cost.** None.
+
+**Limit**, by reading. What a cluster with another secret has left unsettled is not saved, and still looks new when a restarted node fetches it.
+
+**Tests.** `TestOwnTransactionsRefuseNoResumedSweep` and `TestResumedSweepRecordsItsUsage` fail without the fix.

@@ -11,8 +11,8 @@ type Preparer interface {
 	// PrepareSweep precedes a sweep's first message. An error is the public reason of a refusal.
 	// ctx ends with the sweep.
 	PrepareSweep(ctx context.Context) (Preparation, error)
-	// FinishSweep follows the end of a prepared sweep, whatever its outcome. A change of
-	// leader can omit the call. Unless a later sweep has been prepared, nil means that the clean-up is complete.
+	// FinishSweep follows the end of a prepared sweep, whatever its outcome. A new leader repeats
+	// a call that has not succeeded. Unless a later sweep has been prepared, nil means that the clean-up is complete.
 	FinishSweep(ctx context.Context) error
 }
 
@@ -38,8 +38,8 @@ type Preparation struct {
 // UsageRecorder is implemented by a Preparer that must know which messages a sweep can have left in the peers.
 // It requires a KeyCost above 0.
 type UsageRecorder interface {
-	// RecordUsage describes the latest prepared sweep, if any, before each PrepareSweep and FinishSweep, also
-	// after a change of leader. keyCounts maps each channel to its releases and layers, including those of
+	// RecordUsage describes the latest prepared sweep, if any, before each PrepareSweep, ResumeSweep and FinishSweep,
+	// and before the first message of each batch. keyCounts maps each channel to its releases and layers, including those of
 	// batches that were staged and never released. keyCounts and preparation.State are nil once
 	// FinishSweep has succeeded. It must not block. An error is only logged.
 	RecordUsage(preparation Preparation, keyCounts map[uint64]int) error
@@ -54,9 +54,10 @@ type SweepGuard interface {
 	CheckSweep(ctx context.Context) error
 }
 
-// OutageGuard is implemented by a Preparer whose preconditions can be lost while a sweep has no leader.
+// OutageGuard is implemented by a Preparer whose preconditions can be lost while a sweep has no leader, or its leader is paused.
 type OutageGuard interface {
 	// CheckOutage precedes the first message of a resumed sweep, whose latest saved event was at lastEventAt.
+	// For a SweepGuard, it also precedes the first message after a pause of the leader that began at lastEventAt.
 	// It may block until ctx ends with the sweep. An error is the public reason of a refusal.
 	CheckOutage(ctx context.Context, lastEventAt time.Time) error
 }

@@ -24,8 +24,8 @@ const claimPrefix = "gossipmap"
 
 // claim is a transfer of no value at the minimum tip. It is settled like a release without versions.
 type claim struct {
-	sender common.Address
-	hash   common.Hash
+	accountNonce
+	hash common.Hash
 }
 
 func isClaim(transaction *types.Transaction) bool {
@@ -33,7 +33,7 @@ func isClaim(transaction *types.Transaction) bool {
 }
 
 func (a clusterActivity) isQuiet() bool {
-	return a.isComplete && len(a.batchSenders)+len(a.claims) == 0
+	return a.isComplete && len(a.batches)+len(a.claims) == 0
 }
 
 // acquireNetwork returns once no other cluster sweeps or can start, with the number of claims that it has sent.
@@ -46,7 +46,7 @@ func (w *Wallet) acquireNetwork(ctx context.Context) (claimCount uint64, err err
 	w.batchFilter.Store(filter)
 	activity, err := filter.pollActivity(ctx, node, w.callTimeout)
 	for node.Close(); err == nil && !activity.isQuiet(); {
-		if err = w.waitForOtherSweeps(ctx, activity, deadline); err == nil {
+		if err = w.waitForOtherSweeps(ctx, w.pollActivity, activity, deadline); err == nil {
 			activity, err = w.settleEarlierSweeps(ctx)
 		}
 		if err != nil || !activity.isQuiet() || w.config.ClaimTime == 0 {

@@ -93,6 +93,7 @@ func TestOnlyOneOfTwoSimultaneousClustersStarts(t *testing.T) {
 			first := <-results
 			require.NoError(t, first.err)
 			f.wallet = first.wallet
+			recordBatches(t, f.wallet, first.preparation, 4)
 			require.NoError(t, waitFor(t.Context(), 2*pollInterval)) // the calibration
 			for channel := range uint64(4) {
 				f.addMessages(t, first.preparation, 1+channel, 0, 1<<19)

@@ -24,25 +24,36 @@ type batchFilter struct {
 	mutex sync.Mutex
 	// id is that of the node's filter, or empty.
 	id string
+	// polledAt is the start of the latest poll.
+	polledAt time.Time
 	// failureCount is the number of polls since the latest result.
 	failureCount int
 	// releases holds the latest possible release of each sender whose next nonce has not arrived.
 	releases map[common.Address]*types.Transaction
 }
 
+// accountNonce identifies a claim, or the release of a batch.
+type accountNonce struct {
+	sender common.Address
+	nonce  uint64
+}
+
 // clusterActivity is what a node has received between two polls.
 type clusterActivity struct {
 	// isComplete is false if the node's filter did not cover the whole interval.
-	isComplete   bool
-	batchSenders []common.Address
-	claims       []claim
+	isComplete bool
+	// startedAt is the start of the interval.
+	startedAt time.Time
+	batches   []accountNonce
+	claims    []claim
 }
 
 // pollActivity returns the activity since the previous call. It fails if the node offers no working filter.
 func (f *batchFilter) pollActivity(ctx context.Context, node *session, timeout time.Duration) (clusterActivity, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	isComplete := f.id != ""
+	isComplete, previousPollAt := f.id != "", f.polledAt
+	f.polledAt = time.Now()
 	transactions, err := callNode(ctx, timeout, func(ctx context.Context) (received []*types.Transaction, err error) {
 		if f.id == "" {
 			f.releases = map[common.Address]*types.Transaction{}
@@ -53,7 +64,9 @@ func (f *batchFilter) pollActivity(ctx context.Context, node *session, timeout t
 	})
 	if err == nil && isComplete {
 		f.failureCount = 0
-		return f.classifyTransactions(transactions, node.prices.BaseFee), nil
+		activity := f.classifyTransactions(transactions, node.prices.BaseFee)
+		activity.startedAt = previousPollAt
+		return activity, nil
 	}
 	if f.failureCount++; err != nil {
 		f.id = ""
@@ -75,9 +88,9 @@ func (f *batchFilter) classifyTransactions(transactions []*types.Transaction, ba
 		switch release := f.releases[sender]; {
 		case err != nil || sender == *transaction.To(): // a settlement
 		case isClaim(transaction):
-			activity.claims = append(activity.claims, claim{sender, transaction.Hash()})
+			activity.claims = append(activity.claims, claim{accountNonce{sender, transaction.Nonce()}, transaction.Hash()})
 		case release != nil && chain.MayBeVersion(transaction, release):
-			activity.batchSenders = append(activity.batchSenders, sender)
+			activity.batches = append(activity.batches, accountNonce{sender, release.Nonce()})
 			delete(f.releases, sender)
 		case mayBeRelease(transaction, baseFee):
 			f.releases[sender] = transaction

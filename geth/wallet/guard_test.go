@@ -21,7 +21,9 @@ func TestResumedSweepHasConfiguredGasLimit(t *testing.T) {
 func TestSweepIsRefusedBeforeFallingBaseFeeAdmitsRelease(t *testing.T) {
 	f := newFixture(t, params.GWei/10)
 	f.fundAccount(t, 1, params.Ether/2)
-	f.addMessages(t, f.prepareSweep(t), 1, 0, 1<<19)
+	preparation := f.prepareSweep(t)
+	recordBatches(t, f.wallet, preparation, 1)
+	f.addMessages(t, preparation, 1, 0, 1<<19)
 	require.NoError(t, f.wallet.CheckSweep(t.Context()))
 	for blockCount := 0; blockCount < 30 && f.wallet.CheckSweep(t.Context()) == nil; blockCount++ {
 		f.produceBlocks(t, 1)
@@ -40,6 +42,7 @@ func TestOnlyBatchOfAnotherSecretRefusesSweep(t *testing.T) {
 	preparation := f.prepareSweep(t)
 	require.NoError(t, other.CheckSweep(t.Context()))
 
+	recordBatches(t, f.wallet, preparation, 1)
 	f.addMessages(t, preparation, 1, 0, 1<<19)
 	require.Eventually(t, func() bool { err = other.CheckSweep(t.Context()); return err != nil }, time.Minute, 50*time.Millisecond)
 	require.ErrorContains(t, err, "another cluster")

@@ -222,7 +222,9 @@ func TestVersionsAreReplacedBeforeFallingBaseFeeAdmitsRelease(t *testing.T) {
 	f := newFixture(t, params.GWei/10)
 	f.wallet.transferInterval = time.Hour
 	f.fundAccount(t, 1, params.Ether/2)
-	f.addMessages(t, f.prepareSweep(t), 1, 0, markerRank)
+	preparation := f.prepareSweep(t)
+	recordBatches(t, f.wallet, preparation, 1)
+	f.addMessages(t, preparation, 1, 0, markerRank)
 	batch, _ := f.node.Pool.ContentFrom(f.wallet.addresses[0])
 	for f.wallet.CheckSweep(t.Context()) == nil {
 		f.produceBlocks(t, 1)

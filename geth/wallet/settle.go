@@ -72,7 +72,28 @@ type accountSteps struct {
 // FinishSweep has the transactions of all accounts mined, which empties the pools and
 // frees the accounts. It fails if none is mined for the mining timeout. It stops when the next
 // sweep starts, whose batches must stay pending.
-func (w *Wallet) FinishSweep(ctx context.Context) error { return w.runSettlement(ctx, w.spreadTime) }
+func (w *Wallet) FinishSweep(ctx context.Context) error {
+	if !w.monitor.Load().wasExclusiveWithin(w.config.QuietTime + w.config.ClaimTime) {
+		if err := w.waitBeforeSettlement(ctx); err != nil {
+			return err
+		}
+	}
+	return w.runSettlement(ctx, w.spreadTime)
+}
+
+// waitBeforeSettlement returns once no other cluster sweeps. A settlement can release a batch beside those of that cluster,
+// and would replace them if it has the same secret. It fails once this wallet starts a sweep.
+func (w *Wallet) waitBeforeSettlement(ctx context.Context) error {
+	filter, sweepCount := new(batchFilter), w.sweepCount.Load()
+	poll := func(ctx context.Context) (clusterActivity, error) {
+		activity, err := w.pollFilter(ctx, filter)
+		if w.sweepCount.Load() != sweepCount {
+			err = errors.New("the settlement is left to the next sweep, which has started")
+		}
+		return activity, err
+	}
+	return w.waitForOtherSweeps(ctx, poll, clusterActivity{claims: make([]claim, 1)}, time.Time{}) // a claim can precede filter
+}
 
 // runSettlement waits for an earlier settlement to end, and for spreadTime for releases that are still spreading.
 func (w *Wallet) runSettlement(ctx context.Context, spreadTime time.Duration) error {

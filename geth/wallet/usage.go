@@ -3,6 +3,7 @@ package wallet
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"gossipmap/geth/chain"
 	"gossipmap/gossip"
@@ -22,6 +23,19 @@ func (u usedNonces) getEndNonce(number uint32, nonce uint64) uint64 {
 		return 0
 	}
 	return u[number].End
+}
+
+// omitRecordedUsage returns activity without the sweep's own batches, and without what was pending at the end of its
+// preparation, which includes its claim. A restarted node fetches all of those again.
+func (w *Wallet) omitRecordedUsage(activity clusterActivity) clusterActivity {
+	used := *w.usedNonces.Load()
+	isRecorded := func(key accountNonce) bool {
+		nonces := used[uint32(slices.Index(w.addresses, key.sender)+1)] // no account has the number 0
+		return nonces.First <= key.nonce && key.nonce < nonces.End
+	}
+	activity.batches = slices.DeleteFunc(slices.Clone(activity.batches), isRecorded)
+	activity.claims = slices.DeleteFunc(slices.Clone(activity.claims), func(c claim) bool { return isRecorded(c.accountNonce) })
+	return activity
 }
 
 // RecordUsage implements protocol.UsageRecorder.

@@ -55,10 +55,9 @@ type Wallet struct {
 	addresses  []common.Address
 	sweepCount atomic.Uint64
 	usedNonces atomic.Pointer[usedNonces]
-	// batchFilter is replaced at the start of each sweep.
+	// batchFilter and monitor are replaced at the start of each sweep.
 	batchFilter atomic.Pointer[batchFilter]
-	// awaitsFirstBatch is true from the end of a preparation until the node shows a batch.
-	awaitsFirstBatch atomic.Bool
+	monitor     atomic.Pointer[clusterMonitor]
 	// settlementSlot admits one settlement at a time.
 	settlementSlot *semaphore.Weighted
 	// The durations are fields so that tests can shorten them. settlementWait limits the settlement before a sweep.
@@ -88,6 +87,7 @@ func New(config Config, secret []byte) (*Wallet, error) {
 	}
 	w.usedNonces.Store(&usedNonces{})
 	w.batchFilter.Store(new(batchFilter))
+	w.monitor.Store(new(clusterMonitor))
 	return w, nil
 }
 
@@ -111,7 +111,8 @@ func (w *Wallet) PrepareSweep(ctx context.Context) (protocol.Preparation, error)
 		return protocol.Preparation{}, err
 	}
 	w.sweepCount.Add(1)
-	w.awaitsFirstBatch.Store(true)
+	w.usedNonces.Store(&unsettled)
+	w.monitor.Store(&clusterMonitor{isNewSweep: true, exclusiveAt: time.Now()})
 	encoded, err := (&chain.Parameters{Prices: node.prices, Accounts: accounts, FirstAddress: w.addresses[0]}).Encode()
 	return protocol.Preparation{
 		Parameters: encoded, ChannelLimit: len(accounts), KeyCost: chain.GasPerKey, CostLimit: w.config.MaxGas, CostUnit: "gas",

@@ -141,7 +141,6 @@ func (r *sweepRun) planBatch(startedAt time.Time) {
 			r.refuseSweep(refusal, now)
 			return
 		}
-		r.record.Cost, r.record.CostUnit = r.executor.GetCost()
 		r.runtime.Logger.Info("batch planned", "batch", request.Batch, "layer_count", len(plan.Layers), "exclusive", request.IsExclusive,
 			"unavailable_count", len(request.Unavailable), "planning_ms", now.Sub(startedAt).Milliseconds())
 	})

@@ -19,6 +19,7 @@ import (
 
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/fleet"
+	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
 	"gossipmap/snapshot"
@@ -93,6 +94,11 @@ func New(config Config, runtime Runtime, now time.Time) *Leader {
 		if latest, err = runtime.Store.GetLatestSweep(ctx); err != nil {
 			return err
 		}
+		if config.Preparer != nil && latest.Outcome == measurement.OutcomeRunning {
+			if err = loadCost(saved, &latest); err != nil {
+				return err
+			}
+		}
 		if isPaused, err = runtime.Store.IsSchedulePaused(ctx); err != nil {
 			return err
 		}
@@ -107,6 +113,8 @@ func New(config Config, runtime Runtime, now time.Time) *Leader {
 			if l.run.loadSweep(now); isPaused { // the cluster of the backup may still be running it
 				l.run.endSweep(measurement.OutcomeCancelled, &measurement.RefusalError{Reason: "the store was restored from a backup"}, nil, now)
 			}
+		} else {
+			l.resumeCleanup(saved)
 		}
 	})
 	return l
@@ -137,13 +145,22 @@ func (l *Leader) Step(now time.Time) {
 // stepExecutor advances the executor, saves its state, and only then sends its commands.
 func (l *Leader) stepExecutor(now time.Time) {
 	var changes map[string][]byte
+	saveCost := func() {}
 	if l.run == nil {
 		l.fleet.StepIdle()
 	} else if executor := l.run.executor; executor != nil && l.run.state != sweepOver {
 		isOver := l.run.state == sweepSettling && l.run.isSettled(now)
+		executor.SetSuspended(l.run.isSuspended())
 		executor.Step(now)
 		if changes, l.err = executor.TakeStateChanges(); l.err != nil {
 			return
+		}
+		if run := l.run; run.preparer != nil && run.isRunning() && changes[state.SweepKey] != nil {
+			if keyCounts := executor.GetKeyCounts(); len(keyCounts) > 0 {
+				run.preparer.recordUsage(run.preparer.preparation, keyCounts)
+			}
+			cost, unit := executor.GetCost()
+			saveCost = func() { run.saveCost(cost, unit) }
 		}
 		if isOver {
 			l.run.enterState(sweepOver, now)
@@ -166,7 +183,10 @@ func (l *Leader) stepExecutor(now time.Time) {
 		sendCommands(now)
 		return
 	}
-	l.saveState(changes, sendCommands)
+	l.saveState(changes, func(savedAt time.Time) {
+		sendCommands(savedAt)
+		saveCost()
+	})
 }
 
 func (l *Leader) saveState(changes map[string][]byte, finish func(now time.Time)) {

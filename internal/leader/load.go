@@ -129,14 +129,14 @@ func (s *savedSweep) prepare(ctx context.Context, store Store, preparer *sweepPr
 	if preparer == nil {
 		return nil
 	}
+	if err := preparer.recordSavedUsage(saved, s.config.State); err != nil {
+		return err
+	}
 	if saved.Sweep == s.config.Sweep.ID {
 		if saved.Preparation, err = preparer.resumeSweep(saved.Preparation); err == nil {
 			err = preparer.checkOutage(ctx, s.config.Anchor.Cluster)
 		}
 	} else {
-		if err := preparer.recordSavedUsage(saved, s.config.State); err != nil {
-			return err
-		}
 		saved.Preparation, err = preparer.prepareSweep(ctx)
 	}
 	if err != nil {

@@ -9,6 +9,8 @@ import (
 	"gossipmap/internal/leader/execute"
 	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
+	"gossipmap/internal/timing"
 	"gossipmap/protocol"
 )
 
@@ -32,6 +34,10 @@ type sweepPreparer struct {
 	preparation protocol.Preparation
 	checkJobs   jobQueue
 	nextCheckAt time.Time
+	// steppedAt is the time of the latest step. pausedAt is the start of a pause whose check has not started, or zero.
+	steppedAt, pausedAt time.Time
+	// isSuspended is true from a pause of the leader until its check has passed.
+	isSuspended bool
 }
 
 // newSweepPreparer returns nil if preparer is nil.
@@ -97,46 +103,94 @@ func (p *sweepPreparer) checkOutage(ctx context.Context, lastEventAt time.Time) 
 	return guard.CheckOutage(checkCtx, lastEventAt)
 }
 
+// detectPause suspends the executor if the previous step is over timing.Lease old, until pollSweepGuard has checked the outage.
+func (r *sweepRun) detectPause(now time.Time) {
+	p := r.preparer
+	if steppedAt := clock.GetLater(p.steppedAt, r.enteredAt); now.Sub(steppedAt) > timing.Lease && p.pausedAt.IsZero() {
+		p.pausedAt, p.isSuspended = steppedAt, true
+	}
+	p.steppedAt = now
+}
+
 // pollSweepGuard refuses the sweep once the peer protocol's check fails.
 func (r *sweepRun) pollSweepGuard(now time.Time) {
 	guard, ok := r.config.Preparer.(protocol.SweepGuard)
-	if !ok || !r.preparer.checkJobs.isIdle() || now.Before(r.preparer.nextCheckAt) {
+	if !ok {
+		return
+	}
+	p := r.preparer
+	if r.detectPause(now); !p.checkJobs.isIdle() || now.Before(p.nextCheckAt) {
 		return
 	}
 	var failure error
-	r.startJob(&r.preparer.checkJobs, JobNetwork, func(ctx context.Context) error {
-		failure = guard.CheckSweep(ctx)
+	pausedAt := p.pausedAt
+	p.pausedAt = time.Time{}
+	r.startJob(&p.checkJobs, JobNetwork, func(ctx context.Context) error {
+		if !pausedAt.IsZero() {
+			failure = p.checkOutage(ctx, pausedAt)
+		}
+		if failure == nil {
+			failure = guard.CheckSweep(ctx)
+		}
 		return nil
 	}, func(now time.Time) {
-		if r.preparer.nextCheckAt = now.Add(sweepCheckInterval); failure != nil {
+		if p.nextCheckAt = now.Add(sweepCheckInterval); failure != nil {
 			r.refuseSweep(measurement.NewRefusal(measurement.RefusalPreparation, "%v", failure), now)
+		} else if p.pausedAt.IsZero() {
+			p.isSuspended = false
 		}
 	})
 }
 
-// startCleanup calls protocol.Preparer.FinishSweep, and saves its success.
-func (r *sweepRun) startCleanup() {
-	id, preparer := r.record.ID, r.config.Preparer
-	r.preparer.recordUsage(r.preparer.preparation, r.executor.GetKeyCounts())
-	r.startJob(nil, JobNetwork, func(ctx context.Context) error {
+func (r *sweepRun) isSuspended() bool { return r.preparer != nil && r.preparer.isSuspended }
+
+// saveCost raises the cost in the sweep's record, which the API serves while no leader answers.
+func (r *sweepRun) saveCost(cost uint64, unit string) {
+	if !r.isRunning() || cost <= r.record.Cost {
+		return
+	}
+	r.record.Cost, r.record.CostUnit = cost, unit
+	record := r.record
+	r.startJob(&r.recordJobs, JobStore, func(ctx context.Context) error { return r.runtime.Store.UpdateSweep(ctx, record) }, nil)
+}
+
+// resumeCleanup starts the clean-up of the latest prepared sweep in saved, unless it has succeeded. That sweep must have ended.
+func (l *Leader) resumeCleanup(saved map[string][]byte) {
+	if l.config.Preparer == nil || l.schedule.isPaused { // the cluster of a backup may still be running its sweep
+		return
+	}
+	var latest preparationRecord
+	var finishedSweep measurement.SweepID
+	err := errors.Join(state.DecodeValue(saved, state.PreparationKey, &latest), state.DecodeValue(saved, state.FinishedSweepKey, &finishedSweep))
+	if err == nil && latest.Sweep > finishedSweep {
+		preparer := sweepPreparer{preparer: l.config.Preparer, logger: l.runtime.Logger}
+		if err = preparer.recordSavedUsage(latest, saved); err == nil {
+			l.startCleanup(latest.Sweep)
+		}
+	}
+	if err != nil {
+		l.runtime.Logger.Warn("the saved usage of the latest sweep is not readable", "error", err)
+	}
+}
+
+// startCleanup calls protocol.Preparer.FinishSweep, and saves its success. The usage of sweep id must be recorded.
+func (l *Leader) startCleanup(id measurement.SweepID) {
+	preparer := l.config.Preparer
+	l.startJob(nil, JobNetwork, func(ctx context.Context) error {
 		if err := preparer.FinishSweep(ctx); err != nil {
-			r.runtime.Logger.Warn("the peer protocol could not finish the sweep", "sweep", id, "error", err)
+			l.runtime.Logger.Warn("the peer protocol could not finish the sweep", "sweep", id, "error", err)
 			return nil
 		}
 		changes, err := state.Changes{state.FinishedSweepKey: id}.TakeEncoded()
 		if err != nil {
 			return err
 		}
-		return r.runtime.Store.SaveState(ctx, changes)
+		return l.runtime.Store.SaveState(ctx, changes)
 	}, nil)
 }
 
-// loadCost raises the cost in record to that of the saved batches. The saved record lags behind those.
-func loadCost(ctx context.Context, store Store, record *measurement.Sweep) error {
-	saved, err := store.LoadState(ctx)
-	if err != nil {
-		return err
-	}
+// loadCost raises the cost in record to that of the saved batches. The saved record can lag behind those.
+func loadCost(saved map[string][]byte, record *measurement.Sweep) error {
 	var prepared preparationRecord
 	cost, err := execute.LoadCost(saved, record.ID)
 	if err = errors.Join(err, state.DecodeValue(saved, state.PreparationKey, &prepared)); cost > record.Cost {

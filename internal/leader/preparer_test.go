@@ -32,6 +32,11 @@ func (p *recordingPreparer) RecordUsage(preparation protocol.Preparation, keyCou
 	return nil
 }
 
+// failingCleanupPreparer leaves the usage of each sweep to the next one.
+type failingCleanupPreparer struct{ *recordingPreparer }
+
+func (failingCleanupPreparer) FinishSweep(context.Context) error { return errors.New("no block") }
+
 func startPreparedSweep(t *testing.T, arguments ...string) (*script, *recordingPreparer) {
 	s, preparer := newScript(t, arguments...), new(recordingPreparer)
 	s.config.Preparer = preparer
@@ -72,7 +77,7 @@ func TestSuccessorRecordsUsageOfLatestSweep(t *testing.T) {
 	require.NoError(t, s.runtime.Store.SaveState(t.Context(), changes))
 
 	successor := new(recordingPreparer)
-	s.config.Preparer = successor
+	s.config.Preparer = failingCleanupPreparer{successor}
 	s.changeLeader()
 	s.connectProbers(0, "p0", "p1")
 	s.requestSweep()

@@ -77,8 +77,10 @@ func (r *sweepRun) step(now time.Time) {
 			r.refuseSweep(measurement.NewRefusal(measurement.RefusalWindow, "the sweep exceeded max_window (%s) before it was loaded and prepared", maxWindow), now)
 		}
 	case sweepAwaitingProbers:
+		r.pollSweepGuard(now)
 		r.awaitProbers(now)
 	case sweepMeasuring:
+		r.pollSweepGuard(now)
 		if refusal := r.checkLimits(now); refusal != nil {
 			r.refuseSweep(refusal, now)
 			return
@@ -89,8 +91,9 @@ func (r *sweepRun) step(now time.Time) {
 			r.saveOutcomes()
 			r.pollDirectory(now)
 		}
-		r.pollSweepGuard(now)
-		r.advanceEngine(now)
+		if !r.isSuspended() {
+			r.advanceEngine(now)
+		}
 	case sweepOver:
 		if r.stateJobs.isIdle() { // the next executor must load everything that this one has saved
 			r.run, r.executorStoppedAt = nil, now
@@ -120,6 +123,7 @@ func (r *sweepRun) endSweep(outcome measurement.Outcome, cause *measurement.Refu
 	}
 	if r.enterState(sweepEnding, now); r.executor != nil {
 		r.executor.Stop(now)
+		r.record.Cost, r.record.CostUnit = r.executor.GetCost()
 	}
 	if r.preparer != nil {
 		r.preparer.cancel()
@@ -128,9 +132,13 @@ func (r *sweepRun) endSweep(outcome measurement.Outcome, cause *measurement.Refu
 	if record.Outcome, record.EndedAt = outcome, r.readClusterTime(now); cause != nil {
 		record.ReasonCode, record.Reason = cause.Code, cause.Reason
 	}
-	r.startJob(&r.recordJobs, JobStore, func(ctx context.Context) error {
+	var saved map[string][]byte
+	r.startJob(&r.recordJobs, JobStore, func(ctx context.Context) (err error) {
 		if r.isResumed && r.preparer != nil {
-			if err := loadCost(ctx, r.runtime.Store, &record); err != nil {
+			if saved, err = r.runtime.Store.LoadState(ctx); err != nil {
+				return err
+			}
+			if err := loadCost(saved, &record); err != nil {
 				return err
 			}
 		}
@@ -150,7 +158,10 @@ func (r *sweepRun) endSweep(outcome measurement.Outcome, cause *measurement.Refu
 		}
 		r.reportOutcome(record)
 		if r.preparer != nil && r.executor != nil {
-			r.startCleanup()
+			r.preparer.recordUsage(r.preparer.preparation, r.executor.GetKeyCounts())
+			r.startCleanup(record.ID)
+		} else if r.isResumed {
+			r.resumeCleanup(saved)
 		}
 		for _, reply := range r.outcomeWaiters {
 			reply(true)
