@@ -1,19 +1,37 @@
 # budget-22: an unmeasured hidden flood limit is taken for 3 (partly fixed)
 
-**Found by** a model-run tester of the maps, on real processes.
+**Found by** a model-run tester of the maps, and by a model-run tester of the first fix, on real processes.
 
 **Symptom.** With one hidden peer of limit 2, a default sweep lowered its budget to 3 and closed links, instead of being refused. So did a scheduled retry, 135 s after a correct refusal.
 
-**Cause.** A gap frame showed the peer, but jitter gave the second frame another path. The sweep then assumed the lowest budget without testing it.
+**Cause.** The sweep took the lowest budget for safe. The first fix tested it only if the second frame had measured no limit: not after a cancellation, a second hidden limit, an outage, or with `--reused-channels=false`.
+A limit below 3 was discarded after 100 s, and a retry tried each origin once, although jitter lets some peers be the first to deliver only a few frames.
 
-**Fix.** At least 16 gap frames on the third channel of the second frame now follow, from the origins that showed the peer. A short echo on that channel proves a limit below 3, and refuses the sweep.
-Of 40 simulated sweeps, 2 closed links at a budget of 3 before this change, and none after it. Two others miss the peer altogether: see [budget-5](bug-budget-5.md).
+**Fix.** Every hidden limit of at most 3, measured or assumed, now requires the [minimum limit test](../docs/calibration.md#limits-below-3) before any batch. That requirement is saved with the latest origins of short echoes, and outlasts the sweep.
+A retry sends 64 gap frames from those origins. If none is short, it runs at its full budget, so a network whose peer has left is mapped. A second frame now also has gap frames at a budget of 3, if a fault or cancellation has ended those of the first.
 
-**What remains.** A limit below 3 is discarded after 100 s, and the test of a retry can miss the peer. Keeping it for 7 days, like other limits, would refuse every sweep for a week after the peer has left, because no test can show that it has. That was not built.
-A budget of 3 also stays untested if a full frame measures it, if a gap frame after the second frame sets it, or with `--reused-channels=false`. An assumed budget of 3 is kept for 7 days, even if the true limit is higher.
+**Rerun.** On real processes, the four reported cases of an untested budget were refused without a closed link: one cancellation, limits of 8 and 2 on two seeds, and limits of 3 and 2.
+With a schedule, all three retries that tested again were refused, on two seeds, and no link closed. A fourth was still testing when its run ended.
 
-**Cost.** 16 gap frames at a budget of 3, only after an unmeasured short echo: by estimate 25 s to 3 minutes.
+| Simulated sweeps, of 40 on 20 peers, that closed links | Before | After |
+|---|---|---|
+| Hidden limits of 8 and 2 | 10 | 8 |
+| Hidden limits of 3 and 2 | 15 | 8 |
+| 8 and 2, with `--reused-channels=false` | 20 | 17 |
+| 3 and 2, with `--reused-channels=false` | 17 | 18 |
 
-**Tests.** `TestUnmeasuredHiddenFloodLimitOfTwoIsRefused` (lab/audittest) has those 2 seeds. `TestKnownBugRetryForgetsAnUnusableHiddenFloodLimit` shows the retry.
-`TestKnownBugUntestedLowestBudgetClosesLinks` has hidden limits of 8 and 2, with which a model-run tester of the fix saw links close on real processes, as after one cancellation.
-The first test also passes at f838492: its seeds showed the bug only beside the fixes of budget-19 to budget-21.
+**What remains.** No gap frame shows a peer that is on no fastest path from its origin, and `--reused-channels=false` tries few origins: see [budget-5](bug-budget-5.md).
+Seeds 0 and 12 of the former expected-to-fail test for limits of 8 and 2 still close links at a budget of 3. They also do so without the peer of limit 8.
+
+If a gap frame after the second frame sets the budget of 3, that frame's third channel can have expired. The test then sends a third frame, of 3 messages, after the penalty period.
+It closes no link, but a peer of limit 2 has drops beyond the exemption: 15 and 16 in the two real runs. `TestKnownBugRepeatedFrameDropsBeyondTheExemption` shows that.
+Refusing instead would refuse networks with two usable hidden limits.
+
+By reasoning, a retry can still miss a peer that shows in very few frames, or whose origins have left. If faults end the gap frames of three further frames, the sweep continues untested at 3.
+
+**Cost.** None without a short echo or a fault. Where the budget falls to 3, the first result came after about 850 s on 40 peers, and after 300 s on 16 peers without reused channels (simulated).
+A retry has 64 more gap frames, and took over 4 minutes to be refused on real processes. An assumed budget of 3 is still kept for 7 days, even if the true limit is higher.
+`TestTruncationFramesCloseNoLink` and `TestExtendedTestFindsTheLowerOfTwoHiddenFloodLimits` simulate longer, so that they still reach the batches.
+
+**Tests** (lab/audittest). `TestLowestBudgetIsTestedBeforeTheFirstBatch` and `TestRetriesFindAnUnusableHiddenFloodLimitAgain` fail at 2b2f35d.
+`TestRetryPublishesAfterThePeerWithAnUnusableLimitHasLeft` guards against a lasting refusal. `TestUnmeasuredHiddenFloodLimitOfTwoIsRefused` covers the first fix, but also passes at f838492.

@@ -87,7 +87,7 @@ func TestTruncationFramesCloseNoLink(t *testing.T) {
 	for _, flag := range []string{"--reused-channels=true", "--reused-channels=false"} {
 		for _, seed := range []uint64{27, 46, 49, 60} {
 			closedCount := -1
-			options := simulator.Options{TimeLimit: 240 * time.Second}
+			options := simulator.Options{TimeLimit: 330 * time.Second}
 			var cluster *simulator.Cluster
 			options.HandleCluster = func(started *simulator.Cluster) { cluster = started }
 			options.HandleEvent = func(event measurement.Event, _ *simulator.Sweep) {
@@ -105,7 +105,7 @@ func TestExtendedTestFindsTheLowerOfTwoHiddenFloodLimits(t *testing.T) {
 	t.Parallel()
 	const document = `{mapper: {probers: 4}, network: {peers: 40, links: 300, unreachable_fraction: 0.05, ` + twoHiddenLimitClasses + `}}`
 	for _, seed := range []uint64{11, 12, 28} { // a gap frame shows the peer of limit 8 first
-		result := simulateSweepStart(t, document, seed, simulator.Options{TimeLimit: 10 * time.Minute})
+		result := simulateSweepStart(t, document, seed, simulator.Options{TimeLimit: 20 * time.Minute})
 		assert.LessOrEqual(t, getFinalBudget(result), 4, "seed %d", seed)
 		assert.Zero(t, result.Network.FloodDisconnects, "seed %d", seed)
 		assert.False(t, hasNonExemptDrops(result), "seed %d has %+v", seed, result.Network)

@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"gossipmap/gossip"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator"
@@ -75,29 +73,9 @@ func TestKnownBugLongOutageLeavesTheLowestBudget(t *testing.T) {
 		"the budget is %d after %d batches", getFinalBudget(result), result.Sweeps[0].BatchCount)
 }
 
-func TestKnownBugRetryForgetsAnUnusableHiddenFloodLimit(t *testing.T) {
+func TestKnownBugRepeatedFrameDropsBeyondTheExemption(t *testing.T) {
 	t.Parallel()
-	config, err := scenario.Parse([]byte(unusableHiddenLimitDocument), "", "mapper.sweeps=4")
-	require.NoError(t, err)
-	isFound := false
-	for _, config.Seed = range []uint64{9, 22} {
-		result, err := simulator.Run(t.Context(), config, simulator.Options{TimeLimit: 125 * time.Second, Gap: 2 * time.Minute})
-		require.NoError(t, err)
-		isFound = isFound || result.Sweeps[0].ReasonCode == calibrate.RefusalFloodLimit && result.Network.FloodDisconnects > 0
-	}
-	knownbug.RequireSymptom(t, "budget-22", isFound, "links closed after a refusal: %t", isFound)
-}
-
-func TestKnownBugUntestedLowestBudgetClosesLinks(t *testing.T) {
-	t.Parallel()
-	config, err := scenario.Parse([]byte(`{mapper: {probers: 4, max_link_delay: 1s}, network: {peers: 20, links: 100, unreachable_fraction: 0.1,
-		peer_classes: [{share: 0.5, unreachable_only: true, flood_limit: 8}, {share: 0.5, unreachable_only: true, flood_limit: 2}]}}`), "")
-	require.NoError(t, err)
-	isFound := false
-	for _, config.Seed = range []uint64{0, 12} {
-		result, err := simulator.Run(t.Context(), config, simulator.Options{TimeLimit: 5 * time.Minute})
-		require.NoError(t, err)
-		isFound = isFound || getFinalBudget(result) == 3 && result.Network.FloodDisconnects > 0
-	}
-	knownbug.RequireSymptom(t, "budget-22", isFound, "links closed at a budget of 3: %t", isFound)
+	result := simulateDocument(t, describeUnusableSecondLimit(8), 34, simulator.Options{TimeLimit: 5 * time.Minute})
+	knownbug.RequireSymptom(t, "budget-22", result.Sweeps[0].ReasonCode == calibrate.RefusalFloodLimit && hasNonExemptDrops(result),
+		"the sweep ended with %q, and %+v", result.Sweeps[0].ReasonCode, result.Network)
 }

@@ -41,7 +41,7 @@ func (e *Executor) stepCanaries(now time.Time) {
 			test.AddSeed(seed, channelCount-firstOffset, b.Batch.ReleasedAt, now)
 		}
 	}
-	if len(e.listUnreleased()) > 0 {
+	if len(e.listUnreleased()) > 0 || e.calibrator.NeedsMinLimitTest() {
 		return
 	}
 	if count := test.StartBurst(now.Add(e.getReleaseLead()), now); count > 0 {

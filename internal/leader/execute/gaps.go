@@ -27,8 +27,6 @@ const (
 	maxGapFrameCount = 6
 	// maxExtendedFrameCount limits the gap frames that follow one truncation frame in the extended test.
 	maxExtendedFrameCount = 64
-	// minLimitFrameCount gap frames look for a peer that jitter has made the first to deliver only some frames.
-	minLimitFrameCount = 16
 )
 
 // gapTest is the saved state of the gap frames.
@@ -48,10 +46,11 @@ type gapTest struct {
 	TruncatedOrigin *measurement.PeerIndex `cbor:",omitempty"`
 	// RepeatedOrigins holds the origins of the gap frames whose short echoes preceded the second truncation frame.
 	RepeatedOrigins []measurement.PeerIndex `cbor:",omitempty"`
+	// RepeatCount is the number of times that the minimum limit test has repeated the second truncation frame.
+	RepeatCount int `cbor:",omitempty"`
 }
 
-// isTestExtended reports whether the sweep runs the extended test. Reused channels take far longer than that test.
-func (r *releaser) isTestExtended() bool { return r.sweep.Settings.ReusedChannels }
+func (r *releaser) isTestExtended() bool { return r.calibrator.IsTestExtended() }
 
 // needsGapChannel reports whether gap frames will follow the next truncation frame.
 func (e *Executor) needsGapChannel() bool {
@@ -60,8 +59,9 @@ func (e *Executor) needsGapChannel() bool {
 		return isFirst && e.hasTimeForGapFrames()
 	}
 	// The second frame repeats the gap frames that a fault or a lower budget has ended, and those with a short echo.
-	// They can only lower the budget to budget.MinLimit.
-	return (e.releaser.needsAllOrigins() || e.record.GapTest.TruncatedOrigin != nil) && (isFirst || e.rules.budget > budget.MinLimit)
+	// The rest of a frame that a usable limit has truncated cannot fill a gap at budget.MinLimit.
+	test := &e.record.GapTest
+	return (e.releaser.needsAllOrigins() || test.TruncatedOrigin != nil) && (isFirst || test.Budget != budget.MinLimit)
 }
 
 // needsAllOrigins reports whether the gap frames so far have not tested the budget. The rest of a truncated frame can have filled their gap.
@@ -79,20 +79,26 @@ func (e *Executor) hasTimeForGapFrames() bool {
 func (e *Executor) needsGapFrame() bool {
 	test := &e.record.GapTest
 	frameCount := min(maxGapFrameCount, test.Budget/gapFrameLength)
-	if e.releaser.isTestExtended() {
+	switch {
+	case e.sweep.Settings.ReusedChannels:
 		frameCount = min(maxExtendedFrameCount, test.PeerCount) + len(e.releaser.listRepeatedOrigins())
-	} else if test.IsSingle {
+	case e.calibrator.NeedsMinLimitTest():
+		frameCount = max(maxGapFrameCount, len(e.releaser.listRepeatedOrigins()))
+	case test.IsSingle:
 		frameCount = 1
 	}
 	return test.Budget == e.rules.budget && int(test.Previous.ReleaseSequence) < frameCount
 }
 
 // listRepeatedOrigins returns the origins of the first gap frames that follow the latest truncation frame.
-func (r *releaser) listRepeatedOrigins() []measurement.PeerIndex {
-	if r.calibrator.CountMissingFrames() > 0 {
-		return nil
+func (r *releaser) listRepeatedOrigins() (origins []measurement.PeerIndex) {
+	if r.calibrator.CountMissingFrames() == 0 {
+		origins = r.record.GapTest.RepeatedOrigins
 	}
-	return r.record.GapTest.RepeatedOrigins
+	if r.calibrator.NeedsMinLimitTest() {
+		return r.listMinLimitOrigins(origins)
+	}
+	return origins
 }
 
 // queueGapFrame requires an empty queue. It waits until the release is due, so that a leader change rarely abandons the frame.
@@ -139,7 +145,7 @@ func (r *releaser) endGapFrames() {
 // moveGapChannel runs when an echo of the truncation frame of b has lowered the budget.
 // A peer with a still lower limit has dropped the last message within that budget.
 func (r *releaser) moveGapChannel(b *batch, now time.Time) {
-	if b.HasSpread || r.rules.budget <= budget.MinLimit { // the channels of a frame that has spread can be canaries
+	if b.HasSpread || r.rules.budget < budget.MinLimit { // the channels of a frame that has spread can be canaries
 		return
 	}
 	test := &r.record.GapTest
@@ -187,19 +193,6 @@ func (r *releaser) checkTruncatedOrigin(b *batch, isObserved bool) {
 	}
 }
 
-// startMinLimitTest sets the lowest budget, and repeats the origins with a short echo to test that budget with the frame of b.
-func (r *releaser) startMinLimitTest(b *batch) {
-	if r.lowerBudget(budget.MinLimit); b.HasSpread || b.GapChannel == 0 {
-		return
-	}
-	test := &r.record.GapTest
-	test.GapChannel, test.Budget, test.PeerCount = b.Slot.Channel+budget.MinLimit-1, budget.MinLimit, 0
-	test.RepeatedOrigins, r.changes[state.SweepKey] = append(test.RepeatedOrigins, *test.TruncatedOrigin), &r.record
-	for index := 0; len(test.RepeatedOrigins) < minLimitFrameCount; index++ {
-		test.RepeatedOrigins = append(test.RepeatedOrigins, test.RepeatedOrigins[index])
-	}
-}
-
 // finishExtendedTest runs while no frame of the extended test remains to be queued.
 func (e *Executor) finishExtendedTest() {
 	if slices.ContainsFunc(e.batches, func(b *batch) bool { return b.IsTruncationTest && b.state < batchFinished }) {
@@ -208,7 +201,9 @@ func (e *Executor) finishExtendedTest() {
 	if e.record.GapTest.TruncatedOrigin != nil { // a fault or a lower budget has ended the repetition
 		e.releaser.lowerBudget(budget.MinLimit)
 	}
-	if e.rules.budget <= max(e.record.GapTest.Budget, budget.MinLimit) {
+	if e.calibrator.NeedsMinLimitTest() {
+		e.releaser.finishMinLimitTest()
+	} else if e.rules.budget <= max(e.record.GapTest.Budget, budget.MinLimit) {
 		e.calibrator.RecordExtendedTest()
 	}
 }

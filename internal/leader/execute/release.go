@@ -95,6 +95,8 @@ func (r *releaser) releaseIfDue(b *batch, now time.Time) {
 	switch {
 	case !b.isSeed() && r.calibrator.CountMissingFrames() > 0: // the frame before it was abandoned
 		r.abandonBatch(b, now)
+	case !b.IsTruncationTest && (!b.isSeed() || b.SeedCount > 0) && r.calibrator.NeedsMinLimitTest(): // the budget fell while b was queued
+		r.abandonBatch(b, now)
 	case guard.CanRelease(&load, startAt):
 		if !b.isSeed() && !r.sweep.Settings.Receipts && r.clockTest.addRelease(b.Batch.ID, r.fleet.PathEpoch) { // a grant that arrives late hides an error
 			startAt = clock.GetLater(startAt, now.Add(r.getLead(maxOriginLeg+r.fleet.MaxRoundTrip/2)))

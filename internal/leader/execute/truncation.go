@@ -35,17 +35,22 @@ type frameSpread struct {
 	echoed     bitset.BitSet
 }
 
-// needsTruncationTest reports whether a frame of the test must be queued or released before the next batch is planned.
+// needsTruncationTest reports whether the test must continue before the next batch is planned.
 func (e *Executor) needsTruncationTest() bool {
+	return e.calibrator.NeedsMinLimitTest() || e.needsTestFrame()
+}
+
+// needsTestFrame reports whether a frame of the test must be queued or released.
+func (e *Executor) needsTestFrame() bool {
 	queued := slices.DeleteFunc(e.listUnreleased(), func(b *batch) bool { return !b.IsTruncationTest })
 	return e.calibrator.CountMissingFrames() > len(queued) || e.calibrator.HasInheritedFrames() || e.needsGapFrame()
 }
 
 func (e *Executor) queueTruncationTest(now time.Time) {
-	if e.releaser.isTestExtended() && !e.needsTruncationTest() {
+	if e.releaser.isTestExtended() && !e.needsTestFrame() {
 		e.finishExtendedTest()
 	}
-	if !e.calibrator.CanReleaseFrame() || e.needsSeed() || !e.needsTruncationTest() || len(e.listUnreleased()) > 0 {
+	if !e.calibrator.CanReleaseFrame() || e.needsSeed() || !e.needsTestFrame() || len(e.listUnreleased()) > 0 {
 		return
 	}
 	_, haveReleasesSpread := e.guard.GetBurstTime()
@@ -113,7 +118,7 @@ func (r *releaser) chooseFrameOrigins(b *batch, now time.Time) []measurement.Pee
 	}
 	candidates := slices.Concat(slices.Collect(maps.Values(regions))...)
 	switch origin := r.findRequiredOrigin(b); {
-	case origin != nil && r.placement.IsAvailable(*origin) && b.peers[*origin].isStaged:
+	case origin != nil && r.placement.IsAvailable(*origin) && b.hasPeer(*origin) && b.peers[*origin].isStaged:
 		return slices.DeleteFunc(candidates, func(peer measurement.PeerIndex) bool { return peer != *origin })
 	case b.isGapFrame() && r.isTestExtended():
 		return chooseGapOrigin(b, candidates)
@@ -128,8 +133,10 @@ func (r *releaser) chooseFrameOrigins(b *batch, now time.Time) []measurement.Pee
 		}
 	}
 	rand.New(rand.NewPCG(b.Slot.Channel+uint64(b.Slot.ReleaseSequence), uint64(r.frame.startCount))).Shuffle(len(origins), func(i, j int) { origins[i], origins[j] = origins[j], origins[i] })
-	return origins[:min(len(origins), 1+int(r.rules.tested.Count())/frameOriginInverse)]
+	return origins[:min(len(origins), r.countFrameOrigins())]
 }
+
+func (r *releaser) countFrameOrigins() int { return 1 + int(r.rules.tested.Count())/frameOriginInverse }
 
 // countReleases returns the number of messages in the frame of b, or 0 if b is no such frame.
 func (b *batch) countReleases() int {
@@ -235,11 +242,15 @@ func (r *releaser) recordSeedEchoes(b *batch, update fleet.Update, now time.Time
 			r.frame.echoed.Set(uint(peer))
 		}
 	}
-	switch {
-	case update.EchoLength == 0 || update.EchoLength >= r.getFrameLength(b):
-	case b.isGapFrame():
+	if update.EchoLength == 0 || update.EchoLength >= r.getFrameLength(b) {
+		return
+	}
+	for _, origin := range b.Batch.Origins[:min(len(b.Batch.Origins), r.countFrameOrigins())] {
+		r.calibrator.RecordShortEchoOrigin(origin)
+	}
+	if b.isGapFrame() {
 		r.recordShortGapEcho(b)
-	default:
+	} else {
 		r.lowerBudget(update.EchoLength)
 		r.moveGapChannel(b, now)
 	}

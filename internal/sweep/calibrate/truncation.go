@@ -44,6 +44,10 @@ type TruncationState struct {
 	// RelayLimit is the length of the shortest truncated echo, or 0. A sweep that starts after RelayLimitUntil discards it.
 	RelayLimit      int
 	RelayLimitUntil time.Time
+	// UntestedLimit is the lowest RelayLimit of at most Config.MinBudget since the latest minimum limit test, or 0.
+	// ShortEchoOrigins holds the ids of the latest origins whose frames had a short echo, and then empty strings. Neither expires.
+	UntestedLimit    int                             `cbor:",omitempty"`
+	ShortEchoOrigins [maxShortEchoOriginCount]string `cbor:",omitzero"`
 	// QuietAt is when the hits of the latest batch with layers have left the flood windows.
 	QuietAt time.Time
 }
@@ -88,10 +92,21 @@ func (c *Calibrator) reviewInheritedFrames() {
 
 // lacksGapFrames reports whether the inherited frames need further gap frames, which only their own sweep can send.
 func (c *Calibrator) lacksGapFrames() bool {
-	if c.config.Sweep.Settings.ReusedChannels {
+	if c.IsTestExtended() {
 		return c.CountMissingFrames() == 0 && !c.state.Truncation.IsExtended
 	}
 	return c.CountMissingFrames() > 0 && c.HasTruncatedFrame()
+}
+
+// IsTestExtended reports whether the sweep runs the extended test. Reused channels take far longer than that test.
+func (c *Calibrator) IsTestExtended() bool {
+	return c.config.Sweep.Settings.ReusedChannels || c.NeedsMinLimitTest()
+}
+
+// RepeatLastFrame makes the last truncation frame count as missing. Its penalty period continues.
+func (c *Calibrator) RepeatLastFrame() {
+	c.state.Truncation.Frames[truncationFrameCount-1] = 0
+	c.saveState()
 }
 
 // RecordExtendedTest saves that all gap frames of the extended test have spread.
@@ -163,6 +178,7 @@ func (c *Calibrator) RecordTruncation(echoLength int) {
 		if test.RelayLimit, test.RelayLimitUntil = echoLength, c.getTime(); echoLength >= c.config.MinBudget { // a refusal must not outlast its cause
 			test.RelayLimitUntil = test.RelayLimitUntil.Add(relayLimitLifetime)
 		}
+		c.requireMinLimitTest()
 		c.saveState()
 	}
 }
@@ -177,6 +193,7 @@ func (c *Calibrator) EndFrame(batch measurement.BatchID, frameLength int, isObse
 	test.IsObserved = test.IsObserved || observedLength >= c.GetBudget()
 	if !test.IsObserved && test.RelayLimit == 0 && batch == test.Frames[truncationFrameCount-1] {
 		test.RelayLimit, test.RelayLimitUntil = max(c.config.MinBudget, observedLength), c.getTime()
+		c.requireMinLimitTest()
 	}
 	c.extendPenalty(batch, c.getTime())
 	c.saveState()
