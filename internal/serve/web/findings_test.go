@@ -9,6 +9,7 @@ import (
 
 	"gossipmap/internal/serve/finding"
 	"gossipmap/snapshot"
+	"gossipmap/snapshot/snapshottest"
 )
 
 // waitForBasis waits until every finding in the element with the given ID states every expected text.
@@ -128,4 +129,14 @@ func TestDatesSelectSnapshotsAndLabelAxes(t *testing.T) {
 	p.waitForText("trend", "Snapshots 1 to 4")
 	submitDate("snapshot-date")
 	p.waitForText("trend", "Snapshots 1 to 3", "09:00 12:00 15:00 18:00")
+}
+
+func TestWhatIfKeepsSpacesOfIDsBetweenCommas(t *testing.T) {
+	ids := []string{"relay one", "relay two", "relay", "one", "two"}
+	published := snapshottest.New(ids, [2]string{ids[0], ids[1]}, [2]string{ids[1], ids[2]}, [2]string{ids[2], ids[3]}, [2]string{ids[3], ids[4]})
+	p := openPage(t, startCoordinator(t, published).URL+"/#what-if")
+	p.waitForText("what-if-view", "Peer IDs")
+	p.typeText("removed-peers", "relay one, relay two")
+	p.clickControl("what-if-form", "Simulate")
+	p.waitForText("what-if-view", "Removal of 2 peers")
 }

@@ -46,9 +46,10 @@ class Topology {
     return this.neighbors[peer].length;
   }
 
-  /** Returns the IDs in pasted text. A line that is the ID of a peer is not split, because an ID can contain any character. */
+  /** Returns the IDs in pasted text. The ID of a peer is not split if it is a whole line, or is between commas or semicolons. */
   parseIds(text) {
-    return text.split("\n").flatMap((line) => [line, line.trim()].find((id) => this.peerIndexes.has(id)) ?? line.split(/[\s,;]+/)).filter(Boolean);
+    const findId = (part) => [part, part.trim()].find((id) => this.peerIndexes.has(id));
+    return text.split("\n").flatMap((line) => findId(line) ?? line.split(/[,;]/)).flatMap((field) => findId(field) ?? field.split(/\s+/)).filter(Boolean);
   }
 
   /** Returns the IDs of the mapped peers whose pair with the peer is undecided, unless all its unlinked pairs are. */
