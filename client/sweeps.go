@@ -18,7 +18,7 @@ const (
 
 // StartSweep requests a sweep. A sweep that is refused immediately is returned
 // with that outcome and a nil error. If a coordinator fails after it saved the
-// request, the next one answers 409 because the sweep is running.
+// request, the next one returns the current record of that sweep.
 func (c *Client) StartSweep(ctx context.Context, overrides SweepRequest) (Sweep, error) {
 	return fetchJSON[Sweep](ctx, c, request{method: http.MethodPost, path: "/v1/sweeps", body: overrides})
 }

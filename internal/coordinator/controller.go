@@ -2,12 +2,14 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"gossipmap/internal/leader"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/serve/status"
+	"gossipmap/internal/storage/archive"
 )
 
 // callLeader passes a request to the core in the event loop, and waits for its reply.
@@ -42,6 +44,9 @@ func (c *Coordinator) newNotLeaderError() error {
 
 // StartSweep implements status.Controller.
 func (c *Coordinator) StartSweep(ctx context.Context, request status.SweepRequest) (measurement.Sweep, error) {
+	if record, err := c.findStartedSweep(ctx); !errors.Is(err, archive.ErrNotFound) {
+		return record, err
+	}
 	return callLeader(ctx, c, func(l *leader.Leader, now time.Time, reply func(measurement.Sweep, error)) {
 		l.StartSweep(request, now, reply)
 	})
@@ -54,6 +59,9 @@ func (c *Coordinator) CancelSweep(ctx context.Context, id measurement.SweepID) e
 	})
 	if err != nil {
 		return err
+	}
+	if prior := getPriorSweep(ctx); prior != nil && prior.ID == id && prior.IsRunning {
+		wasRunning = true
 	}
 	switch record, err := c.archive.GetSweep(ctx, id); {
 	case err != nil:

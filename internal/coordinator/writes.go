@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 
+	"gossipmap/internal/measurement"
 	"gossipmap/internal/serve/status"
+	"gossipmap/internal/storage/archive"
 	"gossipmap/internal/storage/replica"
 )
 
@@ -23,9 +25,9 @@ func (c *Coordinator) RunWrite(ctx context.Context, attempt status.WriteAttempt,
 	result := make(chan error, 1)
 	go func() {
 		defer c.writeLock.Release(1)
-		err := c.archive.NewWriter(term).AdmitWrite(term.Context, attempt)
+		prior, err := c.archive.NewWriter(term).AdmitWrite(term.Context, attempt)
 		if err == nil {
-			value, err = operation(term.Context)
+			value, err = operation(context.WithValue(term.Context, priorSweepKey{}, prior))
 		}
 		result <- err
 	}()
@@ -37,5 +39,27 @@ func (c *Coordinator) RunWrite(ctx context.Context, attempt status.WriteAttempt,
 		return value, err
 	case <-ctx.Done():
 		return nil, ctx.Err()
+	}
+}
+
+// priorSweepKey is the context key of the result of AdmitWrite.
+type priorSweepKey struct{}
+
+// getPriorSweep returns nil unless ctx belongs to a repeated write.
+func getPriorSweep(ctx context.Context) *archive.PriorSweep {
+	prior, _ := ctx.Value(priorSweepKey{}).(*archive.PriorSweep)
+	return prior
+}
+
+// findStartedSweep returns the sweep that an earlier attempt of the write of ctx created, or archive.ErrNotFound.
+func (c *Coordinator) findStartedSweep(ctx context.Context) (measurement.Sweep, error) {
+	prior := getPriorSweep(ctx)
+	if prior == nil {
+		return measurement.Sweep{}, archive.ErrNotFound
+	}
+	for id := prior.ID + 1; ; id++ {
+		if record, err := c.archive.GetSweep(ctx, id); err != nil || record.ScheduledFor.IsZero() {
+			return record, err
+		}
 	}
 }

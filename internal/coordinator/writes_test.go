@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"testing"
 	"time"
 
@@ -188,4 +189,34 @@ func TestQueuedWriteNamesEarlierWritesAtItsTimeout(t *testing.T) {
 	})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.ErrorContains(t, err, "had no effect")
+}
+
+func TestRepeatedSweepRequestReturnsFirstResult(t *testing.T) {
+	t.Parallel()
+	f, ctx := startWriteFixture(t), t.Context()
+	// newLossyClient loses the responses to two admitted attempts, and calls handleLoss after each.
+	newLossyClient := func(handleLoss func()) *client.Client {
+		handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if f.handler.ServeHTTP(w, r); w.Header().Get(status.RevisionHeader) == "" {
+				handleLoss()
+				panic(http.ErrAbortHandler)
+			}
+		})
+		return newAPIClient(t, startAPIServer(t, handler), startAPIServer(t, handler), f.url)
+	}
+	sweep, err := newLossyClient(func() {}).StartSweep(ctx, client.SweepRequest{})
+	assert.NoError(t, err)
+	assert.EqualValues(t, 2, sweep.ID)
+	_, err = newLossyClient(func() {}).StartSweep(ctx, client.SweepRequest{})
+	assert.ErrorContains(t, err, status.ErrSweepRunning.Error(), "another request started sweep 2")
+	assert.NoError(t, newLossyClient(func() {}).CancelSweep(ctx, 2))
+	assert.ErrorContains(t, newLossyClient(func() {}).CancelSweep(ctx, 2), status.ErrSweepNotRunning.Error(), "another request cancelled sweep 2")
+
+	endSweep := sync.OnceFunc(func() { assert.NoError(t, f.CancelSweep(ctx, 3)) }) // without an admitted write
+	sweep, err = newLossyClient(endSweep).StartSweep(ctx, client.SweepRequest{})
+	require.NoError(t, err)
+	assert.Equal(t, measurement.OutcomeCancelled, sweep.Outcome)
+	latest, err := f.archive.GetLatestSweep(ctx)
+	require.NoError(t, err)
+	assert.Equal(t, []measurement.SweepID{3, 3}, []measurement.SweepID{sweep.ID, latest.ID})
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"slices"
 
+	"gossipmap/internal/measurement"
 	"gossipmap/internal/serve/status"
 	"gossipmap/internal/storage/replica"
 )
@@ -21,12 +22,32 @@ type admissionRecord struct {
 	Revision string
 	// RequestIDs has the latest admitted request last.
 	RequestIDs []string
+	// PriorSweep belongs to the last of RequestIDs. It is nil in records of earlier releases.
+	PriorSweep *PriorSweep `cbor:",omitempty"`
+}
+
+// PriorSweep is the latest sweep at the first admission of a write. Its ID is 0 if there was none.
+// Until another write is admitted, only that write can request or cancel a sweep.
+type PriorSweep struct {
+	ID        measurement.SweepID
+	IsRunning bool
+}
+
+func (a *Archive) readPriorSweep() (*PriorSweep, error) {
+	key, value, err := a.node.GetLast(prefixSweep)
+	if err != nil || key == "" {
+		return &PriorSweep{}, err
+	}
+	sweep, err := decodeRecord[measurement.Sweep](value)
+	return &PriorSweep{ID: sweep.ID, IsRunning: !hasEnded(&sweep)}, err
 }
 
 // AdmitWrite saves that attempt is the next administrative write, which voids all other attempts
 // in flight. It fails with a *status.StaleRevisionError or status.ErrWriteSuperseded.
-func (w *Writer) AdmitWrite(ctx context.Context, attempt status.WriteAttempt) error {
-	return retryOnConflict(func() error {
+// prior is nil unless an earlier attempt with the same RequestID was admitted.
+func (w *Writer) AdmitWrite(ctx context.Context, attempt status.WriteAttempt) (prior *PriorSweep, _ error) {
+	err := retryOnConflict(func() error {
+		prior = nil
 		record := admissionRecord{Revision: initialRevision}
 		value, err := w.archive.node.GetValue(keyAdmission)
 		if value != nil {
@@ -39,10 +60,16 @@ func (w *Writer) AdmitWrite(ctx context.Context, attempt status.WriteAttempt) er
 			return &status.StaleRevisionError{CurrentRevision: record.Revision}
 		case index < 0:
 			record.RequestIDs = append(record.RequestIDs[max(0, len(record.RequestIDs)+1-maxAdmittedRequestCount):], attempt.RequestID)
+			if record.PriorSweep, err = w.archive.readPriorSweep(); err != nil {
+				return annotateError(err, "admit write")
+			}
 		case index < len(record.RequestIDs)-1:
 			return status.ErrWriteSuperseded
+		default:
+			prior = record.PriorSweep
 		}
 		record.Revision = rand.Text()
 		return w.commitRecord(ctx, new(replica.Transaction).Require(keyAdmission, value), keyAdmission, record)
 	})
+	return prior, err
 }

@@ -35,7 +35,7 @@ func (c *controller) findRunningSweep(ctx context.Context) *status.Sweep {
 
 func (c *controller) RunWrite(ctx context.Context, attempt status.WriteAttempt, operation func(context.Context) (any, error)) (any, error) {
 	if c.isLeader {
-		if err := c.cluster.newWriter().AdmitWrite(ctx, attempt); err != nil {
+		if _, err := c.cluster.newWriter().AdmitWrite(ctx, attempt); err != nil {
 			return nil, err
 		}
 	}
