@@ -187,6 +187,7 @@ func TestEveryCommandStatesWithdrawal(t *testing.T) {
 func TestVerifyOnlineAndOffline(t *testing.T) {
 	digest := startCluster(t).Publish(evidencetest.RunSweep(t, 1, "a", "b")).EvidenceDigest
 	requireOutput(t, "observation 1-1-p1", `"prober": "p1"`)
+	requireOutput(t, "observation 1-1-p1 --json", `"id": "1-1-p1"`)
 	online := requireOutput(t, "verify", "verified +true")
 	const path = "snapshot-1-evidence.tar.zst"
 	requireOutput(t, "evidence", path)

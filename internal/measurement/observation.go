@@ -17,6 +17,9 @@ func (m Microseconds) Duration() time.Duration { return time.Duration(m) * time.
 // Observation is everything that one prober saw of one batch. A peer normally
 // appears in two observations: its owner's and its witness's.
 type Observation struct {
+	// SavedID is set only in responses of the API. It has a suffix such as ~2 if the acknowledged ID was in use for other content.
+	SavedID ObservationID `json:"id,omitempty" cbor:"-"`
+
 	Sweep  SweepID `json:"sweep"`
 	Batch  BatchID `json:"batch_id,string"`
 	Prober string  `json:"prober"`
@@ -54,8 +57,11 @@ type HorizonRecord struct {
 	Held []LayerMask `json:"held"`
 }
 
-// ID returns the identifier with which the observation is acknowledged.
+// ID returns SavedID if it is set, and otherwise the identifier with which the observation is acknowledged.
 func (o *Observation) ID() ObservationID {
+	if o.SavedID != "" {
+		return o.SavedID
+	}
 	return ObservationID(fmt.Sprintf("%d-%d-%s", o.Sweep, o.Batch, o.Prober))
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/client"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/storage/archive"
 	"gossipmap/internal/storage/replica/replicatest"
@@ -23,4 +24,11 @@ func TestConflictingObservationHasItsOwnID(t *testing.T) {
 		return false
 	})
 	require.Contains(t, s.send("GET /v1/observations/1-1-p0~2", "").body, `"id":"1-1-p0~2"`)
+
+	apiClient, err := client.New(client.Config{URLs: []string{s.GetFollowerURL()}})
+	require.NoError(t, err)
+	defer apiClient.Close()
+	observation, err := apiClient.GetObservation(t.Context(), "1-1-p0~2")
+	require.NoError(t, err)
+	require.EqualValues(t, "1-1-p0~2", observation.ID())
 }

@@ -90,8 +90,6 @@ func (s *server) getObservation(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusOK, struct {
-		ID measurement.ObservationID `json:"id"`
-		*measurement.Observation
-	}{id, observation})
+	observation.SavedID = id
+	return writeJSON(w, http.StatusOK, observation)
 }
