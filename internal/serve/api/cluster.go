@@ -10,8 +10,7 @@ import (
 var openAPIDocument string
 
 func getOpenAPI(w http.ResponseWriter, r *http.Request) error {
-	newDocument([]byte(openAPIDocument), "application/yaml").serve(w, r)
-	return nil
+	return newDocument([]byte(openAPIDocument), "application/yaml").serve(w, r)
 }
 
 func (s *server) getHealth(w http.ResponseWriter, _ *http.Request) error {

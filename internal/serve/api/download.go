@@ -41,11 +41,9 @@ func (s *server) getSnapshot(w http.ResponseWriter, r *http.Request, manifest sn
 		}
 		setFileName(w, fileName)
 		if mayRetainFile {
-			file.serve(w, r)
-		} else {
-			serveInPieces(w, r, file, loadFile)
+			return file.serve(w, r)
 		}
-		return nil
+		return serveInPieces(w, r, file, loadFile)
 	})
 }
 

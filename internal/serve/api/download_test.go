@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -61,5 +62,28 @@ func TestSlowReadersBlockNoDownload(t *testing.T) {
 		require.Greater(t, len(body), 1<<20)
 		isEqual := bodies[index%len(formats)] == body // a difference is too long to print
 		require.True(t, isEqual, "reader %d", index)
+	}
+}
+
+func TestFailedRangeOrPreconditionIsJSONError(t *testing.T) {
+	t.Parallel()
+	s := startSession(t, nil)
+	s.Publish(evidencetest.RunSweep(t, 1, "a", "b", "c"))
+	for _, path := range []string{"/v1/snapshots/1", "/v1/snapshots/1?format=csv", "/v1/snapshots/1/undecided", "/v1/snapshots/1/analysis"} {
+		complete := s.send("GET "+path, "")
+		require.Equal(t, http.StatusOK, complete.statusCode, path)
+		for expectedStatusCode, header := range map[int]string{
+			http.StatusRequestedRangeNotSatisfiable: fmt.Sprintf("Range: bytes=%d-", len(complete.body)),
+			http.StatusPreconditionFailed:           `If-Match: "other"`,
+		} {
+			failed := s.send("GET "+path, "", header, "If-Range: "+complete.header.Get("ETag"))
+			require.Equal(t, expectedStatusCode, failed.statusCode, path)
+			require.Regexp(t, `^\{"error":".+"\}\n$`, failed.body, path)
+			require.Empty(t, failed.header.Get("Content-Disposition")+failed.header.Get("ETag"), path)
+			require.NotEqual(t, complete.header.Get("Repr-Digest"), failed.header.Get("Repr-Digest"), path)
+			if expectedStatusCode == http.StatusRequestedRangeNotSatisfiable {
+				require.Equal(t, fmt.Sprintf("bytes */%d", len(complete.body)), failed.header.Get("Content-Range"), path)
+			}
+		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"time"
 )
 
 // pieceReader reads a cached file without retaining it. It copies one piece at a time,
@@ -36,9 +35,9 @@ func (p *pieceReader) ReadAt(data []byte, offset int64) (int, error) {
 }
 
 // serveInPieces is file.serve, except that the response does not retain file.
-func serveInPieces(w http.ResponseWriter, r *http.Request, file *document, loadFile func() (*document, error)) {
+func serveInPieces(w http.ResponseWriter, r *http.Request, file *document, loadFile func() (*document, error)) error {
 	file.setHeaders(w)
 	w.Header().Set("ETag", fmt.Sprintf(`"%x"`, file.checksum))
 	pieces := &pieceReader{loadFile: loadFile, checksum: file.checksum}
-	http.ServeContent(w, r, "", time.Time{}, io.NewSectionReader(pieces, 0, int64(len(file.content))))
+	return serveContent(w, r, io.NewSectionReader(pieces, 0, int64(len(file.content))))
 }

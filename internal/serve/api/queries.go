@@ -48,10 +48,10 @@ func (s *server) evaluateQuery(ctx context.Context, manifest snapshot.Manifest, 
 // serveLookup answers a query without caching its result.
 func (s *server) serveLookup(w http.ResponseWriter, r *http.Request, manifest snapshot.Manifest, evaluate indexQuery) error {
 	result, err := s.evaluateQuery(r.Context(), manifest, evaluate)
-	if err == nil {
-		result.serve(w, r)
+	if err != nil {
+		return err
 	}
-	return err
+	return result.serve(w, r)
 }
 
 // serveCached answers a query over whole snapshots. Its result may depend on the route, the
@@ -62,10 +62,10 @@ func serveCached(w http.ResponseWriter, r *http.Request, results *cache[string, 
 		key = fmt.Appendf(key, " %d %q", manifest.Number, manifest.Withdrawal)
 	}
 	report, err := results.getOrCompute(r.Context(), string(key), compute)
-	if err == nil {
-		report.serve(w, r)
+	if err != nil {
+		return err
 	}
-	return err
+	return report.serve(w, r)
 }
 
 // selectManifests returns the manifests in the period of the query parameters.

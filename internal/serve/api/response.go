@@ -9,6 +9,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -56,10 +57,42 @@ func (d *document) setHeaders(w http.ResponseWriter) {
 }
 
 // serve supports conditional and range requests.
-func (d *document) serve(w http.ResponseWriter, r *http.Request) {
+func (d *document) serve(w http.ResponseWriter, r *http.Request) error {
 	d.setHeaders(w)
 	w.Header().Set("ETag", fmt.Sprintf(`"%x"`, d.checksum))
-	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(d.content))
+	return serveContent(w, r, bytes.NewReader(d.content))
+}
+
+// serveContent is http.ServeContent, except that it returns an error instead of sending it as plain text.
+func serveContent(w http.ResponseWriter, r *http.Request, content io.ReadSeeker) error {
+	interceptor := &errorInterceptor{ResponseWriter: w}
+	if http.ServeContent(interceptor, r, "", time.Time{}, content); interceptor.errorStatusCode == 0 {
+		return nil
+	}
+	w.Header().Del("ETag")
+	return newStatusError(interceptor.errorStatusCode, "%s: header Range is %.80q and If-Match is %.80q",
+		strings.ToLower(http.StatusText(interceptor.errorStatusCode)), r.Header.Get("Range"), r.Header.Get("If-Match"))
+}
+
+// errorInterceptor discards a response with a status code of 400 or more, and records that code.
+type errorInterceptor struct {
+	http.ResponseWriter
+	errorStatusCode int
+}
+
+func (i *errorInterceptor) WriteHeader(statusCode int) {
+	if statusCode >= http.StatusBadRequest {
+		i.errorStatusCode = statusCode
+		return
+	}
+	i.ResponseWriter.WriteHeader(statusCode)
+}
+
+func (i *errorInterceptor) Write(data []byte) (int, error) {
+	if i.errorStatusCode != 0 {
+		return len(data), nil
+	}
+	return i.ResponseWriter.Write(data)
 }
 
 // streamFile sends a file that is too large to buffer, with its digest in a trailer.

@@ -3,6 +3,7 @@ package query
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"gossipmap/internal/measurement"
@@ -10,7 +11,11 @@ import (
 )
 
 // Period is a closed interval of time. A zero end is open.
-type Period struct{ since, until time.Time }
+type Period struct {
+	since, until time.Time
+	// hasUntilFraction is true if the text of until has a fraction of a second.
+	hasUntilFraction bool
+}
 
 // ParsePeriod takes RFC 3339 times, dates in UTC, or empty texts. The period includes the whole of a date.
 func ParsePeriod(since, until string) (period Period, err error) {
@@ -20,6 +25,7 @@ func ParsePeriod(since, until string) (period Period, err error) {
 	if period.until, err = parseTime("until", until, 24*time.Hour-time.Nanosecond); err != nil {
 		return period, err
 	}
+	period.hasUntilFraction = strings.ContainsAny(until, ".,")
 	if until != "" && period.until.Before(period.since) {
 		return period, fmt.Errorf("since %q is after until %q", since, until)
 	}
@@ -37,9 +43,15 @@ func parseTime(parameterName, text string, defaultTimeOfDay time.Duration) (time
 	return parsed, nil
 }
 
-// Contains ignores fractions of a second at the end of p, because lists print whole seconds.
+// Contains ignores fractions of a second at the end of p unless until has one, because lists print whole seconds.
 func (p Period) Contains(t time.Time) bool {
-	return !t.Before(p.since) && (p.until.IsZero() || !t.Truncate(time.Second).After(p.until))
+	if t.Before(p.since) {
+		return false
+	}
+	if !p.hasUntilFraction {
+		t = t.Truncate(time.Second)
+	}
+	return p.until.IsZero() || !t.After(p.until)
 }
 
 // SelectManifests returns the manifests whose instant is in p. The result is not nil.

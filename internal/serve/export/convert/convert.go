@@ -25,22 +25,22 @@ func Write(w io.Writer, s *snapshot.Snapshot, withdrawal snapshot.Withdrawal, op
 	case options.Table == export.TablePeers:
 		peers := listDistinctPeers(s)
 		extend := newAttributeExtender[peerRow](peers)
-		return writeTable(w, options.Format, extend(peerRow{}, nil), mapRows(peers, func(peer snapshot.Peer) any {
+		return writeTable(w, options.Format, withdrawal, extend(peerRow{}, nil), mapRows(peers, func(peer snapshot.Peer) any {
 			return extend(peerRow{peer.ID, newPeerColumns(peer), common, newAliasColumn(peer)}, peer.Attributes)
 		}))
 	case options.Table == export.TableEvidence:
-		return writeTable(w, options.Format, evidenceRow{}, iterateEvidenceRows(s, common))
+		return writeTable(w, options.Format, withdrawal, evidenceRow{}, iterateEvidenceRows(s, common))
 	case options.Table == export.TableUndecided:
-		return writeTable(w, options.Format, undecidedRow{}, iterateUndecidedRows(s, common))
+		return writeTable(w, options.Format, withdrawal, undecidedRow{}, iterateUndecidedRows(s, common))
 	default:
-		return writeTable(w, options.Format, linkRow{}, iterateLinkRows(s, common))
+		return writeTable(w, options.Format, withdrawal, linkRow{}, iterateLinkRows(s, common))
 	}
 }
 
 // writeTable takes the columns from zeroRow, whose dynamic type all rows must have.
-func writeTable[Row any](w io.Writer, format export.Format, zeroRow Row, rows iter.Seq[Row]) error {
+func writeTable[Row any](w io.Writer, format export.Format, withdrawal snapshot.Withdrawal, zeroRow Row, rows iter.Seq[Row]) error {
 	if format == export.FormatCSV {
-		return writeCSV(w, zeroRow, rows)
+		return writeCSV(w, withdrawal, zeroRow, rows)
 	}
-	return writeParquet(w, zeroRow, rows)
+	return writeParquet(w, withdrawal, zeroRow, rows)
 }

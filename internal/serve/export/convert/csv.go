@@ -6,6 +6,8 @@ import (
 	"io"
 	"iter"
 	"strings"
+
+	"gossipmap/snapshot"
 )
 
 // escapedPrefixes are the characters with which a spreadsheet formula can start,
@@ -22,11 +24,22 @@ func escapeFormula(text string) string {
 	return text
 }
 
-func writeCSV[Row any](w io.Writer, zeroRow Row, rows iter.Seq[Row]) error {
+func hasRows[Row any](rows iter.Seq[Row]) bool {
+	for range rows {
+		return true
+	}
+	return false
+}
+
+// writeCSV states withdrawal in an additional field of the header if there is no row to state it.
+func writeCSV[Row any](w io.Writer, withdrawal snapshot.Withdrawal, zeroRow Row, rows iter.Seq[Row]) error {
 	formatter := newTextFormatter(zeroRow, escapeFormula)
-	header := make([]string, len(formatter.columns))
-	for i, c := range formatter.columns {
-		header[i] = c.name
+	header := make([]string, 0, len(formatter.columns))
+	for _, c := range formatter.columns {
+		header = append(header, c.name)
+	}
+	if withdrawal.Reason != "" && !hasRows(rows) {
+		header = append(header, escapeFormula("withdrawn: "+withdrawal.Reason))
 	}
 	if err := csv.NewWriter(w).WriteAll([][]string{header}); err != nil {
 		return err
