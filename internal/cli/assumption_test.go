@@ -53,3 +53,20 @@ func TestEveryViewOfMapStatesItsAssumption(t *testing.T) {
 		assert.NotContains(t, output, shortAssumption, command)
 	}
 }
+
+func TestMapWithWaivedDefenseStatesItsAssumption(t *testing.T) {
+	const expected = "no hidden peer relays"
+	cluster := startCluster(t)
+	waived, withReceipts := evidencetest.RunSweep(t, 1, "a", "b", "c"), evidencetest.RunSweep(t, 2, "a", "b", "c")
+	withReceipts.Snapshot.Settings.Receipts = true
+	cluster.Publish(waived)
+	cluster.Publish(withReceipts)
+	for _, command := range []string{"pair a b --snapshot", "pair a b --json --snapshot", "peer a --snapshot", "undecided", "verify", "snapshot show",
+		"snapshot export --output - --format csv --table evidence"} {
+		requireOutput(t, command+" 1", expected)
+		output, _ := runCommand(t, command+" 2") // verify fails, because the evidence has no receipts
+		assert.NotEmpty(t, output, command)
+		assert.NotContains(t, output, expected, command)
+		assert.NotContains(t, output, shortAssumption, command)
+	}
+}

@@ -42,6 +42,7 @@ func TestUnmeasuredPeersAreNotIsolated(t *testing.T) {
 	assert.Equal(t, finding.Basis{
 		Snapshot: 1, Instant: source.Window.Instant, PeerCount: 4, LinkCount: 1, ExcludedPeerCount: 1, AliasCount: 1, PartialPeerCount: 2,
 		MappedPeerCount: 4, UndecidedPairCount: 4, Bounds: report.Bounds, EstimatedHiddenRelays: 2.5, Quality: source.Quality,
+		Assumption: snapshot.NoRelayAssumption,
 	}, report.Basis)
 	for _, removal := range report.Map.Removal.Regions {
 		assert.Zero(t, removal.DisconnectedPeerCount, "a peer that was isolated before is not disconnected")

@@ -208,7 +208,7 @@ paths:
             application/zstd: {}
         "206": {description: The requested range.}
         "304": {description: The file matches If-None-Match.}
-        "416": {description: The range is outside the file.}
+        "416": {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/snapshots/{number}/manifest:
     get:
@@ -642,7 +642,7 @@ components:
         size: {type: integer, description: Bytes in the JSON document.}
         sha256: {type: string, description: Checksum of the JSON document.}
         withdrawal: {$ref: "#/components/schemas/Withdrawal"}
-        assumption: {type: string, description: What a map without reused channels assumes about hidden peers.}
+        assumption: {type: string, description: What a map without exclusive or reused channels assumes about hidden peers.}
         withdrawal_unconfirmed: {type: boolean, description: No quorum has confirmed whether the snapshot is withdrawn.}
         evidence_digest: {type: string, description: "Covers the document and every event of its sweep, as they were at publication."}
     Snapshot:
@@ -705,7 +705,7 @@ components:
       properties:
         snapshot: {type: integer}
         withdrawal: {$ref: "#/components/schemas/Withdrawal"}
-        assumption: {type: string, description: What a map without reused channels assumes about hidden peers.}
+        assumption: {type: string, description: What a map without exclusive or reused channels assumes about hidden peers.}
         peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
         a: {type: array, items: {type: integer}}
         b: {type: array, items: {type: integer}}
@@ -715,7 +715,7 @@ components:
       properties:
         snapshot: {type: integer}
         withdrawal: {$ref: "#/components/schemas/Withdrawal"}
-        assumption: {type: string, description: What a map without reused channels assumes about hidden peers.}
+        assumption: {type: string, description: What a map without exclusive or reused channels assumes about hidden peers.}
         peer: {$ref: "#/components/schemas/Peer"}
         neighbors:
           type: array
@@ -727,7 +727,7 @@ components:
       properties:
         snapshot: {type: integer}
         withdrawal: {$ref: "#/components/schemas/Withdrawal"}
-        assumption: {type: string, description: What a map without reused channels assumes about hidden peers.}
+        assumption: {type: string, description: What a map without exclusive or reused channels assumes about hidden peers.}
         a: {type: string}
         b: {type: string}
         state: {type: string, enum: [linked, absent, undecided]}
@@ -739,7 +739,7 @@ components:
       properties:
         snapshot: {type: integer}
         withdrawal: {$ref: "#/components/schemas/Withdrawal"}
-        assumption: {type: string, description: What a map without reused channels assumes about hidden peers.}
+        assumption: {type: string, description: What a map without exclusive or reused channels assumes about hidden peers.}
         pair_count: {type: integer, format: int64}
         default_peers: {$ref: "#/components/schemas/Strings"}
         pairs: {$ref: "#/components/schemas/Pairs"}
@@ -765,8 +765,8 @@ components:
         newly_measured_peers: {$ref: "#/components/schemas/Strings"}
         from_quality: {$ref: "#/components/schemas/Quality"}
         to_quality: {$ref: "#/components/schemas/Quality"}
-        from_assumption: {type: string, description: What a map without reused channels assumes about hidden peers.}
-        to_assumption: {type: string, description: What a map without reused channels assumes about hidden peers.}
+        from_assumption: {type: string, description: What a map without exclusive or reused channels assumes about hidden peers.}
+        to_assumption: {type: string, description: What a map without exclusive or reused channels assumes about hidden peers.}
         from_withdrawal: {$ref: "#/components/schemas/Withdrawal"}
         to_withdrawal: {$ref: "#/components/schemas/Withdrawal"}
     Verification:
@@ -781,12 +781,12 @@ components:
         observation_count: {type: integer}
         snapshot_sha256: {type: string}
         evidence_digest: {type: string, description: The SHA-256 of the evidence archive's SHA256SUMS.}
-        assumption: {type: string, description: What a map without reused channels assumes about hidden peers.}
+        assumption: {type: string, description: What a map without exclusive or reused channels assumes about hidden peers.}
     Basis:
       type: object
       description: The map behind a finding. docs/analysis.md defines these fields and those of each finding.
       properties:
-        assumption: {type: string, description: What a map without reused channels assumes about hidden peers.}
+        assumption: {type: string, description: What a map without exclusive or reused channels assumes about hidden peers.}
         snapshot: {type: integer}
         instant: {$ref: "#/components/schemas/Time"}
         peer_count: {type: integer}

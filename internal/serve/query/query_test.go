@@ -59,7 +59,7 @@ func TestCompareSeparatesGoneFromNotMeasured(t *testing.T) {
 	to := snapshottest.New([]string{"joined", "d", "c", "b", "a"}, [][2]string{{"b", "a"}, {"b", "c"}, {"b", "d"}, {"b", "joined"}}...)
 	to.Number, to.UndecidedPairs = 2, [][2]string{{"d", "a"}}
 	require.Equal(t, Diff{
-		From: 1, To: 2, CommonLinkCount: 1,
+		From: 1, To: 2, CommonLinkCount: 1, FromAssumption: snapshot.NoRelayAssumption, ToAssumption: snapshot.NoRelayAssumption,
 		Gone: [][2]string{{"a", "c"}}, NotMeasured: [][2]string{{"a", "d"}}, PeerLeft: [][2]string{{"a", "left"}},
 		New: [][2]string{{"b", "c"}}, NewlyMeasured: [][2]string{{"b", "d"}}, PeerJoined: [][2]string{{"b", "joined"}},
 		LeftPeers: []string{"left"}, JoinedPeers: []string{"joined"}, NotMeasuredPeers: []string{}, NewlyMeasuredPeers: []string{},
@@ -156,6 +156,7 @@ func TestPeriodIncludesBothEnds(t *testing.T) {
 	for ends, expected := range map[[2]string]bool{
 		{"", ""}: true, {"2027-01-31", "2027-01-31"}: true, {"2027-02-01", ""}: false, {"", "2027-01-30"}: false,
 		{"2027-01-31T18:00:00Z", "2027-01-31T18:00:00Z"}: true, {"", "2027-01-31T18:30:00+01:00"}: false,
+		{"", "2027-01-31T18:00:00.1Z"}: false, {"", "2027-01-31T18:00:00.000Z"}: false, {"", "2027-01-31T18:00:00.5Z"}: true,
 	} {
 		period, err := ParsePeriod(ends[0], ends[1])
 		require.NoError(t, err)

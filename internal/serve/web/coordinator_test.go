@@ -86,6 +86,7 @@ func newSnapshot(number int, peerIDs, links string) *snapshot.Snapshot {
 	s := snapshottest.New(strings.Fields(peerIDs), pairs...)
 	offset := snapshot.Time((time.Duration(number-1) * 6 * time.Hour).Microseconds())
 	s.Sweep = snapshot.SweepID(number)
+	s.Settings.ExclusiveChannels, s.Settings.ReusedChannels = true, true
 	s.Window = snapshot.Window{Start: s.Window.Start + offset, Instant: s.Window.Instant + offset, End: s.Window.End + offset}
 	for i := range s.Links {
 		s.Links[i].Delay = snapshot.Delay{Estimate: 10, Lower: 8, Upper: 13}

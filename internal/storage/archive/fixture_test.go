@@ -65,6 +65,7 @@ func TestStoredFixturesOpen(t *testing.T) {
 	for _, directory := range directories {
 		var manifest snapshot.Manifest
 		require.NoError(t, json.Unmarshal(readFile(t, directory, "manifest.json"), &manifest))
+		manifest.Assumption = snapshot.NoRelayAssumption // It is not stored, but follows from the settings of the document.
 		copied := replicatest.NewDiskCluster(t, 1)
 		require.NoError(t, os.CopyFS(copied.Members[0].Config.DataDirectory, os.DirFS(filepath.Join(directory, "data"))))
 		for _, cluster := range []*replicatest.Cluster{copied.Start(), restoreCluster(t, 1, readFile(t, directory, "backup"))} {

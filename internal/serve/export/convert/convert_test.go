@@ -165,5 +165,6 @@ func TestUndecidedTableMarksUncertainLinks(t *testing.T) {
 	s.Peers[3].UndecidedByDefault, s.UndecidedPairs = true, [][2]string{{"b", "a"}, {"b", "c"}}
 	var output bytes.Buffer
 	require.NoError(t, Write(&output, s, snapshot.Withdrawal{}, export.Options{Format: export.FormatCSV, Table: export.TableUndecided}))
-	require.Equal(t, "a,b,snapshot,withdrawal_reason,uncertain_link,assumption\nb,a,1,,true,\nb,c,1,,false,\na,d,1,,true,\n", output.String())
+	require.Equal(t, "a,b,snapshot,withdrawal_reason,uncertain_link,assumption\n"+
+		"b,a,1,,true,no hidden peer relays\nb,c,1,,false,no hidden peer relays\na,d,1,,true,no hidden peer relays\n", output.String())
 }

@@ -6,7 +6,8 @@ import { createBadge } from "./terms.js";
 /** Takes a manifest or a point of a trend. */
 export function listLabels({ quality, provenance, assumption, withdrawal, withdrawal_unconfirmed }) {
   const withdrawalLabel = withdrawal ? "withdrawn" : withdrawal_unconfirmed && "unconfirmed";
-  return [withdrawalLabel, provenance?.simulated && "simulated", quality?.grade ?? "ungraded", assumption && "assumes expiry"].filter(Boolean);
+  const assumptionLabel = assumption && (assumption.startsWith("no hidden peer relays") ? "assumes no hidden relay" : "assumes expiry");
+  return [withdrawalLabel, provenance?.simulated && "simulated", quality?.grade ?? "ungraded", assumptionLabel].filter(Boolean);
 }
 
 export function createLabelBadges(manifest) {

@@ -22,6 +22,7 @@ const terms = new Map([
   ["ungraded", "", "The release that published the map did not grade it."],
   ["simulated", "warning", "The map is of an emulated network, not a real one."],
   ["assumes expiry", "warning", "The sweep used no reused channels, so a hidden peer that keeps channels for longer than reachable ones can appear as a link."],
+  ["assumes no hidden relay", "warning", "The sweep used no exclusive channels, so a path through any hidden peer can appear as a link."],
   ["withdrawn", "error", "An operator has stated that the map must not be relied on."],
   ["bridge", "", "A link whose removal splits a component."],
   ["articulation point", "", "A peer whose removal splits a component."],
