@@ -18,6 +18,8 @@ type MockConfig struct {
 	ForkID forkid.ID
 	// NeverFetches makes the node ignore announcements. Otherwise it fetches every hash.
 	NeverFetches bool
+	// SinglePeerPoolSize is the number of transactions below which the node rejects a second peer.
+	SinglePeerPoolSize int
 }
 
 // MockNode stands for another client. It keeps the first transaction of each nonce, relays
@@ -80,6 +82,9 @@ func (n *MockNode) handleMessage(peer p2p.MsgReadWriter, message p2p.Msg) error 
 		var status eth.StatusPacket
 		if err := message.Decode(&status); err != nil || status.ForkID != n.config.ForkID {
 			return p2p.DiscUselessPeer
+		}
+		if len(n.peers) > 0 && len(n.pool) < n.config.SinglePeerPoolSize {
+			return p2p.DiscTooManyPeers
 		}
 		n.peers[peer] = true
 	case eth.TransactionsMsg:

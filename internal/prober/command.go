@@ -17,6 +17,10 @@ func (p *Prober) applyCommand(command *control.Command) {
 	if command.Scope != nil {
 		p.applyScope(*command.Scope)
 	}
+	if now := p.Runtime.ReadClock(); p.Indexer != nil && (command.Scope != nil || now >= p.nextIndexAt) && len(p.scope.StagedVersions) > 0 {
+		p.nextIndexAt = now + gossip.FloodWindow/2 // the Indexer forgets, and a witness needs them without any grant
+		p.logProtocolError(p.Indexer.IndexVersions(p.scope.StagedVersions[0].Channel, p.scope.StagedVersions))
+	}
 	for _, assignment := range command.Assignments {
 		p.applyAssignment(assignment)
 	}

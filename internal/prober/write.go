@@ -36,10 +36,6 @@ func (p *Prober) applyGrant(grant *control.Grant) {
 		return
 	}
 	p.usedGrants[key] = grant.Deadline
-	if now := p.Runtime.ReadClock(); batch == nil && p.Indexer != nil && now >= p.nextIndexAt && len(p.scope.StagedVersions) > 0 {
-		p.nextIndexAt = now + gossip.FloodWindow/2 // a connection reports only what was indexed after it opened
-		p.logProtocolError(p.Indexer.IndexVersions(p.scope.StagedVersions[0].Channel, p.scope.StagedVersions))
-	}
 	schedule := sendWindow{max(p.Runtime.ReadClock(), grant.NotBefore), grant.AnswerBy}
 	writes := make([]write, len(grant.Writes))
 	for index, granted := range grant.Writes {

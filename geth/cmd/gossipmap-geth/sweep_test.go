@@ -149,10 +149,20 @@ func TestProbersConnectWithPrintedKeys(t *testing.T) {
 }
 
 func TestSweepRefusesNodeThatRelaysStagedVersions(t *testing.T) {
+	checkStagingRefusal(t, testnet.MockConfig{})
+}
+
+// geth-28: the pool reaches 10 transactions with the flood frame, which therefore has no witness.
+func TestSweepRefusesRelayingNodeWithALateWitness(t *testing.T) {
+	checkStagingRefusal(t, testnet.MockConfig{SinglePeerPoolSize: 10})
+}
+
+func checkStagingRefusal(t *testing.T, config testnet.MockConfig) {
+	t.Helper()
 	d := newDeployment(t, loadTinyScenario(t), writeGenesis(t, testSecret, defaultAccountCount), nil)
 	privateChain, err := loadChain(d.genesisPath, []byte(testSecret))
 	require.NoError(t, err)
-	mock, err := testnet.StartMockNode(privateChain.Genesis, testnet.MockConfig{})
+	mock, err := testnet.StartMockNode(privateChain.Genesis, config)
 	require.NoError(t, err)
 	defer mock.Close()
 	d.network.AddEntry("other-client", mock.GetURL())

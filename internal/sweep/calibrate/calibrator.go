@@ -81,6 +81,8 @@ type entry struct {
 	floodGeneration int
 	// frameAbsentAt is when the frame had certainly not arrived. The next query for it is due at nextRecoveryAt.
 	frameAbsentAt, nextRecoveryAt time.Duration
+	// isStagingTested is true once this leader has sent a version of ListCommonVersions beside a witness.
+	isStagingTested bool
 
 	bump     bumpSearch
 	expiry   entryExpiry
@@ -237,6 +239,7 @@ func (c *Calibrator) stepEntry(e *entry) {
 			c.stepSentinel(e)
 			c.stepExpiry(e)
 			c.stepStorage(e)
+			c.stepStagingTest(e)
 		}
 	} else if (e.stage == stageBump || e.stage == stageTested) && e.identity.stored != c.state.Generation {
 		c.stepUnprotectedEntry(e)

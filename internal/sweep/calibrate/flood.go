@@ -78,9 +78,9 @@ func (c *Calibrator) newFloodFrame(length int) []gossip.Message {
 	return frame
 }
 
-// ListCommonVersions returns versions of which every flood frame has at least one. No peer may relay them.
+// ListCommonVersions returns versions of which every flood frame and staging test has one. No peer may relay them.
 func (c *Calibrator) ListCommonVersions() []gossip.Message {
-	return []gossip.Message{c.newMessage(floodChannel, 2, 0)}
+	return []gossip.Message{c.newMessage(floodChannel, 2, 0), c.newStagingTestMessage()}
 }
 
 // sendFloodFrame sends the whole budget into an empty window. A peer accepts a prefix of
@@ -114,6 +114,7 @@ func (c *Calibrator) sendFloodFrame(e *entry) {
 	}
 	c.flood.sentCount++
 	c.flood.openCount++
+	e.isStagingTested = c.hasWitness(e)
 	e.openFloodFrameAt, e.frameAbsentAt, e.floodGeneration, c.state.FloodSentAt = c.getTime(), c.now, c.state.Generation, c.getTime()
 }
 
