@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/serve/status"
 	"gossipmap/internal/storage/memory"
@@ -108,4 +109,29 @@ func TestMapWithdrawnDuringASweepIsNotItsBaseline(t *testing.T) {
 	s.run.view.step = sweep.StepPublish
 	s.advanceTime(30 * time.Second)
 	require.Equal(t, &measurement.DirectorySummary{}, engine.gradedSummary)
+}
+
+// client-51
+func TestOptOutCountOmitsThePeersThatTheSweepKeeps(t *testing.T) {
+	s := newScript(t)
+	entries, listedCount := []gossip.DirectoryEntry{{ID: "a"}, {ID: "b"}, {ID: "c"}, {ID: "d"}}, 3
+	s.runtime.OpenDirectory = func() DirectoryReader {
+		return func(context.Context) (*gossip.Directory, error) {
+			omissions := gossip.DirectoryOmissions{OptOutCount: len(entries) - listedCount}
+			return &gossip.Directory{Peers: entries[:listedCount], OptedOut: entries[listedCount:], Omissions: omissions}, nil
+		}
+	}
+	s.changeLeader()
+	s.connectProbers(0, "p0", "p1")
+	s.requestSweep()
+	s.advanceTime(5 * time.Second)
+	require.Equal(t, 1, s.run.roster.Summary.OptOutCount)
+
+	listedCount = 2
+	s.changeLeader()
+	s.connectProbers(0, "p0", "p1")
+	s.advanceTime(15 * time.Second)
+	require.Equal(t, 2, s.run.directory.omissions.OptOutCount)
+	require.Len(t, s.run.roster.Peers, 3)
+	require.Equal(t, 1, s.run.roster.Summary.OptOutCount)
 }

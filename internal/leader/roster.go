@@ -25,6 +25,8 @@ type directoryPoller struct {
 	unapplied *gossip.Directory
 	omissions gossip.DirectoryOmissions
 	history   directory.History
+	// lateOptOutCount is the part of omissions.OptOutCount that the roster already has, and that stays in the map.
+	lateOptOutCount int
 	// historyMutex guards history.Addresses.
 	historyMutex sync.Mutex
 	// finalBaseline replaces the baseline of history. It is nil until the map is about to be built.
@@ -57,15 +59,18 @@ func (r *sweepRun) pollDirectory(now time.Time) {
 	var change measurement.RosterChange
 	var readError error
 	var listing *gossip.Directory
+	var lateOptOutCount int
 	r.startJob(nil, JobNetwork, func(ctx context.Context) error { // isBusy keeps the roster and unapplied from changing
 		if listing, readError = d.read(ctx); listing != nil {
-			if err := d.saveAddresses(ctx, r.runtime.Store, slices.Concat(listing.Peers, listing.OptedOut), nil); err != nil {
+			entries := slices.Concat(listing.Peers, listing.OptedOut)
+			if err := d.saveAddresses(ctx, r.runtime.Store, entries, nil); err != nil {
 				return err
 			}
 			var err error
 			if listing, err = d.removeOptedOut(ctx, r.runtime.Store, *listing); err != nil {
 				return err
 			}
+			lateOptOutCount = countRemovedPeers(r.roster.Peers, entries, listing.Peers)
 			listing.Peers = directory.PinPeerKeys(listing.Peers, r.roster.Peers, r.config.Capabilities.GetPeerKey)
 			d.unapplied = listing
 		}
@@ -79,8 +84,8 @@ func (r *sweepRun) pollDirectory(now time.Time) {
 		if r.state != sweepMeasuring {
 			return
 		}
-		if listing != nil && listing.Omissions != d.omissions {
-			d.omissions = listing.Omissions
+		if listing != nil && (listing.Omissions != d.omissions || lateOptOutCount != d.lateOptOutCount) {
+			d.omissions, d.lateOptOutCount = listing.Omissions, lateOptOutCount
 			r.runtime.Logger.Warn("parts of the directory are left out", "omissions", d.omissions)
 		}
 		if refusal := cmp.Or(r.checkSameNetwork(listing, len(change.Joined)), r.checkRosterChange(change, readError, now)); refusal != nil {
@@ -89,6 +94,23 @@ func (r *sweepRun) pollDirectory(now time.Time) {
 			r.saveRosterChange(change, now)
 		}
 	})
+}
+
+// countRemovedPeers counts the peers whose ids are in entries, and not in keptEntries.
+func countRemovedPeers(peers, entries, keptEntries []gossip.DirectoryEntry) (count int) {
+	isRemoved := map[string]bool{}
+	for _, entry := range entries {
+		isRemoved[entry.ID] = true
+	}
+	for _, entry := range keptEntries {
+		delete(isRemoved, entry.ID)
+	}
+	for _, peer := range peers {
+		if isRemoved[peer.ID] {
+			count++
+		}
+	}
+	return count
 }
 
 func (r *sweepRun) checkRosterChange(change measurement.RosterChange, readError error, now time.Time) *measurement.RefusalError {
@@ -137,7 +159,7 @@ func (r *sweepRun) saveRosterChange(change measurement.RosterChange, now time.Ti
 func (r *sweepRun) findChangedSummary() *measurement.DirectorySummary {
 	d := &r.directory
 	summary := measurement.DirectorySummary{
-		SkippedCount: d.omissions.SkippedCount, OptOutCount: d.omissions.OptOutCount,
+		SkippedCount: d.omissions.SkippedCount, OptOutCount: max(0, d.omissions.OptOutCount-d.lateOptOutCount),
 		BaselinePeerCount: *cmp.Or(d.finalBaseline, new(d.history.GetBaseline(&r.record))),
 	}
 	if r.roster.Summary != nil && *r.roster.Summary == summary {
