@@ -125,6 +125,7 @@ func (r *sweepRun) describePreparation(progress *measurement.Progress, now time.
 	}
 	if wait+laterWait > 0 {
 		progress.RemainingSeconds = (wait + laterWait).Seconds() + max(progress.RemainingSeconds, gossip.ChannelExpiry.Seconds())
+		progress.RemainingSeconds = max(progress.RemainingSeconds, r.executor.GetMinRemainingWait(now).Seconds())
 	}
 	return wait+laterWait > 0
 }

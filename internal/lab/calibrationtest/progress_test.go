@@ -1,11 +1,13 @@
 package calibrationtest
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/lab/simulator"
+	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/measurement"
 )
 
@@ -18,4 +20,17 @@ func TestFractionAdvancesWhileChannelsArePrepared(t *testing.T) {
 		}
 	}})
 	require.Positive(t, maxFraction)
+}
+
+// sweep-34
+func TestRemainingTimeIncludesEveryWaitBeforeTheFirstBaseline(t *testing.T) {
+	var estimates []float64
+	var hasBaseline bool
+	runSmallNetwork(t, simulator.Options{MapperFlags: []string{"--reused-channels"}, HandleEvent: func(event measurement.Event, sweep *simulator.Sweep) {
+		if hasBaseline = hasBaseline || isAlarm(event); !hasBaseline && sweep.Progress.RemainingSeconds > 0 {
+			estimates = append(estimates, sweep.Progress.RemainingSeconds)
+		}
+	}})
+	require.GreaterOrEqual(t, slices.Min(estimates), measurement.MinFillRoundCount*measurement.IgnoreDuration.Seconds())
+	require.Less(t, slices.Max(estimates), (measurement.MinFillRoundCount+1)*channel.PreparationTime.Seconds())
 }
