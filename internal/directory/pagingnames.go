@@ -26,6 +26,9 @@ var (
 	linkObjectPattern     = regexp.MustCompile(`(^|\.)(_?links|(\w+:)?view)\.$`)
 	// usageHeaderPattern matches a header that counts something other than entries.
 	usageHeaderPattern = regexp.MustCompile(`rate|limit|quota|credit|time|duration|cache|db|sql|quer|request|retry|byte`)
+	// unrelatedHeaderPattern matches a header that ends in a common word, such as per-page. pagingPrefixPattern has the exceptions.
+	unrelatedHeaderPattern = regexp.MustCompile(`^[^-]+-(?:page|next|more|after|total)$`)
+	pagingPrefixPattern    = regexp.MustCompile(`^(?:wp|paging|pagination)-`)
 	// timeValuePattern matches a date, a time of day, a Unix time, a duration and a time zone.
 	timeValuePattern = regexp.MustCompile(`^\d{4}-\d\d-\d\d|\d\d:\d\d|^(20\d{6}|\d{10}|\d{13})(\.\d+)?$|^-?[\d.]+ ?(ms|[smhdw])$|^[A-Z][a-z]+/[A-Z]`)
 	// opaqueTokenPattern matches a value that is no number, with or without a unit.
@@ -68,7 +71,8 @@ func listPagingHeaders(header http.Header) (headers []pagingHeader) {
 		}
 		name, value := strings.TrimPrefix(strings.ToLower(headerName), "x-"), header.Get(headerName)
 		_, suffix, _ := strings.Cut(name, "-")
-		if usageHeaderPattern.MatchString(name) || addHeader(name, value) || addHeader(suffix, value) {
+		canHaveVendor := pagingPrefixPattern.MatchString(name) || !unrelatedHeaderPattern.MatchString(name)
+		if usageHeaderPattern.MatchString(name) || addHeader(name, value) || canHaveVendor && addHeader(suffix, value) {
 			continue
 		}
 		var members map[string]json.RawMessage

@@ -125,3 +125,13 @@ func TestKnownBugPageWithUnrecognizedCursorIsAccepted(t *testing.T) {
 		knownbug.RequireSymptom(t, "client-45", err == nil, "the partial response %v has the error %v", response, err)
 	}
 }
+
+// client-54
+func TestHeaderThatOnlyEndsInAPagingWordIsNoSign(t *testing.T) {
+	for _, header := range []string{"X-Per-Page: 12", "Per-Page: 12", "X-Middleware-Next: 1", "X-Refresh-After: 300", "X-Links-Total: 130"} {
+		assert.NoError(t, pageResponse{headers: header}.readError(t), header)
+	}
+	for _, header := range []string{"X-WP-Total: 4", "X-Pagination-Total: 4", "X-Paging-Next: abc", "X-Pagination-Page: 2"} {
+		assert.Error(t, pageResponse{headers: header}.readError(t), header)
+	}
+}
