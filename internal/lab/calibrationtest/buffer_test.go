@@ -2,6 +2,7 @@ package calibrationtest
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,7 +15,22 @@ func TestClusteredNetworkKeepsItsLinksOnReusedChannels(t *testing.T) {
 	t.Parallel()
 	config := parseScenario(t, "seed=9106", "mapper.probers=12", "network={peers: 2400, links: 26400, churn: {links_per_hour: 0.05}, "+
 		"topology: {model: small_world, rewire_probability: 0.05}, delay: {spread: 0.7, jitter: 12ms, slow_link_fraction: 0.15, slow_link_max: 2s}}")
-	sweep := runSweeps(t, config, simulator.Options{MapperFlags: []string{"--reused-channels"}}).Sweeps[0]
+	result, err := simulator.Run(t.Context(), config, simulator.Options{MapperFlags: []string{"--reused-channels"}, TimeLimit: time.Hour})
+	require.NoError(t, err)
+	requireNoHarm(t, result.Network)
+	sweep := result.Sweeps[0]
 	require.Equal(t, measurement.OutcomePublished, sweep.Outcome, sweep.Reason)
 	require.Greater(t, sweep.Score.Recall.Stable.GetFraction(), 0.99)
+
+	waitCount, isWaiting := 0, false
+	for _, event := range sweep.Events {
+		switch {
+		case event.Result == nil:
+		case event.Result.Batch.IsFill && !isWaiting:
+			waitCount, isWaiting = waitCount+1, true
+		case event.Result.Batch.Members != nil:
+			isWaiting = false
+		}
+	}
+	require.Equal(t, measurement.MinFillRoundCount, waitCount, "no supply of channels runs out, and no further round follows")
 }
