@@ -6,6 +6,6 @@
 
 **Cause.** That fix took any first word of a header for a vendor's name.
 
-**Fix.** A lone `page`, `next`, `more`, `after` or `total` counts only after a paging word or `WP`.
+**Fix.** A lone `page`, `next`, `more`, `after` or `total` counts only after a paging word or `WP`. Names such as `X-Total-Nodes`, `next_index` and `?after=yesterday` still refuse a complete list: see [client-47](bug-client-47.md).
 
 **Test.** `TestHeaderThatOnlyEndsInAPagingWordIsNoSign` (directory).
