@@ -10,6 +10,8 @@
 
 **Cost.** One mapped peer without a link removes the bound.
 
-**Tests**, failing without the fix: `TestDisconnectionIsBoundOnlyOnConnectedMap`.
+**Superseded** by [client-23](bug-client-23.md): the count is `map_only` on every map.
+
+**Test.** `TestDisconnectionIsNoBoundOnMapWithSeveralComponents`.
 
 **On real processes.** The tester's case passes.

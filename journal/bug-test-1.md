@@ -16,7 +16,5 @@ Found by a model-run review of the history. Partly fixed.
 
 - The assertions that `aba4bc4` dropped and the refusal that `5910c88` replaced (map-16) were not restored.
 - `8327fcf`, `9539e1b`, `a9c4e12`, `9a26ee9`, `bb8ff74` and `8d02d39` were not reviewed.
-- `TestBudgetHoldsOnRandomFaultSchedules` is not deterministic. Schedule "18 asymmetric to peers" plans batch 69 at either of two
-  times, 150 ms apart, also with `GOMAXPROCS=1` and no asynchronous preemption. All variants of schedules 15 and 18 passed four runs.
-  The probable cause: every path, prober and session is a goroutine, and `testing/synctest` does not order those that wake at the same
-  virtual time. A fix would run them on one event queue, as the simulator does.
+
+The nondeterminism of `TestBudgetHoldsOnRandomFaultSchedules` is fixed: see [test-4](bug-test-4.md).
