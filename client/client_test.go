@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
@@ -120,4 +121,12 @@ func TestNewRejectsInvalidConfig(t *testing.T) {
 		_, err := New(config)
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+// client-55
+func TestFailoverKeepsTheEarlierContentOfABuffer(t *testing.T) {
+	c := newTestClient(t, newStatusHandler(http.StatusServiceUnavailable), newContentHandler("second"))
+	buffer := bytes.NewBufferString("first ")
+	require.NoError(t, c.send(t.Context(), request{path: "/v1/backup"}, buffer))
+	require.Equal(t, "first second", buffer.String())
 }

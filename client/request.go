@@ -73,8 +73,8 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 	return w.Writer.Write(data)
 }
 
-// send copies the response body to output. If output is a bytes.Buffer, which
-// must be empty, an interrupted response also fails over.
+// send copies the response body to output. If output is a bytes.Buffer,
+// an interrupted response also fails over.
 func (c *Client) send(ctx context.Context, r request, output io.Writer) error {
 	if r.method != "" {
 		r.attempt.RequestID = rand.Text()
@@ -96,7 +96,7 @@ func (c *Client) send(ctx context.Context, r request, output io.Writer) error {
 			return errors.Join(failures...)
 		}
 		if isBuffer {
-			buffer.Reset()
+			buffer.Truncate(buffer.Len() - int(counter.byteCount))
 		}
 	}
 	err := errors.Join(failures...)

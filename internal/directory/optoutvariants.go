@@ -13,6 +13,8 @@ var (
 	numberSignColumnPattern = regexp.MustCompile(`^(#[^\s,;|"][^\t,;|"]*)"?([\t,;|])( ?)`)
 	// leadingNumberColumnPattern matches both a row that starts with a ticket number and a commented row that starts with a number.
 	leadingNumberColumnPattern = regexp.MustCompile(`^\s*#\d+[\t,;|].*[\pL\pN]`)
+	// escapedQuoteReplacer keeps an escaped quote from ending a quoted text.
+	escapedQuoteReplacer = strings.NewReplacer(`\\`, `\\`, `\"`, `'`)
 	// assignmentPattern matches LABEL=NAME, but not the query of a URL or the padding of base64.
 	assignmentPattern = regexp.MustCompile(`^[^=/@?]+=([^=].*)$`)
 )
@@ -21,7 +23,7 @@ var (
 // An opt-out list declares no format, so the names of every variant are excluded.
 func listLineVariants(line string) []string {
 	row := removeNumberSignValues(line)
-	return slices.Compact([]string{line, row, decodeJSONEscapes(row)})
+	return slices.Compact([]string{line, row, decodeJSONEscapes(row), decodeJSONEscapes(escapedQuoteReplacer.Replace(line))})
 }
 
 // removeNumberSignValues removes from a # to the end of its column, if that text is data and another column follows:

@@ -66,3 +66,11 @@ func TestKnownBugUnlistedOptOutExcludesShorterID(t *testing.T) {
 	ids := listOptedOutIDs(t, "relay one b", "relay one", "x")
 	knownbug.RequireSymptom(t, "client-48", len(ids) > 0, "the line \"relay one b\" excludes %q", ids)
 }
+
+// client-56
+func TestNumberSignAfterAnEscapedQuoteStartsNoComment(t *testing.T) {
+	for _, reason := range []string{`asked in \"#ops\"`, `\"#ops\"`, `19\" rack #a`, `C:\\`} {
+		line := `[{"id": "a1", "reason": "` + reason + `"}, {"id": "\u00e42"}] # a3`
+		assert.ElementsMatch(t, []string{"a1", "ä2"}, listOptedOutIDs(t, line, "a1", "ä2", "a3"), line)
+	}
+}
