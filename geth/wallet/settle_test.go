@@ -1,8 +1,11 @@
 package wallet
 
 import (
+	"context"
 	"errors"
 	"math/big"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -146,13 +149,56 @@ func TestBatchThatNodeHasLostIsSettled(t *testing.T) {
 	require.EqualValues(t, keyCount, f.node.Pool.Nonce(f.wallet.addresses[0]))
 }
 
+// A delay of 5 s in the second poll makes the settlement repeat its steps before it replaces the release.
 func TestSettlementWithHighTipFitsDocumentedBalance(t *testing.T) {
+	t.Parallel()
 	const tip = 25 * params.GWei
-	f := newFixture(t, 1)
-	f.wallet.config.SettlementTip, f.wallet.miningTimeout = tip, pollInterval
-	f.fundAccount(t, 1, params.Ether/20)
-	f.addMessages(t, f.prepareSweep(t), 1, 0, 1<<19)
-	require.ErrorContains(t, f.wallet.FinishSweep(t.Context()), "check that blocks are produced") // empty blocks would lower the base fee
-	f.produceBlocks(t, 1)
-	require.Equal(t, keyCount*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
+	for _, pollDelay := range []time.Duration{0, 5 * time.Second} {
+		t.Run(pollDelay.String(), func(t *testing.T) {
+			f := newFixture(t, 1)
+			f.wallet.config.SettlementTip = tip
+			f.fundAccount(t, 1, params.Ether/20)
+			preparation, err := f.wallet.PrepareSweep(t.Context()) // empty blocks would lower the base fee
+			require.NoError(t, err)
+			f.addMessages(t, preparation, 1, 0, 1<<19)
+			var pollCount atomic.Int64
+			f.interceptMethod(t, "eth_chainId", func() string {
+				if pollCount.Add(1) == 2 {
+					time.Sleep(pollDelay)
+				}
+				return ""
+			})
+			transfers := f.replaceBatch(t)
+
+			f.wallet.miningTimeout = pollInterval
+			require.ErrorContains(t, f.wallet.FinishSweep(t.Context()), "check that blocks are produced")
+			for _, transfer := range transfers {
+				require.True(t, f.hasTransaction(transfer), "the second settlement replaced nonce %d", transfer.Nonce())
+			}
+			f.produceBlocks(t, 1)
+			require.Equal(t, keyCount*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
+		})
+	}
+}
+
+func (f *fixture) hasTransaction(transaction *types.Transaction) bool {
+	return f.node.Pool.Has(transaction.Hash())
+}
+
+// replaceBatch runs FinishSweep without blocks until it has replaced the batch of account 1, and returns the transfers.
+func (f *fixture) replaceBatch(t *testing.T) types.Transactions {
+	t.Helper()
+	batch, _ := f.node.Pool.ContentFrom(f.wallet.addresses[0])
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() {
+		defer cancel()
+		for slices.ContainsFunc(batch, f.hasTransaction) && ctx.Err() == nil {
+			time.Sleep(50 * time.Millisecond)
+		}
+	}()
+	require.ErrorIs(t, f.wallet.FinishSweep(ctx), context.Canceled)
+	transfers, _ := f.node.Pool.ContentFrom(f.wallet.addresses[0])
+	require.Len(t, transfers, keyCount)
+	return transfers
 }
