@@ -22,6 +22,7 @@ With a schedule, all three retries that tested again were refused, on two seeds,
 
 **What remains.** No gap frame shows a peer that is on no fastest path from its origin, and `--reused-channels=false` tries few origins: see [budget-5](bug-budget-5.md).
 Seeds 0 and 12 of the former expected-to-fail test for limits of 8 and 2 still close links at a budget of 3. They also do so without the peer of limit 8.
+`TestKnownBugLowestBudgetClosesLinksOfAMissedPeer` keeps both seeds.
 
 If a gap frame after the second frame sets the budget of 3, that frame's third channel can have expired. The test then sends a third frame, of 3 messages, after the penalty period.
 It closes no link, but a peer of limit 2 has drops beyond the exemption: 15 and 16 in the two real runs. `TestKnownBugRepeatedFrameDropsBeyondTheExemption` shows that.

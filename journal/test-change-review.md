@@ -104,3 +104,25 @@ These changes of the product loosen a rule or a promise:
 - Unproved links that are newer than a baseline no longer count toward the grade.
 - An outage that loses the control channels refuses the sweep if `--max-window` has no time for a third round. Its map was `degraded`.
 - On go-ethereum, a link slower than about 1.2 s stays undecided, and `cost` omits the claims of a refused or interrupted preparation.
+
+## Changes after 2b2f35d
+
+A model that wrote none of them compared the tests with those of 2b2f35d. Its own repairs, named below, had no second review.
+
+| Test | Verdict |
+|---|---|
+| `TestKnownBugUntestedLowestBudgetClosesLinks` | **Weaker.** It became a passing test on other seeds, although its seeds 0 and 12 still close 9 and 3 links. `TestKnownBugLowestBudgetClosesLinksOfAMissedPeer` now has both. |
+| `TestTruncationFramesCloseNoLink` | **Looser**: 330 s for 240 s. Five of its eight cases regained 240 s. The others have their first result after 292 to 302 s. Seed 60 closes 4 links after that result, which the test does not count (budget-5). |
+| `TestExtendedTestFindsTheLowerOfTwoHiddenFloodLimits` | **Looser** twice: from 240 s to 10 minutes (82fb88a, omitted above), then to 20. The longer run checks more for harm. The first result comes after 841 to 855 s, and now has a limit of 900 s. All three seeds end at a budget of 3, below the true limit of 4. |
+| `TestClusteredNetworkKeepsItsLinksOnReusedChannels` | **Looser**: 1 h for 45 min 10 s, which its seed exceeds since the fix of geth-28. It now also requires exactly two waits for channels. |
+| `TestStoresOfEarlierReleasesOpenWhole` | **Weaker** for the store of 2190ad8, whose drained prober was started before the check. The three earlier stores regained their setup. |
+| `TestRetriesFindAnUnusableHiddenFloodLimitAgain` | It keeps the seeds of its known-bug test and requires four refusals, but allows 6 minutes a sweep for 125 s. |
+| `startDamageableMember` | Its setup write may fail on the damaged member alone. The assertions are unchanged. |
+| `TestSuccessorRecordsUsageOfLatestSweep`, the wallet's tests, the fixtures with assumptions | As strict. Their setups or exact expectations follow the fixes. |
+| `TestKnownBugMissedHiddenFloodLimitClosesLinks` (budget-5) | Unchanged since f838492: a search and seed 6. f68322b had removed the search, and bffa6b6 restored it. The tests with two fixed seeds were those of budget-22. |
+| The six new known-bug tests | Those of client-47 and client-48 accepted any error and any excluded peer, and now require their own. That of store-34 needed a report within 5 s, and now waits for it. The other three are deterministic and require their symptoms. |
+
+`TestSettlementWithHighTipFitsDocumentedBalance` failed once under load. It took a mining timeout of 2 s for the end of the transfers.
+After a poll that is over 4 s late, a settlement repeats its steps, and that timeout then expired before the release was replaced. The default timeout is three times the interval of those repetitions.
+With one RPC response delayed by 5 s the test failed with no gas used, and with 3 s it passed. The output of the failure under load was not available for comparison.
+The test now waits until the pool has all transfers, keeps both assertions, and also runs with that delay.

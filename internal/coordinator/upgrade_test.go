@@ -215,10 +215,11 @@ func (r release) requireStoreOpens(t *testing.T, isRestored bool, install func(d
 	r.requireSweeps(t, store)
 
 	config := newConfig(t)
-	config.Provenance.Simulated = true
+	isLatestRelease := r.directory == releases[len(releases)-1].directory
+	config.Provenance.Simulated = isLatestRelease
 	c := startCoordinator(t, config, member)
 	r.requireSpoolSaved(t, c)
-	if r.spoolCount < 4 { // a drained prober may be listed only once it connects
+	if isLatestRelease { // its drained prober may be listed only once it connects
 		startProber(t, newProberConfig(t, "p3", c))
 	}
 	replicatest.WaitUntil(t, "sweep 2 is resumed or ended, and p3 is drained", func() bool {

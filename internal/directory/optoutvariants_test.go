@@ -64,7 +64,7 @@ func TestTabEndsOptedOutID(t *testing.T) {
 // An unlisted id that starts with a listed one has the form of the listed id with a note.
 func TestKnownBugUnlistedOptOutExcludesShorterID(t *testing.T) {
 	ids := listOptedOutIDs(t, "relay one b", "relay one", "x")
-	knownbug.RequireSymptom(t, "client-48", len(ids) > 0, "the line \"relay one b\" excludes %q", ids)
+	knownbug.RequireSymptom(t, "client-48", len(ids) == 1 && ids[0] == "relay one", "the line \"relay one b\" excludes %q", ids)
 }
 
 // client-56

@@ -72,7 +72,7 @@ func TestCompleteDirectoryWithSimilarNamesIsAccepted(t *testing.T) {
 // A later page has the same fields.
 func TestKnownBugOnlyPageWithPreviousCursorIsRefused(t *testing.T) {
 	err := pageResponse{fields: `"has_more":false,"prev_cursor":"abc"`}.readError(t)
-	knownbug.RequireSymptom(t, "client-47", err != nil, "a complete directory has the error %v", err)
+	knownbug.RequireSymptom(t, "client-47", err != nil && strings.Contains(err.Error(), "shows an earlier page"), "a complete directory has the error %v", err)
 }
 
 // handlerTransport answers without a socket, so that synctest can advance the time.

@@ -87,7 +87,10 @@ func TestTruncationFramesCloseNoLink(t *testing.T) {
 	for _, flag := range []string{"--reused-channels=true", "--reused-channels=false"} {
 		for _, seed := range []uint64{27, 46, 49, 60} {
 			closedCount := -1
-			options := simulator.Options{TimeLimit: 330 * time.Second}
+			options := simulator.Options{TimeLimit: 240 * time.Second}
+			if flag == "--reused-channels=false" && seed != 60 { // the budget falls to 3, so the minimum limit test precedes the batches
+				options.TimeLimit = 330 * time.Second
+			}
 			var cluster *simulator.Cluster
 			options.HandleCluster = func(started *simulator.Cluster) { cluster = started }
 			options.HandleEvent = func(event measurement.Event, _ *simulator.Sweep) {
@@ -105,7 +108,13 @@ func TestExtendedTestFindsTheLowerOfTwoHiddenFloodLimits(t *testing.T) {
 	t.Parallel()
 	const document = `{mapper: {probers: 4}, network: {peers: 40, links: 300, unreachable_fraction: 0.05, ` + twoHiddenLimitClasses + `}}`
 	for _, seed := range []uint64{11, 12, 28} { // a gap frame shows the peer of limit 8 first
-		result := simulateSweepStart(t, document, seed, simulator.Options{TimeLimit: 20 * time.Minute})
+		hasResult := false
+		options := simulator.Options{TimeLimit: 20 * time.Minute}
+		options.HandleEvent = func(event measurement.Event, _ *simulator.Sweep) { hasResult = hasResult || event.Result != nil }
+		options.HandleCluster = func(cluster *simulator.Cluster) {
+			cluster.ScheduleAfter(15*time.Minute, func() { assert.True(t, hasResult, "seed %d has no result after 15 minutes", seed) })
+		}
+		result := simulateSweepStart(t, document, seed, options)
 		assert.LessOrEqual(t, getFinalBudget(result), 4, "seed %d", seed)
 		assert.Zero(t, result.Network.FloodDisconnects, "seed %d", seed)
 		assert.False(t, hasNonExemptDrops(result), "seed %d has %+v", seed, result.Network)

@@ -26,6 +26,10 @@ func TestKnownBugMemberWaitsAtAnAddressThatOnlyConfigurationReplaced(t *testing.
 
 	configureAddresses(t, outdated, cluster.Members[0], "c2", "c2.invalid:1")
 	keys := writeKeys(t, cluster, "key", 1)
+	replicatest.WaitUntil(t, "c1 has the report of c0", func() bool {
+		status := outdated.GetNode().GetStatus()
+		return status.CaughtUp || slices.Equal(status.WaitingFor, []string{"c2"})
+	})
 	time.Sleep(5 * time.Second) // above disconnectedTimeoutTicks
 	status := outdated.GetNode().GetStatus()
 	knownbug.RequireSymptom(t, "store-34", status.Members[2].Address == "c2.invalid:1" && slices.Equal(status.WaitingFor, []string{"c2"}),
