@@ -125,8 +125,8 @@ func TestNewRejectsInvalidConfig(t *testing.T) {
 
 // client-55
 func TestFailoverKeepsTheEarlierContentOfABuffer(t *testing.T) {
-	c := newTestClient(t, newStatusHandler(http.StatusServiceUnavailable), newContentHandler("second"))
+	c := newTestClient(t, newContentHandler(testContent[:8]), newContentHandler(testContent))
 	buffer := bytes.NewBufferString("first ")
 	require.NoError(t, c.send(t.Context(), request{path: "/v1/backup"}, buffer))
-	require.Equal(t, "first second", buffer.String())
+	require.Equal(t, "first "+testContent, buffer.String())
 }
