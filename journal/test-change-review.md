@@ -114,7 +114,7 @@ A model that wrote none of them compared the tests with those of 2b2f35d. Its ow
 | `TestKnownBugUntestedLowestBudgetClosesLinks` | **Weaker.** It became a passing test on other seeds, although its seeds 0 and 12 still close 9 and 3 links. `TestKnownBugLowestBudgetClosesLinksOfAMissedPeer` now has both. |
 | `TestTruncationFramesCloseNoLink` | **Looser**: 330 s for 240 s. Five of its eight cases regained 240 s. The others have their first result after 292 to 302 s. Seed 60 closes 4 links after that result, which the test does not count (budget-5). |
 | `TestExtendedTestFindsTheLowerOfTwoHiddenFloodLimits` | **Looser** twice: from 240 s to 10 minutes (82fb88a, omitted above), then to 20. The longer run checks more for harm. The first result comes after 841 to 855 s, and now has a limit of 900 s. All three seeds end at a budget of 3, below the true limit of 4. |
-| `TestClusteredNetworkKeepsItsLinksOnReusedChannels` | **Looser**: 1 h for 45 min 10 s, which its seed exceeds since the fix of geth-28. It now also requires exactly two waits for channels. |
+| `TestClusteredNetworkKeepsItsLinksOnReusedChannels` | **Looser**: 1 h for 45 min 10 s. Its seed takes 49 min 24 s, and took 44 min 25 s before the fix of geth-28. It now also requires exactly two waits for channels. |
 | `TestStoresOfEarlierReleasesOpenWhole` | **Weaker** for the store of 2190ad8, whose drained prober was started before the check. The three earlier stores regained their setup. |
 | `TestRetriesFindAnUnusableHiddenFloodLimitAgain` | It keeps the seeds of its known-bug test and requires four refusals, but allows 6 minutes a sweep for 125 s. |
 | `startDamageableMember` | Its setup write may fail on the damaged member alone. The assertions are unchanged. |
