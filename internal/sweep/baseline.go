@@ -178,21 +178,25 @@ func (b *baseline) showsNewPair(first, second measurement.PeerIndex) bool {
 
 // allowsLink reports whether link, which has two proofs, may be published.
 func (b *baseline) allowsLink(control *controlTest, link measurement.Probe) bool {
-	outcome := control.getOutcome(link)
-	return b.allowsPair(link.Source, link.Sink) && (outcome.hasPassed || !outcome.isRefuted() && b.replacesControlProbes())
+	return b.allowsPair(link.Source, link.Sink) && control.getOutcome(link).hasPassed
 }
 
-// replacesControlProbes reports whether the sweep has a further fill round, whose proofs stand for a missing control probe.
-func (b *baseline) replacesControlProbes() bool {
-	return b.countFillRounds() > measurement.MinFillRoundCount
-}
-
-// needsSuccessor reports whether the finished measurement of e should become a further baseline. A false
-// link then needs another keeper that joins between the same peers.
+// needsSuccessor reports whether the finished measurement of e should become a further baseline. The next fill round has new
+// control channels, and a false link then needs another keeper that joins between the same peers. Only a loss of the control
+// channels causes more than one further round, because the other causes can recur in each.
 func (b *baseline) needsSuccessor(e *Engine, control *controlTest) bool {
 	settings, now := &e.record.Settings, e.state.GetTime()
-	hasTime := successorTimeFactor*now.Sub(b.endedAt).Seconds() < (settings.MaxWindow - now.Sub(e.record.StartedAt)).Seconds()
-	return !b.replacesControlProbes() && e.checkAssumptions() == nil && hasTime &&
-		(float64(control.countUnconfirmedLinks(e)) > maxUnconfirmedShare*float64(len(control.links)) ||
-			b.estimateFalseLinks(e, control) > successorRiskShare*settings.MaxFalseLinks)
+	remainingTime := settings.MaxWindow - now.Sub(e.record.StartedAt)
+	lacksControlProbes := float64(control.countUnconfirmedLinks(e)) > maxUnconfirmedShare*float64(len(control.links))
+	switch {
+	case e.checkAssumptions() != nil:
+		return false
+	case control.isMostlyUnconfirmed(e): // the alternative is a refusal, and an outage can have lengthened this round
+		return remainingTime > measurement.IgnoreDuration
+	case successorTimeFactor*now.Sub(b.endedAt).Seconds() >= remainingTime.Seconds():
+		return false
+	case b.countFillRounds() > measurement.MinFillRoundCount:
+		return lacksControlProbes && control.isSkipped
+	}
+	return lacksControlProbes || b.estimateFalseLinks(e, control) > successorRiskShare*settings.MaxFalseLinks
 }

@@ -116,6 +116,10 @@ func (t *controlTest) countUnconfirmedLinks(e *Engine) (count int) {
 	return count
 }
 
+func (t *controlTest) isMostlyUnconfirmed(e *Engine) bool {
+	return 2*t.countUnconfirmedLinks(e) > len(t.links)
+}
+
 func (t *controlTest) isUnconfirmed(e *Engine, link measurement.Probe) bool {
 	outcome := t.getOutcome(link)
 	return !outcome.hasPassed && !outcome.isRefuted() && e.isListedPeer(link.Source) && e.isListedPeer(link.Sink)

@@ -98,17 +98,13 @@ func (b *baseline) estimateFalseLinks(e *Engine, control *controlTest) float64 {
 	// A false link that has survived is not among the sampled pairs, so the share counts one more pair.
 	allowedShare := float64(len(allowed))/float64(1+sampleCount) + 1/max(1, (peerCount-joinCount)*(peerCount-joinCount)/2)
 	// A joiner can also take over the neighbors of the relay that it replaces, after each baseline.
-	// An older keeper must then carry the control probe, unless the link is published without one.
-	unconfirmedShare := float64(control.countUnconfirmedLinks(e)) / float64(max(1, len(control.links)))
-	if !b.replacesControlProbes() { // those links are not published
-		unconfirmedShare = 0
-	}
+	// An older keeper must then carry the control probe.
 	pairsPerRelay := 1.0
 	if b.getCount() < b.countFillRounds() { // without the first baseline, the first joiner can have any neighbors
 		pairsPerRelay = max(1, e.getMeanDegree())
 	}
 	return relayCount*(joinCount+priorJoinCount)/peerCount*e.getMeanDegree()*falseLinkShare*allowedShare +
-		max(unconfirmedShare, b.keeperShare, control.estimateKeeperShare())*relayCount*pairsPerRelay*math.Pow(joinCount/peerCount*falseLinkShare, float64(b.countFillRounds()))
+		max(b.keeperShare, control.estimateKeeperShare())*relayCount*pairsPerRelay*math.Pow(joinCount/peerCount*falseLinkShare, float64(b.countFillRounds()))
 }
 
 // sampleAllowedPairs samples two neighbors of a peer, as those of a keeper would be. It returns those

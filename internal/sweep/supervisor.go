@@ -127,7 +127,7 @@ func (s *Supervisor) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 		return nil, err
 	}
 	s.control.selectPairs(s.Engine, s.baseline)
-	if s.checkAssumptions() == nil && !s.baseline.replacesControlProbes() && 2*s.control.countUnconfirmedLinks(s.Engine) > len(s.control.links) {
+	if s.checkAssumptions() == nil && s.control.isMostlyUnconfirmed(s.Engine) {
 		return nil, measurement.NewRefusal(measurement.RefusalWindow,
 			"most links have no probe on a control channel, and max_window (%s) has no time for another wait", s.record.Settings.MaxWindow)
 	}

@@ -73,6 +73,8 @@ func (c *proofChecker) checkKeepers(link claimedLink) error {
 		}
 	case roundCount < measurement.MinFillRoundCount:
 		return errors.New("it has passed no probe on the reused channels of a baseline")
+	case c.version >= mandatoryControlRulesVersion && !hasControlPass:
+		return errors.New("it has passed no probe on a control channel")
 	case roundCount == measurement.MinFillRoundCount && !hasControlPass:
 		return errors.New("it has passed no probe on a control channel or on the reused channels of a further baseline")
 	}

@@ -45,8 +45,10 @@ const (
 	controlRulesVersion = 4
 	// fillRoundRulesVersion is the first that requires a pass in each of measurement.MinFillRoundCount fill rounds.
 	fillRoundRulesVersion = 5
+	// mandatoryControlRulesVersion is the first in which no number of fill rounds replaces the probe on a control channel.
+	mandatoryControlRulesVersion = 6
 	// RulesVersion is the version under which the leader publishes.
-	RulesVersion = 5
+	RulesVersion = 6
 )
 
 // maxPeerCount bounds the time and memory that an untrusted archive can take.

@@ -92,7 +92,7 @@ func (p *Peer) predictChannel(now time.Duration, id uint64) (predicted *channel,
 			return nil, ignoreEnd
 		}
 		return &channel{expiresAt: p.getExpiryTime()}, 0
-	case p.heldCount > gossip.MaxHeldMessages/2 && index <= len(p.channels)/2:
+	case p.heldCount > p.capacity/2 && index <= len(p.channels)/2:
 		return nil, 0
 	default:
 		return p.channels[index].channel, 0

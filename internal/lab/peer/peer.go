@@ -36,7 +36,7 @@ type Peer struct {
 	maxID, maxIgnoredID uint64
 	rules               scenario.PeerRules
 	isSilent            bool
-	heldCount           int
+	heldCount, capacity int
 	// now is the latest time that the caller has passed.
 	now time.Duration
 	// nextExpiryAt is a lower bound of the time at which a channel expires.
@@ -61,13 +61,16 @@ type ignoredChannel struct {
 // New returns a peer with an empty pool and the default channel expiry. A silent
 // peer stores but never relays.
 func New(rules gossip.Rules, isSilent bool) *Peer {
-	return &Peer{rules: scenario.PeerRules{Rules: rules, ChannelExpiry: gossip.ChannelExpiry}, isSilent: isSilent}
+	return &Peer{rules: scenario.PeerRules{Rules: rules, ChannelExpiry: gossip.ChannelExpiry}, isSilent: isSilent, capacity: gossip.MaxHeldMessages}
 }
 
 // NewGenerated returns the empty pool of a generated peer.
 func NewGenerated(generated *network.Peer) Peer {
-	return Peer{rules: generated.Rules, isSilent: generated.Kind == truth.KindSilent}
+	return Peer{rules: generated.Rules, isSilent: generated.Kind == truth.KindSilent, capacity: gossip.MaxHeldMessages}
 }
+
+// SetCapacity makes a peer with an empty pool evict above messageCount messages instead of gossip.MaxHeldMessages.
+func (p *Peer) SetCapacity(messageCount int) { p.capacity = messageCount }
 
 // GetRules returns the peer's flood limit and replacement bump.
 func (p *Peer) GetRules() gossip.Rules { return p.rules.Rules }
@@ -149,7 +152,7 @@ func (p *Peer) receiveMessage(sender ConnectionID, message *gossip.Message, rela
 		channel.appendToRelay(index, end, relay)
 	}
 	p.markActive(channelIndex)
-	if p.heldCount > gossip.MaxHeldMessages {
+	if p.heldCount > p.capacity {
 		p.removeOldestChannel()
 	}
 }

@@ -10,12 +10,8 @@ import (
 // A control channel starts before the fills, and is then only renewed until the proofs are complete. A hidden
 // peer that has lost a fill, by a restart or by eviction, has lost the control channels too, and so cannot relay on them.
 
-const (
-	// controlChannelCount allows for abandoned batches, each of which ends its channel.
-	controlChannelCount = minChannelCount
-	// laterControlChannelCount applies after measurement.MinFillRoundCount rounds, whose proofs can replace a control probe. Each channel delays the fills.
-	laterControlChannelCount = 2
-)
+// controlChannelCount allows for abandoned batches, each of which ends its channel.
+const controlChannelCount = minChannelCount
 
 // listChannels returns a new list of either the control channels or the others.
 func (p *Pool) listChannels(isControl bool) []*Channel {
@@ -28,13 +24,10 @@ func (p *Pool) HasControlChannel() bool { return len(p.listChannels(true)) > 0 }
 // LacksControlChannels reports whether further control channels must start before the first fill.
 // Once a channel has been seeded again, a new control channel would not cover its proofs.
 func (s *Supply) LacksControlChannels() bool {
-	count := controlChannelCount
 	if s.record.BaselineCount < measurement.MinFillRoundCount { // the round ends before its instant
-		count = 0
-	} else if s.record.BaselineCount > measurement.MinFillRoundCount {
-		count = laterControlChannelCount
+		return false
 	}
-	return len(s.record.Channels) == 0 && !s.record.HasSeeded && len(s.Pool.listChannels(true)) < count
+	return len(s.record.Channels) == 0 && !s.record.HasSeeded && len(s.Pool.listChannels(true)) < controlChannelCount
 }
 
 // addControlChannel takes the release of the fill that starts a control channel.
