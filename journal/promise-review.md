@@ -53,8 +53,8 @@ These promises stand, and a [known issue](../README.md#known-issues) breaks each
 
 | Promise of `6429855` | Now | Cause |
 |---|---|---|
-| Reused channels cost no link that lasts through the sweep. | A peer that is unreachable in one round loses its links, and high peer churn can withhold others. | map-30, sweep-24 |
-| An outage alone refuses no sweep. | One that outlasts the channel expiry can require a third round, and so refuse a sweep whose `--max-window` has no time for it. | map-16, 29 |
+| Reused channels cost no link that lasts through the sweep. | A peer that is unreachable in one round loses its links, and high peer churn can withhold others. | map-30, 35; sweep-24 |
+| An outage alone refuses no sweep. | One that outlasts the channel expiry can require a further round, and so refuse a sweep whose `--max-window` has no time for it. | map-16, 29, 35 |
 | No map is published before the canary test has passed. | Default sweeps have no canaries. They use reused channels, the stronger defense. | map-2 |
 | A go-ethereum sweep can run without `--rpc-url`. | It is refused. | geth-9 |
 
