@@ -74,3 +74,12 @@ func TestSweepWithoutTimeForAFourthFillRoundIsRefused(t *testing.T) {
 func TestLongOutageDoesNotPreventANewFillRound(t *testing.T) {
 	requireExactRing(t, simulateRingWithEvictingKeeper(t, 60*time.Minute, "faults=[{at: 1400s, action: kill, target: all_coordinators, duration: 600s}]"), 3)
 }
+
+// The renewals of 48 reused channels would exceed this budget.
+func TestControlChannelsSurviveAShortExpiryAtALowFloodLimit(t *testing.T) {
+	t.Parallel()
+	config := parseScenario(t, defaultReuse, "mapper.probers=3", "network={peers: 24, links: 60, channel_expiry: 18s, flood_limit: 3, churn: {links_per_hour: 0}}")
+	result, err := simulator.Run(t.Context(), config, simulator.Options{MaxWindow: 75 * time.Minute})
+	require.NoError(t, err)
+	requireMapConditions(t, result.Sweeps[0])
+}

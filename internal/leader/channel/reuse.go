@@ -25,6 +25,8 @@ const (
 	// Batches use channels several times faster than seeds provide them, and the risk of a reopened link grows with the number
 	// of links and the time between their proofs. So the engine waits for one seeded channel per linksPerBufferedChannel links.
 	linksPerBufferedChannel = 500
+	// renewalCreditTime is the time of one credit that is allotted to each renewal of a reused channel. Batches and control channels get about half of it.
+	renewalCreditTime = 2400 * time.Millisecond
 )
 
 // filledChannel is a channel whose first sequences all peers have got as blockers.
@@ -178,7 +180,11 @@ func (s *Supply) NeedsSeed(now time.Time) (id uint64, isDue bool) {
 }
 
 // getPoolLimit leaves room above a large buffer for the seeds that fall due while open batches run.
-func (s *Supply) getPoolLimit() int { return max(maxSeededCount, s.record.BufferSize*3/2) }
+// It is lower if the renewals would exceed the budget, because the control channels would then expire too.
+func (s *Supply) getPoolLimit() int {
+	renewableCount := int(time.Duration(s.Pool.Issuer.Ledger.Limit-1) * s.Pool.Expiry.Shortest / renewalCreditTime) // the witness keeps one credit
+	return min(max(minChannelCount, renewableCount), max(maxSeededCount, s.record.BufferSize*3/2))
+}
 
 // isWorthSeeding reports whether the fill of c has spread, and c would be exclusive sooner than a new fill.
 func (s *Supply) isWorthSeeding(c *filledChannel, now time.Time) bool {
@@ -229,7 +235,7 @@ func (s *Supply) RecordRelease(slot measurement.Slot, plan *measurement.Plan, no
 	if seeded := s.findChannel(slot.Channel); seeded != nil {
 		s.Pool.AddChannel(measurement.Slot{Channel: slot.Channel, ReleaseSequence: 1}, &seeded.Fill, now)
 		s.Pool.findChannel(slot.Channel).Unfilled = seeded.Unfilled
-		s.record.HasSeeded, s.record.IsBuffering = true, s.record.IsBuffering && s.Pool.countProofChannels() < s.record.BufferSize
+		s.record.HasSeeded, s.record.IsBuffering = true, s.record.IsBuffering && s.Pool.countProofChannels() < min(s.record.BufferSize, s.getPoolLimit())
 		s.removeChannel(slot.Channel, now)
 	} else if plan.IsFill && plan.IsControl {
 		s.addControlChannel(slot, plan, now)
