@@ -14,7 +14,7 @@ import (
 
 // A peer that has dropped the last message of a truncation frame has a gap in that message's channel.
 // A gap frame continues the first and the last channel of the frame, so that peer relays only one of
-// its two messages. It repeats the truncation test from other origins, and causes no drop.
+// its two messages. It repeats the truncation test from other origins, and causes no drop at a limit above 1.
 //
 // In the extended test, the gap frames precede the second truncation frame. That frame starts at
 // the origin of a gap frame with a short echo, and so measures the limit. All origins with a short echo
@@ -138,6 +138,7 @@ func (r *releaser) recordGapRelease(b *batch) {
 }
 
 // endGapFrames runs if a gap frame was abandoned, or if few peers have echoed it. Its channels may have expired.
+// It also runs after a short echo of the first gap frame.
 func (r *releaser) endGapFrames() {
 	r.record.GapTest.Budget, r.record.GapTest.IsQueued, r.changes[state.SweepKey] = 0, false, &r.record
 }
@@ -176,6 +177,9 @@ func (r *releaser) recordShortGapEcho(b *batch) {
 	case isBeforeSecondFrame && len(b.Batch.Origins) > 0:
 		test.RepeatedOrigins = append(test.RepeatedOrigins, b.Batch.Origins[0])
 		test.TruncatedOrigin, r.changes[state.SweepKey] = cmp.Or(test.TruncatedOrigin, new(b.Batch.Origins[0])), &r.record
+		if b.Slot.ReleaseSequence == 1 { // at a limit of 1, the next gap frame would cause the third second with drops
+			r.endGapFrames()
+		}
 	default:
 		r.lowerBudget(budget.MinLimit)
 	}
