@@ -8,7 +8,7 @@
 The peer of limit 4 drops from both parts, and the other frame gives the third second.
 
 **Fix.** With reused channels, the second frame waits until the first has spread, plus the time for detours, plus 61 s. That time is saved, so it holds across leaders and sweeps.
-Without them, gap frames replace the second frame if the first was truncated. They cause no drop.
+Without them, gap frames replace the second frame if the first was truncated. They cause no drop at a limit above 1.
 
 A second frame of 3 messages followed by gap frames was tried first. It took too long for `TestHiddenFloodLimitIsFoundAcrossLeaderChanges`, and remains only for when no gap frame can follow.
 

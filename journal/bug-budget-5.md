@@ -7,7 +7,7 @@
 **Cause.** A test frame shows a hidden peer's limit only if that peer is the first to deliver it to some other peer, and the test tried few origins. A joiner arrives after the test; that part was not reproduced,
 because an emulated joiner has the class of the peer that it replaces.
 
-**Fix.** With reused channels, which are the default, [gap frames](gap-frames.md) come from up to 64 origins on a network of any size, between the two full frames. They cause no drop.
+**Fix.** With reused channels, which are the default, [gap frames](gap-frames.md) come from up to 64 origins on a network of any size, between the two full frames. They cause no drop at a limit above 1.
 The second frame starts at an origin whose gap frame was short, and so measures the limit. Of the same 60 sweeps, 2 then closed links, 31 in all.
 
 **Cost.** Simulated, one seed each: a map of 70 peers takes 1,005 s instead of 835 s, and at a budget of 3 it takes 2,554 s instead of 1,712 s. On 2,000 peers at a budget of 4, the first batch starts after 112 s.

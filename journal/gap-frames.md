@@ -22,7 +22,7 @@ A hidden peer shows only if it is the first to deliver a frame to some peer. A s
 | Watch the ordinary batches, and back off | Not built. After two frames, the first batch is the third second. A truncated copy of a batch also lacks only hits that nobody expects. |
 | More origins for each frame | Worse in the model: seven frames find 66-78% with one origin each, and 59-70% with a quarter of the peers. |
 | The same layer on two channels, of which the peer has a gap in one | Not built. It would find peers on no fastest path, but by estimate needs about 16 pairs of batches at a budget of 3. |
-| Frames of two messages, one on a channel in which the peer has a gap | Chosen. They cause no drop. |
+| Frames of two messages, one on a channel in which the peer has a gap | Chosen. They cause no drop, except [at a limit of 1](bug-budget-23.md). |
 | The same on large networks | Not built. Each costs 1.6 s of every sweep, and a class of clients has many members there. |
 
 Small networks wait 12 s after the second frame in any case. That frame is now two messages shorter, so gap frames fit beside it, and the first batch is not later.
