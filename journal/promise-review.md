@@ -1,7 +1,7 @@
 # Review of the promises of 6429855
 
 A model-run review, by a model that wrote none of the documents. It compared the 178 promises of the project's brief and of release `6429855` with the README,
-docs/, openapi.yaml and the main commands' `--help` at `135c660`. It read documents, bug records and constants, and ran no sweep.
+docs/, openapi.yaml and the main commands' `--help` at `6b780b5`. It read documents, bug records and constants, and ran no sweep.
 A promise that is not named here is stated as before, or more strongly.
 
 ## Broken
@@ -10,9 +10,9 @@ These promises stand, and a [known issue](../README.md#known-issues) breaks each
 
 | Promise | Broken by | New |
 |---|---|---|
-| No peer gets more than its budget, apart from two seconds of test frames, and no connection closes. | budget-4, 5, 8, 22; by reasoning, budget-2, 9, 19 | |
+| No peer gets more than its budget, apart from two seconds of test frames, and no connection closes. | budget-4, 5, 8, 22, 23; by reasoning, budget-2, 9, 19 | |
 | The budget holds on go-ethereum too, and no batch is mined before its settlement. | geth-1, 22; by reasoning, geth-24 | |
-| The budget is the lowest measured flood limit, and a limit below 3 refuses the sweep. | sweep-12, budget-5 | |
+| The budget is the lowest measured flood limit, and a limit below 3 refuses the sweep. | sweep-12; budget-5, 23 | |
 | Reused channels exclude hidden peers that keep channels. | map-29 | |
 | A map shows a graph that existed at its instant. | map-10 | |
 | A map of `observatory` has 99.5% of the links of its instant. | map-26: about 98.6% | Yes |
