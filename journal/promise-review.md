@@ -15,7 +15,7 @@ These promises stand, and a [known issue](../README.md#known-issues) breaks each
 | The budget is the lowest measured flood limit, and a limit below 3 refuses the sweep. | sweep-12; budget-5, 23 | |
 | Reused channels exclude hidden peers that keep channels. | map-29 | |
 | A map shows a graph that existed at its instant. | map-10 | |
-| A map of `observatory` has 99.5% of the links of its instant. | map-26: about 98.6% | Yes |
+| A map of `observatory` has 99.5% of the links of its instant. | map-26: 98.3% at full size, simulated | Yes |
 | Default maps of `living` are `good`, and no alert fires on a healthy cluster. | map-34 | Yes |
 | A map has 99.9% of the stable links. | map-17, 30, 33; by reasoning, map-6, 14 | map-30 |
 | A go-ethereum map has no false link, and 99% of the links. | geth-9, 25 | geth-25 |
@@ -31,7 +31,7 @@ These promises stand, and a [known issue](../README.md#known-issues) breaks each
 | Promise of `6429855` | Now | Cause |
 |---|---|---|
 | A default map of `living` takes 106 to 127 s on real processes. | 41 simulated minutes, or 148 s with `--reused-channels=false`. No default sweep of that size has run on real processes. | map-2, 7, 8, 29 |
-| Default maps of all measured scenarios have no false link or drop, 99.93% of the stable links and 97% delay coverage. | Those figures are of that release. [Performance](../docs/performance.md) has newer ones only for `living`. | The same |
+| Default maps of all measured scenarios have no false link or drop, 99.93% of the stable links and 97% delay coverage. | Those figures are of that release. [Performance](../docs/performance.md) has newer ones only for `living` and `observatory`. | The same |
 | A scheduled sweep starts early by its wait for reused channels. | The early start covers one of two rounds, so the map arrives about 13 minutes later. | map-29 |
 | The test of hidden peers gossips at most two frames of the whole budget. | Up to three more can follow at a budget of 3. | budget-22 |
 | The circuit breaker trips once a fifth of the peers refuse probers, from 38 s after a change among the probers. | It trips 30 s later. No batch is planned meanwhile. | sweep-19 |
