@@ -57,8 +57,3 @@ These promises stand, and a [known issue](../README.md#known-issues) breaks each
 | An outage alone refuses no sweep. | One that outlasts the channel expiry can require a further round, and so refuse a sweep whose `--max-window` has no time for it. | map-16, 29, 35 |
 | No map is published before the canary test has passed. | Default sweeps have no canaries. They use reused channels, the stronger defense. | map-2 |
 | A go-ethereum sweep can run without `--rpc-url`. | It is refused. | geth-9 |
-
-## Inexact help texts
-
-- `--max-false-links` of `coordinator`, `sweep start` and `gossiplab simulate` says that a map above the limit is refused. The riskiest links are [withheld first](../docs/method.md#reopened-links).
-- `restore --help` says to restore on every coordinator. That works, but [one is enough](../docs/storage.md#backup-and-restore).

@@ -62,7 +62,7 @@ func newSimulateCommand() *cobra.Command {
 	flags.IntVar(&f.parallelCount, "parallel", runtime.GOMAXPROCS(0), "number of seeds to run simultaneously")
 	flags.BoolVar(&f.verifyMaps, "verify", false, "verify each published map against its events again")
 	flags.StringVar(&f.planner, "planner", "", "planning strategy (default: the scenario's)")
-	flags.Float64Var(&f.maxFalseLinks, "max-false-links", 0, "expected false links above which a map is refused (default: the scenario's)")
+	flags.Float64Var(&f.maxFalseLinks, "max-false-links", 0, "expected false links above which links are withheld or the map is refused (default: the scenario's)")
 	flags.StringArrayVar(&f.overrides, "set", nil, "override a scenario key, as in network.peers=2000; repeatable")
 	flags.StringVar(&f.outputDirectory, "output", "", "directory for snapshots, truth and report; with --seeds, one subdirectory for each seed")
 	flags.DurationVar(&f.options.Gap, "gap", 0, "simulated time between two sweeps")

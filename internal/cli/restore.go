@@ -19,7 +19,7 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore BACKUP --data-directory DIRECTORY",
 		Short: "Create a coordinator's data directory from a backup",
 		Long: "Create a coordinator's data directory from a backup.\n\n" +
-			"Restore the same backup on every coordinator of a new cluster before starting any.\n" +
+			"Restore the same backup on one or more coordinators of a new cluster before starting any.\n" +
 			"Its schedule is paused until you start a sweep, and its snapshot numbers continue from the Unix time.\n" +
 			"A single coordinator that lost its disk needs no restore: it catches up from the others.\n\n" + restoreWarning,
 		Args: cobra.ExactArgs(1),

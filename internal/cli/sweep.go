@@ -43,7 +43,7 @@ func newSweepStartCommand() *cobra.Command {
 	flags.StringVar(&request.Planner, "planner", "", "planning strategy (default: the coordinator's)")
 	flags.IntVar(&request.Budget, "budget", 0, "marked messages a second for each peer (default: the coordinator's)")
 	flags.BoolVar(&request.ColdStart, "cold-start", false, "plan without the latest snapshot")
-	flags.Func("max-false-links", "expected false-link `count` above which the map is refused (default: the coordinator's)", func(text string) error {
+	flags.Func("max-false-links", "expected false-link `count` above which links are withheld or the map is refused (default: the coordinator's)", func(text string) error {
 		limit, err := strconv.ParseFloat(text, 64)
 		if err != nil || math.IsNaN(limit) || math.IsInf(limit, 0) {
 			return errors.New("expected a finite number")

@@ -38,7 +38,7 @@ func (b *binder) defineAll(s *measurement.Settings, capabilities protocol.Capabi
 	defineNumber(b, f.DurationVar, &s.MaxLinkDelay, "max-link-delay", cmp.Or(capabilities.MaxLinkDelay, 3*time.Second), 1, 15*time.Second,
 		"longest link delay that is assumed until the delays are measured")
 	defineNumber(b, f.Float64Var, &s.MaxFalseLinks, "max-false-links", 0.05, 0, math.MaxFloat64,
-		"refuse a map with a higher expected number of false links")
+		"expected number of false links above which links are withheld or the map is refused")
 	defineNumber(b, f.DurationVar, &s.MaxWindow, "max-window", 6*time.Hour, 1, math.MaxInt64, "refuse a sweep that takes longer")
 	defineNumber(b, f.DurationVar, &s.AlarmRetention, "alarm-retention", 30*24*time.Hour, 0, math.MaxInt64,
 		"how long sweeps reuse channels after one has found a peer that keeps them")
