@@ -9,9 +9,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/gossip"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/lab/truth"
+	"gossipmap/internal/leader/budget"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/calibrate"
 )
@@ -62,23 +64,57 @@ func TestRetriesFindAnUnusableHiddenFloodLimitAgain(t *testing.T) {
 	}
 }
 
+func disconnectHiddenPeer(cluster *simulator.Cluster) {
+	actual := cluster.GetNetwork().BuildTruth()
+	hidden := actual.Peers[slices.IndexFunc(actual.Peers, func(peer truth.Peer) bool { return peer.Kind == truth.KindUnreachable })]
+	for index, link := range actual.Links {
+		if link.A == hidden.ID || link.B == hidden.ID {
+			cluster.GetNetwork().InterruptLink(index, 24*time.Hour)
+		}
+	}
+}
+
 func TestRetryPublishesAfterThePeerWithAnUnusableLimitHasLeft(t *testing.T) {
 	t.Parallel()
 	for _, flag := range []string{"--reused-channels=true", "--reused-channels=false"} {
 		options := simulator.Options{Gap: 5 * time.Minute, MapperFlags: []string{flag}, HandleCluster: func(cluster *simulator.Cluster) {
-			cluster.ScheduleAfter(4*time.Minute, func() {
-				actual := cluster.GetNetwork().BuildTruth()
-				hidden := actual.Peers[slices.IndexFunc(actual.Peers, func(peer truth.Peer) bool { return peer.Kind == truth.KindUnreachable })]
-				for index, link := range actual.Links {
-					if link.A == hidden.ID || link.B == hidden.ID {
-						cluster.GetNetwork().InterruptLink(index, 24*time.Hour)
-					}
-				}
-			})
+			cluster.ScheduleAfter(4*time.Minute, func() { disconnectHiddenPeer(cluster) })
 		}}
 		result := simulateDocument(t, unusableHiddenLimitDocument, 1, options, "mapper.sweeps=2", "network.peers=20", "network.links=100", "network.unreachable_fraction=0.05")
 		require.Equal(t, calibrate.RefusalFloodLimit, result.Sweeps[0].ReasonCode, flag)
 		require.Equal(t, measurement.OutcomePublished, result.Sweeps[1].Outcome, flag)
 		require.Equal(t, result.Network.FloodLimit, getFinalBudget(&simulator.Result{Sweeps: result.Sweeps[1:]}), flag)
+	}
+}
+
+func TestBudgetOfAnInterruptedMinimumLimitTestExpires(t *testing.T) {
+	t.Parallel()
+	const retryFrameCount = 64
+	for _, flag := range []string{"--reused-channels=true", "--reused-channels=false"} {
+		interruptedChannels, lowestBudgetSequences := map[uint64]bool{}, map[uint64]bool{}
+		options := simulator.Options{Gap: 5 * time.Minute, MapperFlags: []string{flag}, HandleCluster: func(cluster *simulator.Cluster) {
+			cluster.ScheduleAfter(4*time.Minute, func() {
+				disconnectHiddenPeer(cluster)
+				cluster.GetNetwork().CheckFrame = func(_ string, messages []gossip.Message) error {
+					switch first := messages[0]; {
+					case len(messages) != 2 || first.Sequence == 0 || first.Sequence != messages[1].Sequence: // no gap frame
+					case messages[1].Channel == first.Channel+budget.MinLimit-1:
+						lowestBudgetSequences[uint64(first.Sequence)] = true
+					case first.Sequence == 5 && len(interruptedChannels) < 2 && !interruptedChannels[first.Channel]: // once after each truncation frame
+						interruptedChannels[first.Channel] = true
+						cluster.ApplyFault(scenario.Fault{Action: scenario.ActionKill, Target: scenario.TargetEverything, Duration: 70 * time.Second})
+					}
+					return nil
+				}
+			})
+		}}
+		result := simulateDocument(t, unusableHiddenLimitDocument, 1, options, "mapper.sweeps=3", "network.peers=20", "network.links=100", "network.unreachable_fraction=0.05")
+		require.Equal(t, calibrate.RefusalFloodLimit, result.Sweeps[0].ReasonCode, flag)
+		assert.GreaterOrEqual(t, len(lowestBudgetSequences), retryFrameCount, "%s: gap frames at the lowest budget", flag)
+		for index, expectedBudget := range []int{budget.MinLimit, result.Network.FloodLimit} {
+			sweeps := result.Sweeps[index+1:][:1]
+			assert.Equal(t, measurement.OutcomePublished, sweeps[0].Outcome, "%s, sweep %d", flag, index+2)
+			assert.Equal(t, expectedBudget, getFinalBudget(&simulator.Result{Sweeps: sweeps}), "%s, sweep %d", flag, index+2)
+		}
 	}
 }

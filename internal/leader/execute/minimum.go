@@ -52,8 +52,17 @@ func (r *releaser) finishMinLimitTest() {
 	case test.Budget == r.rules.budget, test.RepeatCount == maxFrameRepeatCount:
 		r.calibrator.EndMinLimitTest()
 	default:
-		r.lowerBudget(budget.MinLimit)
+		r.assumeMinLimit()
 		r.calibrator.RepeatLastFrame()
 		test.RepeatCount, r.changes[state.SweepKey] = test.RepeatCount+1, &r.record
+	}
+}
+
+// assumeMinLimit sets the lowest budget although no short echo requires it.
+func (r *releaser) assumeMinLimit() {
+	if r.rules.budget > budget.MinLimit {
+		r.logger.Warn("the minimum limit test was interrupted; lowering the budget of this sweep", "sweep", r.sweep.ID, "budget", budget.MinLimit)
+		r.calibrator.AssumeMinLimit()
+		r.applyBudget()
 	}
 }

@@ -260,7 +260,11 @@ func (r *releaser) lowerBudget(limit int) {
 	if limit < r.rules.budget {
 		r.logger.Warn("a hidden peer has a lower flood limit; lowering the budget", "sweep", r.sweep.ID, "budget", limit)
 		r.calibrator.RecordTruncation(limit)
-		r.rules.budget = r.calibrator.GetBudget()
-		r.guard.Limit = r.rules.budget // a release can follow in this step
+		r.applyBudget()
 	}
+}
+
+func (r *releaser) applyBudget() {
+	r.rules.budget = r.calibrator.GetBudget()
+	r.guard.Limit = r.rules.budget // a release can follow in this step
 }

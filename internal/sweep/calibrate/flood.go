@@ -51,7 +51,8 @@ func (c *Calibrator) getFloodFrame(e *entry, layout frameLayout) []gossip.Messag
 
 // GetBudget returns the number of messages that every tested or relaying peer accepts in one window.
 func (c *Calibrator) GetBudget() int {
-	return min(c.state.MaxBudget, cmp.Or(c.state.LowestLimit, maxBudget), cmp.Or(c.state.Truncation.RelayLimit, maxBudget))
+	test := &c.state.Truncation
+	return min(c.state.MaxBudget, cmp.Or(c.state.LowestLimit, maxBudget), cmp.Or(test.RelayLimit, maxBudget), cmp.Or(test.AssumedLimit, maxBudget))
 }
 
 func (c *Calibrator) stepFlood(e *entry) {

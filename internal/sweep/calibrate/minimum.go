@@ -30,6 +30,12 @@ func (c *Calibrator) HasFoundUnusableLimit() bool {
 	return c.NeedsMinLimitTest() && c.state.Truncation.UntestedLimit < c.config.MinBudget
 }
 
+// AssumeMinLimit lowers the budget to Config.MinBudget for this sweep and for those that inherit its frames.
+func (c *Calibrator) AssumeMinLimit() {
+	c.state.Truncation.AssumedLimit = c.config.MinBudget
+	c.saveState()
+}
+
 // EndMinLimitTest saves that the gap frames have shown no limit below Config.MinBudget.
 func (c *Calibrator) EndMinLimitTest() {
 	c.state.Truncation.UntestedLimit = 0

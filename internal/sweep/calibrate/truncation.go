@@ -44,6 +44,8 @@ type TruncationState struct {
 	// RelayLimit is the length of the shortest truncated echo, or 0. A sweep that starts after RelayLimitUntil discards it.
 	RelayLimit      int
 	RelayLimitUntil time.Time
+	// AssumedLimit is the budget after an interrupted minimum limit test, or 0. A sweep that inherits no frames discards it.
+	AssumedLimit int `cbor:",omitempty"`
 	// UntestedLimit is the lowest RelayLimit of at most Config.MinBudget since the latest minimum limit test, or 0.
 	// ShortEchoOrigins holds the ids of the latest origins whose frames had a short echo, and then empty strings. Neither expires.
 	UntestedLimit    int                             `cbor:",omitempty"`
@@ -64,6 +66,9 @@ func (s TruncationState) startSweep(now time.Time) TruncationState {
 	}
 	if s.IsInherited = s.Frames[0] != 0; now.After(s.RelayLimitUntil) && !s.IsInherited {
 		s.RelayLimit = 0
+	}
+	if !s.IsInherited {
+		s.AssumedLimit = 0
 	}
 	if s.QuietAt.Sub(now) > floodCooldown { // the wall clocks have stepped back
 		s.QuietAt = now.Add(floodCooldown)
