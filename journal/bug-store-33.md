@@ -20,7 +20,9 @@ Members of `2b2f35d` neither apply nor renew a revocation, so during an upgrade 
 
 **What remains.** While c0 still has A, that is the address that changed last, and the members cannot tell it from an intended return. A can then take the name while B is down.
 The same holds if c0 was corrected on an empty or old disk, until all members have run together for about a second.
+Once A has the name, correcting c0 alone does not return it to B ([store-35](bug-store-35.md)).
 
 **Tests.** `TestReplacedProcessDoesNotRegainItsNameAfterACorrectedConfiguration` (`internal/storage/replica`) fails without the fix.
 `TestReturnByConfigurationAppliesBeforeAndAfterACorrection` covers the renewal. With the tester's script, B is ready 1 s after its restart and A is not.
 That also holds after a correction on an empty disk, in a mixed cluster, and before a rolling upgrade. The scripts of store-26 and store-32 pass.
+`TestKnownBugReplacedProcessRegainsItsNameByAnOutdatedConfiguration` is expected to fail, and shows A serving while c0 still has A. Its symptom is absent if c0 is corrected first.
