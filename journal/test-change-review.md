@@ -126,3 +126,18 @@ A model that wrote none of them compared the tests with those of 2b2f35d. Its ow
 After a poll that is over 4 s late, a settlement repeats its steps, and that timeout then expired before the release was replaced. The default timeout is three times the interval of those repetitions.
 With one RPC response delayed by 5 s the test failed with no gas used, and with 3 s it passed. The output of the failure under load was not available for comparison.
 The test now waits until the pool has all transfers, keeps both assertions, and also runs with that delay.
+
+### The fixes of map-35 and budget-23
+
+Another model, which wrote none of them, read c47a5fd, 6b067eb and 74f216f. They only add tests, and change no existing test's assertions, limits, timing, workload or seed.
+
+| Change | Verdict |
+|---|---|
+| The pool capacity of the lab's peer (c47a5fd) | As strict. Both constructors set the former constant, and only the new tests lower it. The scorer is unchanged. |
+| The three sweep tests of c47a5fd | New. Each fails with the former rules of the sweep and the verifier, that of the evicting keeper with a false link on both seeds. They bypass the time limit of `runSweeps`, so only their windows of 48 to 120 minutes bound them. |
+| `TestEachRenewalOfAControlChannelIsStored` (c47a5fd) | New, with exact counts. It was not run without its fix. |
+| `TestControlChannelsSurviveAShortExpiryAtALowFloodLimit` (6b067eb) | New, and refused without the fixes. It requires the map conditions, which include the absence of harm, within 75 minutes. |
+| `TestShortEchoOfTheFirstGapFrameClosesNoLink` (74f216f) | New. Without the fix, its three seeds close 9, 13 and 7 links. They are chosen for the repaired case, and `TestKnownBugGapFramesCloseLinksAtAFloodLimitOfOne` has two that still close links. |
+| `TestSettlementWithHighTipFitsDocumentedBalance` (0a4b9ea) | As strict, by reading: the same tip, balance and exact gas, and a further case. The mining timeout now ends a second settlement, which must replace no transfer. |
+| `TestFailoverKeepsTheEarlierContentOfABuffer` (1b65b30) | Stricter, by reading: the first server now sends part of the body before it fails. |
+| `TestRetryPublishesAfterThePeerWithAnUnusableLimitHasLeft` (27bd045) | As strict, by reading: its fault moved into a function, unchanged. |
