@@ -23,7 +23,7 @@ These promises stand, and a [known issue](../README.md#known-issues) breaks each
 | A complete directory in a listed format is read, and only peers that opted out are left out. | client-47, 48 | Yes |
 | One restored member beside a running majority only catches up. | store-17 | |
 | Snapshot numbers only increase, also after a restore. | store-12 | |
-| All members catch up once all run. | store-34 | Yes |
+| All members catch up once all run. | store-34, 35 | Yes |
 | No slot of the schedule is served twice, and published times never move before a saved time. | sweep-30, client-11 | |
 
 ## Weaker
