@@ -68,7 +68,7 @@ func (w *Wallet) settleEarlierSweeps(ctx context.Context) (clusterActivity, erro
 	go func() {
 		defer close(ended)
 		defer cancel()
-		_ = w.runSettlement(settlementCtx, 0) // the sweep omits the accounts that stay unsettled
+		_ = w.runSettlement(settlementCtx, w.sweepCount.Load(), 0, func([]accountState) error { return nil }) // the sweep omits the accounts that stay unsettled
 	}()
 	defer func() { cancel(); <-ended }()
 	for {

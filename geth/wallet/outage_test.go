@@ -3,6 +3,7 @@ package wallet
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -103,4 +104,43 @@ func TestDeferredSettlementLeavesNextSweepPending(t *testing.T) {
 	f.wallet.config.QuietTime = time.Hour
 	f.interceptMethod(t, "eth_getFilterChanges", func() string { f.wallet.sweepCount.Add(1); return "" })
 	require.ErrorContains(t, f.wallet.FinishSweep(t.Context()), "left to the next sweep")
+}
+
+// One request of the settlement stalls until a cluster with the same secret has settled the accounts and released a batch.
+func TestStalledSettlementLeavesOtherClusterPending(t *testing.T) {
+	t.Parallel()
+	for _, method := range []string{"eth_getBlockByNumber", "eth_sendRawTransaction"} {
+		t.Run(method, func(t *testing.T) {
+			f := newClaimFixture(t, 4)
+			other, err := New(f.wallet.config, []byte(testSecret))
+			require.NoError(t, err)
+			other.spreadTime, f.wallet.callTimeout = time.Second, time.Hour
+			f.startSweep(t)
+			stalled, resumed := make(chan struct{}), make(chan struct{})
+			f.interceptMethod(t, method, sync.OnceValue(func() string {
+				close(stalled)
+				select {
+				case <-resumed:
+				case <-t.Context().Done():
+				}
+				return ""
+			}))
+			result := make(chan error, 1)
+			go func() { result <- f.wallet.FinishSweep(t.Context()) }()
+			<-stalled
+			var preparation protocol.Preparation
+			require.NoError(t, f.runWithBlocks(t, func() (err error) {
+				preparation, err = other.PrepareSweep(t.Context())
+				return err
+			}))
+			f.addMessages(t, preparation, 1, 0, 1<<19)
+			batch, _ := f.node.Pool.ContentFrom(f.wallet.addresses[0])
+			close(resumed)
+			require.NoError(t, waitFor(t.Context(), 2*pollInterval))
+			require.True(t, f.hasTransaction(batch[1]), "the other cluster's version must stay pending")
+
+			require.NoError(t, f.runWithBlocks(t, func() error { return <-result }))
+			require.Equal(t, 2*(1+keyCount)*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
+		})
+	}
 }

@@ -33,6 +33,9 @@ const (
 	feeHistoryBlockCount = 1024
 )
 
+// errUnknownNonce ends a settlement that has found a pending transaction that can belong to another cluster's running sweep.
+var errUnknownNonce = errors.New("an account has a pending nonce that the sweep has not recorded")
+
 // settlement is one call of Wallet.runSettlement.
 type settlement struct {
 	*Wallet
@@ -71,20 +74,38 @@ type accountSteps struct {
 
 // FinishSweep has the transactions of all accounts mined, which empties the pools and
 // frees the accounts. It fails if none is mined for the mining timeout. It stops when the next
-// sweep starts, whose batches must stay pending.
+// sweep starts, whose batches must stay pending. It waits for the sweep of another cluster that uses the same accounts.
 func (w *Wallet) FinishSweep(ctx context.Context) error {
-	if !w.monitor.Load().wasExclusiveWithin(w.config.QuietTime + w.config.ClaimTime) {
-		if err := w.waitBeforeSettlement(ctx); err != nil {
+	sweepCount, knownEndNonces := w.sweepCount.Load(), map[uint32]uint64{}
+	checkAccounts := func(accounts []accountState) error { return w.recordUnknownNonces(accounts, knownEndNonces) }
+	for isExclusive := w.monitor.Load().wasExclusiveWithin(w.config.QuietTime + w.config.ClaimTime); ; isExclusive = false {
+		if !isExclusive {
+			if err := w.waitBeforeSettlement(ctx, sweepCount); err != nil {
+				return err
+			}
+		}
+		if err := w.runSettlement(ctx, sweepCount, w.spreadTime, checkAccounts); !errors.Is(err, errUnknownNonce) {
 			return err
 		}
 	}
-	return w.runSettlement(ctx, w.spreadTime)
+}
+
+// recordUnknownNonces returns errUnknownNonce if an account has a pending nonce beyond both its recorded usage and its entry in
+// knownEndNonces. It raises that entry, because the nonce belongs to no running sweep after the next waitBeforeSettlement.
+func (w *Wallet) recordUnknownNonces(accounts []accountState, knownEndNonces map[uint32]uint64) (err error) {
+	used := *w.usedNonces.Load()
+	for _, account := range accounts {
+		if account.isUnsettled() && account.endNonce > max(used[account.number].End, knownEndNonces[account.number]) {
+			knownEndNonces[account.number], err = account.endNonce, errUnknownNonce
+		}
+	}
+	return err
 }
 
 // waitBeforeSettlement returns once no other cluster sweeps. A settlement can release a batch beside those of that cluster,
 // and would replace them if it has the same secret. It fails once this wallet starts a sweep.
-func (w *Wallet) waitBeforeSettlement(ctx context.Context) error {
-	filter, sweepCount := new(batchFilter), w.sweepCount.Load()
+func (w *Wallet) waitBeforeSettlement(ctx context.Context, sweepCount uint64) error {
+	filter := new(batchFilter)
 	poll := func(ctx context.Context) (clusterActivity, error) {
 		activity, err := w.pollFilter(ctx, filter)
 		if w.sweepCount.Load() != sweepCount {
@@ -96,8 +117,9 @@ func (w *Wallet) waitBeforeSettlement(ctx context.Context) error {
 }
 
 // runSettlement waits for an earlier settlement to end, and for spreadTime for releases that are still spreading.
-func (w *Wallet) runSettlement(ctx context.Context, spreadTime time.Duration) error {
-	sweepCount, spreadAt := w.sweepCount.Load(), time.Now().Add(spreadTime)
+// It ends once w.sweepCount differs from sweepCount, or with the error of checkAccounts, which precedes the transfers of each poll.
+func (w *Wallet) runSettlement(ctx context.Context, sweepCount uint64, spreadTime time.Duration, checkAccounts func([]accountState) error) error {
+	spreadAt := time.Now().Add(spreadTime)
 	if err := w.settlementSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -109,6 +131,10 @@ func (w *Wallet) runSettlement(ctx context.Context, spreadTime time.Duration) er
 		isSuperseded := w.sweepCount.Load() != sweepCount
 		if err == nil {
 			if !isSuperseded {
+				if err := checkAccounts(node.accounts); err != nil {
+					node.Close()
+					return err
+				}
 				err = s.settleAccounts(ctx, node)
 			}
 			node.Close()
