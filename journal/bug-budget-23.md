@@ -31,3 +31,5 @@ A peer on no fastest path shows in no such frame, and the batches then close its
 An origin with a short echo is tried once instead of twice. With limits of 8 and 4, 4 seeds began to close links and 3 ceased to, which is too few to show or exclude a small loss.
 
 **Tests** (lab/audittest). `TestShortEchoOfTheFirstGapFrameClosesNoLink` fails without the fix. `TestKnownBugGapFramesCloseLinksAtAFloodLimitOfOne` shows what remains.
+
+On real processes the outcome of a seed varies. In a model-run tester's repetitions with the fix, seed 44 closed links in 7 of 8 runs, and seed 35 in 2 of 7.

@@ -1,4 +1,4 @@
-# client-56: a `#` after an escaped quote hides later opt-outs
+# client-56: a `#` after an escaped quote hides later opt-outs (partly fixed)
 
 **Found by** a model-run tester of the clients, with `gossipmap directory`.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The escaped quote ended the quoted text, so the `#` started a comment.
 
-**Fix.** Each line is also read with an apostrophe for each escaped quote. A quoted text that starts with `#` is still a comment, as a spreadsheet saves one.
+**Fix.** Each line is also read with an apostrophe for each escaped quote.
 
-**Test.** `TestNumberSignAfterAnEscapedQuoteStartsNoComment` (directory).
+**Open.** The CSV rows `"#ops",a1` and `2027-01-08,asked in #ops,a1` still lose `a1`. They have the form of a documented comment, so reading them would exclude the ids that comments name.
+
+**Test.** `TestNumberSignAfterAnEscapedQuoteStartsNoComment` (directory). `TestKnownBugOptOutAfterANumberSignInACSVNoteIsMissed` shows the rest.

@@ -24,3 +24,5 @@ the control probes are undecided. An upgrade refuses a running sweep of version 
 **Tests** (lab/calibrationtest). `TestEvictingKeeperIsNoLinkAfterTwoLossesOfTheControlChannels` had a false link before. Its seeds 3500-3509 pass too.
 `TestSweepWithoutTimeForAFourthFillRoundIsRefused` and `TestLongOutageDoesNotPreventANewFillRound` cover the window.
 `TestControlChannelsSurviveAShortExpiryAtALowFloodLimit` covers the seeds. `TestEachRenewalOfAControlChannelIsStored` is in `internal/leader/channel`.
+
+The tester's case, on real processes with the required control probe but without the later limits of renewals and seeds, published all 64 links and no false one after four rounds and 3,482 s.

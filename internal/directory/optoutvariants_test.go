@@ -74,3 +74,10 @@ func TestNumberSignAfterAnEscapedQuoteStartsNoComment(t *testing.T) {
 		assert.ElementsMatch(t, []string{"a1", "ä2"}, listOptedOutIDs(t, line, "a1", "ä2", "a3"), line)
 	}
 }
+
+// A comment with a comma has the same form.
+func TestKnownBugOptOutAfterANumberSignInACSVNoteIsMissed(t *testing.T) {
+	for _, line := range []string{`"#ops",a1`, "2027-01-08,asked in #ops,a1"} {
+		knownbug.RequireSymptom(t, "client-56", len(listOptedOutIDs(t, line, "a1", "a2")) == 0, "the line %q excludes no peer", line)
+	}
+}
