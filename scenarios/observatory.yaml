@@ -35,7 +35,9 @@ network:
   replace_bump_percent: 10
   flood_limit: 10
   channel_expiry: 60s         # 0s disables expiry
-  peer_classes: []            # other values of these three rules; see mixed-clients.yaml
+  ignore_duration: 10m        # of an expired channel from which the peer relayed
+  pool_size: 4096             # messages above which a peer evicts a channel
+  peer_classes: []            # other values of these five rules; see mixed-clients.yaml
   directory:
     dead_fraction: 0.0        # entries without a peer, as a share of all entries
     alias_fraction: 0.0       # reachable peers with a second ID

@@ -177,7 +177,8 @@ func (n *Network) BuildTruth(start time.Time, until time.Duration) *truth.Truth 
 			Left: convertTime(peer.Left), Delisted: convertTime(peer.Delisted),
 			Rules: truth.Rules{
 				FloodLimit: peer.Rules.FloodLimit, ReplaceBumpPercent: peer.Rules.ReplaceBumpPercent,
-				ChannelExpirySeconds: peer.Rules.ChannelExpiry.Seconds(),
+				ChannelExpirySeconds: peer.Rules.ChannelExpiry.Seconds(), IgnoreDurationSeconds: peer.Rules.IgnoreDuration.Seconds(),
+				PoolSize: peer.Rules.PoolSize,
 			},
 		}
 		if peer.Delisted <= until {

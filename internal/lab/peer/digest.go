@@ -87,12 +87,13 @@ func (d *Digest) RecordFrame(p *Peer, now, arrival time.Duration, frame []gossip
 func (p *Peer) predictChannel(now time.Duration, id uint64) (predicted *channel, ignoreEnd time.Duration) {
 	p.advanceTime(now)
 	switch index := p.findChannel(id); {
+	case index < 0 && p.now < p.getIgnoreEnd(id):
+		return nil, p.getIgnoreEnd(id)
+	case p.rules.PoolSize < gossip.MaxHeldMessages:
+		return nil, 0 // the frames in flight can evict any channel of a small pool
 	case index < 0:
-		if ignoreEnd = p.getIgnoreEnd(id); p.now < ignoreEnd {
-			return nil, ignoreEnd
-		}
 		return &channel{expiresAt: p.getExpiryTime()}, 0
-	case p.heldCount > p.capacity/2 && index <= len(p.channels)/2:
+	case p.heldCount > p.rules.PoolSize/2 && index <= len(p.channels)/2:
 		return nil, 0
 	default:
 		return p.channels[index].channel, 0

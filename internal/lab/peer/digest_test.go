@@ -67,6 +67,6 @@ func TestDigestCoversAnIgnoredChannelUntilThePeerForgetsIt(t *testing.T) {
 	p, versions, digest := newTestPeer(), newSequences(1, 0, 4), Digest{}
 	p.Receive(0, 1, versions[:1])
 	digest.RecordFrame(p, gossip.ChannelExpiry, gossip.ChannelExpiry+time.Second, versions[1:])
-	assert.True(t, digest.IsRedundant(gossip.ChannelExpiry+ignoreDuration-1, versions[1:]))
-	assert.False(t, digest.IsRedundant(gossip.ChannelExpiry+ignoreDuration, versions[1:]))
+	assert.True(t, digest.IsRedundant(gossip.ChannelExpiry+10*time.Minute-1, versions[1:]))
+	assert.False(t, digest.IsRedundant(gossip.ChannelExpiry+10*time.Minute, versions[1:]))
 }

@@ -20,9 +20,6 @@ import (
 	"gossipmap/internal/lab/truth"
 )
 
-// ignoreDuration is how long a peer ignores an expired channel from which it relayed.
-const ignoreDuration = 10 * time.Minute
-
 // ConnectionID is the caller's handle for a connection. It must be unique among
 // the past and present connections of one peer.
 type ConnectionID uint32
@@ -36,7 +33,7 @@ type Peer struct {
 	maxID, maxIgnoredID uint64
 	rules               scenario.PeerRules
 	isSilent            bool
-	heldCount, capacity int
+	heldCount           int
 	// now is the latest time that the caller has passed.
 	now time.Duration
 	// nextExpiryAt is a lower bound of the time at which a channel expires.
@@ -58,19 +55,21 @@ type ignoredChannel struct {
 	until time.Duration
 }
 
-// New returns a peer with an empty pool and the default channel expiry. A silent
+// New returns a peer with an empty pool and the default pool rules. A silent
 // peer stores but never relays.
 func New(rules gossip.Rules, isSilent bool) *Peer {
-	return &Peer{rules: scenario.PeerRules{Rules: rules, ChannelExpiry: gossip.ChannelExpiry}, isSilent: isSilent, capacity: gossip.MaxHeldMessages}
+	peerRules := scenario.NewDefault().Network.GetClassRules(scenario.PeerClass{})
+	peerRules.Rules = rules
+	return &Peer{rules: peerRules, isSilent: isSilent}
 }
 
 // NewGenerated returns the empty pool of a generated peer.
 func NewGenerated(generated *network.Peer) Peer {
-	return Peer{rules: generated.Rules, isSilent: generated.Kind == truth.KindSilent, capacity: gossip.MaxHeldMessages}
+	return Peer{rules: generated.Rules, isSilent: generated.Kind == truth.KindSilent}
 }
 
-// SetCapacity makes a peer with an empty pool evict above messageCount messages instead of gossip.MaxHeldMessages.
-func (p *Peer) SetCapacity(messageCount int) { p.capacity = messageCount }
+// SetCapacity makes a peer with an empty pool evict above messageCount messages instead of its pool size.
+func (p *Peer) SetCapacity(messageCount int) { p.rules.PoolSize = messageCount }
 
 // GetRules returns the peer's flood limit and replacement bump.
 func (p *Peer) GetRules() gossip.Rules { return p.rules.Rules }
@@ -152,7 +151,7 @@ func (p *Peer) receiveMessage(sender ConnectionID, message *gossip.Message, rela
 		channel.appendToRelay(index, end, relay)
 	}
 	p.markActive(channelIndex)
-	if p.heldCount > p.capacity {
+	if p.heldCount > p.rules.PoolSize {
 		p.removeOldestChannel()
 	}
 }
@@ -192,7 +191,7 @@ func (p *Peer) advanceTime(now time.Duration) {
 			return
 		}
 		if oldest.releasedCount > 0 && !p.isSilent {
-			p.ignored = append(p.ignored, ignoredChannel{oldest.id, p.nextExpiryAt + ignoreDuration})
+			p.ignored = append(p.ignored, ignoredChannel{oldest.id, p.nextExpiryAt + p.rules.IgnoreDuration})
 			p.maxIgnoredID = max(p.maxIgnoredID, oldest.id)
 			p.removeExpiredIgnored()
 		}

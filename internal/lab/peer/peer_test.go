@@ -167,7 +167,7 @@ func TestPeerMatchesReference(t *testing.T) {
 
 func TestPeerAppliesItsOwnChannelExpiry(t *testing.T) {
 	for expiry, isHeld := range map[time.Duration]bool{0: true, 45 * time.Second: false, 90 * time.Second: false, 91 * time.Second: true} {
-		p, versions := NewGenerated(&network.Peer{Rules: scenario.PeerRules{ChannelExpiry: expiry}}), newSequences(1, 0, 0)
+		p, versions := NewGenerated(&network.Peer{Rules: scenario.PeerRules{ChannelExpiry: expiry, IgnoreDuration: 10 * time.Minute, PoolSize: 1}}), newSequences(1, 0, 0)
 		p.Receive(0, 1, versions)
 		assert.Equal(t, isHeld, p.Has(90*time.Second, &versions[0]), expiry)
 	}
@@ -187,4 +187,17 @@ func BenchmarkBatch(b *testing.B) {
 			p.Receive(now, neighbor, versions)
 		}
 	}
+}
+
+func TestPeerAppliesItsOwnPoolSizeAndIgnoreDuration(t *testing.T) {
+	p := NewGenerated(&network.Peer{Rules: scenario.PeerRules{ChannelExpiry: time.Second, IgnoreDuration: 5 * time.Second, PoolSize: 4}})
+	evicted, kept := newSequences(1, 0, 1), newSequences(2, 0, 2)
+	p.Receive(0, 1, evicted)
+	p.Receive(0, 1, kept[:2])
+	assert.True(t, p.Has(0, &evicted[0]))
+	p.Receive(0, 1, kept[2:])
+	assert.False(t, p.Has(0, &evicted[0]))
+	assert.True(t, p.Has(0, &kept[0]))
+	assert.Empty(t, p.Receive(6*time.Second-1, 1, kept).Messages)
+	assert.Equal(t, kept, p.Receive(6*time.Second, 1, kept).Messages)
 }

@@ -12,7 +12,9 @@ import (
 type PeerRules struct {
 	gossip.Rules
 	// ChannelExpiry is 0 if channels never expire.
-	ChannelExpiry time.Duration
+	ChannelExpiry  time.Duration
+	IgnoreDuration time.Duration
+	PoolSize       int
 }
 
 // PeerClass gives a random share of the peers other rules. A nil rule is the network's.
@@ -23,6 +25,8 @@ type PeerClass struct {
 	ReplaceBumpPercent *int           `yaml:"replace_bump_percent,omitempty"`
 	FloodLimit         *int           `yaml:"flood_limit,omitempty"`
 	ChannelExpiry      *time.Duration `yaml:"channel_expiry,omitempty"`
+	IgnoreDuration     *time.Duration `yaml:"ignore_duration,omitempty"`
+	PoolSize           *int           `yaml:"pool_size,omitempty"`
 }
 
 // GetRules returns the true rules of a peer without a class. A mapper gets GetMapperRules.
@@ -33,8 +37,10 @@ func (n *Network) GetRules() gossip.Rules {
 // GetClassRules returns the rules of the peers in class. The zero class has the network's.
 func (n *Network) GetClassRules(class PeerClass) PeerRules {
 	return PeerRules{
-		Rules:         n.overrideRules(class.FloodLimit, class.ReplaceBumpPercent),
-		ChannelExpiry: *cmp.Or(class.ChannelExpiry, &n.ChannelExpiry),
+		Rules:          n.overrideRules(class.FloodLimit, class.ReplaceBumpPercent),
+		ChannelExpiry:  *cmp.Or(class.ChannelExpiry, &n.ChannelExpiry),
+		IgnoreDuration: *cmp.Or(class.IgnoreDuration, &n.IgnoreDuration),
+		PoolSize:       *cmp.Or(class.PoolSize, &n.PoolSize),
 	}
 }
 
@@ -48,16 +54,12 @@ func (n *Network) overrideRules(floodLimit, bumpPercent *int) gossip.Rules {
 }
 
 // validateRules checks the rules that are not nil.
-func validateRules(v *validator, key string, floodLimit, bumpPercent *int, channelExpiry *time.Duration) {
-	if bumpPercent != nil {
-		checkRange(v, key+".replace_bump_percent", *bumpPercent, 1, 1000)
-	}
-	if floodLimit != nil {
-		checkRange(v, key+".flood_limit", *floodLimit, 1, 10_000)
-	}
-	if channelExpiry != nil {
-		checkRange(v, key+".channel_expiry", *channelExpiry, 0, 24*time.Hour)
-	}
+func validateRules(v *validator, key string, rules PeerClass) {
+	checkOptionalRange(v, key+".replace_bump_percent", rules.ReplaceBumpPercent, 1, 1000)
+	checkOptionalRange(v, key+".flood_limit", rules.FloodLimit, 1, 10_000)
+	checkOptionalRange(v, key+".channel_expiry", rules.ChannelExpiry, 0, 24*time.Hour)
+	checkOptionalRange(v, key+".ignore_duration", rules.IgnoreDuration, 0, 24*time.Hour)
+	checkOptionalRange(v, key+".pool_size", rules.PoolSize, 1, 1_000_000)
 }
 
 func (n *Network) validateClasses(v *validator) {
@@ -68,7 +70,7 @@ func (n *Network) validateClasses(v *validator) {
 		if !(class.Share > 0 && class.Share <= 1) {
 			v.addError("%s.share is %v; expected a value above 0 and at most 1", key, class.Share)
 		}
-		validateRules(v, key, class.FloodLimit, class.ReplaceBumpPercent, class.ChannelExpiry)
+		validateRules(v, key, class)
 		if class.UnreachableOnly {
 			shareOfUnreachable += class.Share
 		} else {

@@ -2,7 +2,11 @@
 // a network, a mapper and a list of faults. docs/scenarios.md lists the keys.
 package scenario
 
-import "time"
+import (
+	"time"
+
+	"gossipmap/gossip"
+)
 
 // Scenario is one experiment. The mapper must not see Seed or Network.
 type Scenario struct {
@@ -29,8 +33,12 @@ type Network struct {
 	FloodLimit          int                `yaml:"flood_limit"`
 	// ChannelExpiry is 0 if channels never expire.
 	ChannelExpiry time.Duration `yaml:"channel_expiry"`
-	PeerClasses   []PeerClass   `yaml:"peer_classes"`
-	Directory     Directory     `yaml:"directory"`
+	// IgnoreDuration is how long a peer ignores an expired channel from which it relayed.
+	IgnoreDuration time.Duration `yaml:"ignore_duration"`
+	// PoolSize is the number of messages above which a peer evicts a channel.
+	PoolSize    int         `yaml:"pool_size"`
+	PeerClasses []PeerClass `yaml:"peer_classes"`
+	Directory   Directory   `yaml:"directory"`
 }
 
 // Directory describes the errors of the directory.
@@ -122,6 +130,8 @@ func NewDefault() *Scenario {
 			ReplaceBumpPercent: 10,
 			FloodLimit:         10,
 			ChannelExpiry:      time.Minute,
+			IgnoreDuration:     10 * time.Minute,
+			PoolSize:           gossip.MaxHeldMessages,
 		},
 		Mapper: Mapper{Coordinators: 3, Probers: 60, Sweeps: 1, MaxLinkDelay: 3 * time.Second, MaxFalseLinks: 0.05, ExclusiveChannels: true, ReusedChannels: true},
 	}

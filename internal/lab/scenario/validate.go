@@ -40,6 +40,12 @@ func checkRange[T cmp.Ordered](v *validator, key string, value, minimum, maximum
 	}
 }
 
+func checkOptionalRange[T cmp.Ordered](v *validator, key string, value *T, minimum, maximum T) {
+	if value != nil {
+		checkRange(v, key, *value, minimum, maximum)
+	}
+}
+
 func checkChoice[T ~string](v *validator, key string, value T, choices ...T) {
 	if !slices.Contains(choices, value) {
 		v.addError("%s is %q; expected one of %v", key, value, choices)
@@ -81,7 +87,10 @@ func (n *Network) validate(v *validator) {
 	if count := float64(n.Peers) * (1 + n.Directory.AliasFraction) / (1 - n.Directory.DeadFraction); n.Directory.DeadFraction > 0 && count > maxEntryCount {
 		v.addError("network.directory gives up to %.0f entries; expected at most %d", count, maxEntryCount)
 	}
-	validateRules(v, "network", &n.FloodLimit, &n.ReplaceBumpPercent, &n.ChannelExpiry)
+	validateRules(v, "network", PeerClass{
+		FloodLimit: &n.FloodLimit, ReplaceBumpPercent: &n.ReplaceBumpPercent,
+		ChannelExpiry: &n.ChannelExpiry, IgnoreDuration: &n.IgnoreDuration, PoolSize: &n.PoolSize,
+	})
 	n.validateClasses(v)
 }
 
@@ -127,7 +136,7 @@ func (m *Mapper) validate(v *validator) {
 	checkRange(v, "mapper.coordinators", m.Coordinators, 1, maxCoordinatorCount)
 	checkRange(v, "mapper.probers", m.Probers, 1, maxProberCount)
 	checkRange(v, "mapper.sweeps", m.Sweeps, 1, maxSweepCount)
-	validateRules(v, "mapper", m.FloodLimit, m.ReplaceBumpPercent, nil)
+	validateRules(v, "mapper", PeerClass{FloodLimit: m.FloodLimit, ReplaceBumpPercent: m.ReplaceBumpPercent})
 	checkRange(v, "mapper.max_link_delay", m.MaxLinkDelay, time.Millisecond, 30*time.Second)
 	checkRange(v, "mapper.max_false_links", m.MaxFalseLinks, 0, 1e18)
 }

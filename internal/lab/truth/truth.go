@@ -42,7 +42,9 @@ type Rules struct {
 	FloodLimit         int `json:"flood_limit"`
 	ReplaceBumpPercent int `json:"replace_bump_percent"`
 	// ChannelExpirySeconds is 0 if channels never expire.
-	ChannelExpirySeconds float64 `json:"channel_expiry_seconds"`
+	ChannelExpirySeconds  float64 `json:"channel_expiry_seconds"`
+	IgnoreDurationSeconds float64 `json:"ignore_duration_seconds"`
+	PoolSize              int     `json:"pool_size"`
 }
 
 // Link is one lifetime of a link between the peers with IDs A and B.
