@@ -80,7 +80,12 @@ type DirectoryOmissions struct {
 	OptOutCount int `json:"opt_out_count"`
 	// DroppedAttributeCount is the number of attributes beyond the limit of size.
 	DroppedAttributeCount int `json:"dropped_attribute_count"`
+	// AddressAttributes names the attributes that are omitted because they contain addresses.
+	AddressAttributes []string `json:"address_attributes,omitempty"`
 }
+
+// Equal reports whether all fields of o and other are equal.
+func (o DirectoryOmissions) Equal(other DirectoryOmissions) bool { return reflect.DeepEqual(o, other) }
 
 // Equal reports whether all fields of the two entries are equal.
 func (e DirectoryEntry) Equal(other DirectoryEntry) bool { return reflect.DeepEqual(e, other) }

@@ -75,7 +75,11 @@ func formatListing(listing *gossip.Directory) string {
 	if addRow("Skipped entries\t%d", omissions.SkippedCount); omissions.SkippedCount > 0 {
 		addRow("First skipped entry\t%s", omissions.SkipReason)
 	}
-	addRow("Opted out\t%d\nOversized attributes\t%d\n\nFIELD\tPEERS\tFIRST VALUE", omissions.OptOutCount, omissions.DroppedAttributeCount)
+	addRow("Opted out\t%d\nOversized attributes\t%d", omissions.OptOutCount, omissions.DroppedAttributeCount)
+	for _, name := range omissions.AddressAttributes {
+		addRow("Omitted attribute\t%q contains addresses; naming it in --directory-fields publishes it", name)
+	}
+	addRow("\nFIELD\tPEERS\tFIRST VALUE")
 	peerCounts, firstValues := map[string]int{}, map[string]string{}
 	for _, entry := range slices.Backward(listing.Peers) {
 		if entry.Region != "" {

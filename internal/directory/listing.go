@@ -32,6 +32,10 @@ type listedPeer struct {
 	descriptions []gossip.PeerDescription
 }
 
+func (p listedPeer) hasAttributes() bool {
+	return slices.ContainsFunc(p.descriptions, func(d gossip.PeerDescription) bool { return len(d.Attributes) > 0 })
+}
+
 // listingBuilder merges the records of each id, over all pages of a directory.
 type listingBuilder struct {
 	*Reader
@@ -172,6 +176,9 @@ func (b *listingBuilder) mergeRecord(r record) error {
 func (b *listingBuilder) buildListing() (*gossip.Directory, error) {
 	if len(b.peers) == 0 && b.omissions.SkippedCount > 0 {
 		return nil, fmt.Errorf("all %d entries are invalid: %s; --directory-fields can name the fields", b.omissions.SkippedCount, b.omissions.SkipReason)
+	}
+	if b.mapping.keepsOthers {
+		b.omissions.AddressAttributes = removeAddressAttributes(b.peers)
 	}
 	listing, chosen := &gossip.Directory{Omissions: b.omissions}, b.spellings.chooseSpellings()
 	if optOut, optedOut := b.optOut, b.optedOut; b.OptOutPath != "" {

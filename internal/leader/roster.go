@@ -84,7 +84,7 @@ func (r *sweepRun) pollDirectory(now time.Time) {
 		if r.state != sweepMeasuring {
 			return
 		}
-		if listing != nil && (listing.Omissions != d.omissions || lateOptOutCount != d.lateOptOutCount) {
+		if listing != nil && (!listing.Omissions.Equal(d.omissions) || lateOptOutCount != d.lateOptOutCount) {
 			d.omissions, d.lateOptOutCount = listing.Omissions, lateOptOutCount
 			r.runtime.Logger.Warn("parts of the directory are left out", "omissions", d.omissions)
 		}

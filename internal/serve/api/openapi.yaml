@@ -557,6 +557,7 @@ components:
             skip_reason: {type: string}
             opt_out_count: {type: integer}
             dropped_attribute_count: {type: integer}
+            address_attributes: {type: array, items: {type: string}, description: The attributes that are omitted because they contain addresses.}
             dial_errors: {type: array, items: {type: object, properties: {cause: {type: string}, connection_count: {type: integer}}}}
         fraction: {type: number, minimum: 0, maximum: 1}
         remaining_seconds: {type: number, description: The estimated time left. It is absent without an estimate.}

@@ -55,6 +55,7 @@ function createProgressCard(sweep, budget) {
       ["Invalid entries", directory.skipped_count && `${formatNumber(directory.skipped_count)} in the directory; the first: ${directory.skip_reason}`],
       ["Opted-out peers", directory.opt_out_count],
       ["Dropped attributes", directory.dropped_attribute_count],
+      ["Attributes omitted for their addresses", directory.address_attributes?.join(", ")],
     ].filter(([, value]) => value)));
 }
 
