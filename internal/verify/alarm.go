@@ -12,7 +12,7 @@ func (v *Verifier) applyAlarm() error {
 	if !v.settings.Canaries {
 		return errors.New("it is an alarm, but canaries is false")
 	}
-	if v.version >= fillRulesVersion {
+	if v.rules.keepsBaselines {
 		v.addBaseline()
 	}
 	v.batches, v.instant, v.channels.hasAlarm = nil, time.Time{}, true
@@ -37,5 +37,6 @@ func (v *Verifier) getExpiry(record *measurement.Batch) time.Duration {
 	case v.channels.latest[history.Slot.Channel].members != nil || v.channels.expiry == 0:
 		return v.channels.expiry
 	}
-	return max(v.channels.expiry, history.Fill.GetLongestExpiry(history.RelayedUntil))
+	// With a longer expiry, a peer ignored the second seed or still held the fill.
+	return max(v.channels.expiry, history.RelayedUntil.Sub(history.Fill.ReleasedAt)-ignoreDuration)
 }

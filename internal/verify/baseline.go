@@ -18,7 +18,7 @@ type baseline struct {
 func (v *Verifier) addBaseline() {
 	added := baseline{batches: v.batches, peerCount: len(v.peers), isOptional: !v.settings.ReusedChannels && !v.channels.hasAlarm, hasFills: len(v.channels.fills) > 0}
 	v.baselines = append(slices.DeleteFunc(v.baselines, func(earlier baseline) bool {
-		return earlier.isOptional || v.version >= fillRoundRulesVersion && added.hasFills && !earlier.hasFills
+		return earlier.isOptional || v.rules.replacesUnfilledBaselines && added.hasFills && !earlier.hasFills
 	}), added)
 }
 

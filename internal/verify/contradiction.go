@@ -8,7 +8,7 @@ import (
 // checkContradictions rejects an absent pair that passed an exclusive probe as its only holder,
 // unless a batch between that probe and the instant shows it absent.
 func (v *Verifier) checkContradictions(c *claims) error {
-	if v.version < fillRulesVersion {
+	if !v.rules.needsTwoSidedAbsences {
 		return nil
 	}
 	for peer := range peerIndex(len(v.peers)) {

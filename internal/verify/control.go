@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -62,23 +63,45 @@ func (c *proofChecker) hasPass(layers []*layer, link claimedLink) bool {
 
 // checkKeepers requires that no single keeper can have carried all probes of link, whose proofs are valid.
 func (c *proofChecker) checkKeepers(link claimedLink) error {
-	if c.version < controlRulesVersion || !c.channels.hasAlarm || !c.settings.ExclusiveChannels {
+	if c.rules.checkRelayPasses == nil || !c.channels.hasAlarm || !c.settings.ExclusiveChannels {
 		return c.checkBaselines(link)
 	}
-	roundCount, hasControlPass := 1+c.countEarlierRounds(link), c.hasControlPass(link)
-	switch {
-	case c.version < fillRoundRulesVersion:
-		if !hasControlPass && roundCount == 1 && !slices.Contains(c.Quality.Weakens, snapshot.ResultLinks) {
-			return errors.New("it has passed no probe on a control channel or on the reused channels of a baseline, and the grade does not state that")
-		}
-	case roundCount < measurement.MinFillRoundCount:
-		return errors.New("it has passed no probe on the reused channels of a baseline")
-	case c.version >= mandatoryControlRulesVersion && !hasControlPass:
-		return errors.New("it has passed no probe on a control channel")
-	case roundCount == measurement.MinFillRoundCount && !hasControlPass:
-		return errors.New("it has passed no probe on a control channel or on the reused channels of a further baseline")
+	return cmp.Or(c.rules.checkRelayPasses(c, link), c.checkBaselines(link))
+}
+
+var errNoEarlierRound = errors.New("it has passed no probe on the reused channels of a baseline")
+
+// checkAnyPass requires a pass on a control channel or in an earlier fill round, unless the grade admits false links.
+func (c *proofChecker) checkAnyPass(link claimedLink) error {
+	if c.hasControlPass(link) || c.countEarlierRounds(link) > 0 || slices.Contains(c.Quality.Weakens, snapshot.ResultLinks) {
+		return nil
 	}
-	return c.checkBaselines(link)
+	return errors.New("it has passed no probe on a control channel or on the reused channels of a baseline, and the grade does not state that")
+}
+
+// checkTwoPasses requires a pass in minFillRoundCount rounds, and one on a control channel or in a further round.
+func (c *proofChecker) checkTwoPasses(link claimedLink) error {
+	roundCount := 1 + c.countEarlierRounds(link)
+	switch {
+	case roundCount < minFillRoundCount:
+		return errNoEarlierRound
+	case roundCount == minFillRoundCount && !c.hasControlPass(link):
+		return errors.New("it has passed no probe on a control channel or on the reused channels of a further baseline")
+	default:
+		return nil
+	}
+}
+
+// checkRoundAndControlPass requires a pass in minFillRoundCount rounds, and one on a control channel.
+func (c *proofChecker) checkRoundAndControlPass(link claimedLink) error {
+	switch {
+	case 1+c.countEarlierRounds(link) < minFillRoundCount:
+		return errNoEarlierRound
+	case !c.hasControlPass(link):
+		return errors.New("it has passed no probe on a control channel")
+	default:
+		return nil
+	}
 }
 
 // countEarlierRounds counts the baselines in which link has passed a probe on a reused channel.

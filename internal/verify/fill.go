@@ -43,7 +43,7 @@ func coversSequences(fill *measurement.Fill, record *measurement.Batch) bool {
 // findFilledPeers returns the peers that have relayed the fill that record states. It returns
 // false if the rules require no such evidence of record.
 func (v *Verifier) findFilledPeers(record *measurement.Batch) (peers pairs.Set, isRequired bool) {
-	if v.version < fillRulesVersion || record.Channel == nil || record.Channel.Fill == nil {
+	if !v.rules.observesFills || record.Channel == nil || record.Channel.Fill == nil {
 		return nil, false
 	}
 	observed := v.channels.fills[record.Channel.Slot.Channel]

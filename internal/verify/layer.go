@@ -131,7 +131,7 @@ func (v *Verifier) readBatch(result *measurement.Result) *batch {
 	reader.required, b.departed = v.selectRequiredPeers(record, members)
 	b.requiredCount = reader.required.Count()
 	parallel.ProcessIndexes(len(b.layers), func(index int) { b.layers[index] = reader.readLayer(index) })
-	if v.version > firstRulesVersion {
+	if v.rules.tracksPasses {
 		for _, l := range b.layers {
 			v.recordPasses(l, b.number)
 			for _, source := range l.unsteadySources { // it may not have sent its marker to every neighbor

@@ -34,7 +34,7 @@ func (c *proofChecker) checkLink(link claimedLink, refutation *batch) error {
 	}
 	for index := range link.Evidence {
 		// In earlier versions an open batch suffices for a first proof on a network without a sign of a hidden relay.
-		needsExclusive := c.settings.ExclusiveChannels && (c.version >= firstProofRulesVersion || index == len(link.Evidence)-1 || c.settings.Calibrated && c.hasHiddenRelays())
+		needsExclusive := c.settings.ExclusiveChannels && (c.rules.needsEqualProofs || index == len(link.Evidence)-1 || c.settings.Calibrated && c.hasHiddenRelays())
 		if cited := &link.Evidence[index]; cited.Source != link.A && cited.Source != link.B {
 			return fmt.Errorf("source %q is not an end of the link", cited.Source)
 		} else if err := c.checkProof(link, cited, needsExclusive); err != nil {
@@ -45,7 +45,7 @@ func (c *proofChecker) checkLink(link claimedLink, refutation *batch) error {
 		return fmt.Errorf("batch %d shows it absent between its proofs", refutation.id)
 	}
 	if c.settings.Receipts {
-		return c.receipts.checkLinkAt(link.a, link.b, c.version, c.instant)
+		return c.receipts.checkLinkAt(link.a, link.b, c.rules, c.instant)
 	}
 	return c.checkKeepers(link)
 }
@@ -63,9 +63,9 @@ func (c *proofChecker) checkIndependence(evidence []snapshot.Evidence) error {
 		return errors.New("its last proof is neither strict nor a rechecked star")
 	case last.Kind != snapshot.ProofStrict && c.settings.StrictProofs:
 		return errors.New("its last proof is not strict, but strict_proofs is true")
-	case first.Kind == snapshot.ProofStar && c.version >= firstProofRulesVersion:
+	case first.Kind == snapshot.ProofStar && c.rules.needsEqualProofs:
 		return errors.New("its first proof is neither strict nor a rechecked star")
-	case first.Kind != snapshot.ProofStrict && c.settings.StrictProofs && c.version >= firstProofRulesVersion:
+	case first.Kind != snapshot.ProofStrict && c.settings.StrictProofs && c.rules.needsEqualProofs:
 		return errors.New("its first proof is not strict, but strict_proofs is true")
 	case first.ObservedAt > c.Window.Instant || last.ReleasedAt < c.Window.Instant:
 		return fmt.Errorf("its proofs are not on both sides of the instant %s", c.Window.Instant)

@@ -32,7 +32,7 @@ type channelState struct {
 
 // findMembers returns the only peers that can have relayed record, or nil if a hidden peer can have.
 func (v *Verifier) findMembers(record *measurement.Batch, responses []response) pairs.Set {
-	if v.version == firstRulesVersion {
+	if !v.rules.derivesMembers {
 		if record.Members == nil {
 			return nil
 		}
@@ -51,7 +51,7 @@ func (v *Verifier) findMembers(record *measurement.Batch, responses []response) 
 // isRelayExplained reports whether peer, which is no member, can relay record although the channel has expired
 // as measured: it has joined since the fill, or it is the new id of a member that has not responded since.
 func (v *Verifier) isRelayExplained(peer peerIndex, record *measurement.Batch, members pairs.Set) bool {
-	if v.version < fillRulesVersion || members == nil {
+	if !v.rules.explainsNewPeers || members == nil {
 		return false
 	}
 	if fill := record.Channel.Fill; fill != nil && v.peers[peer].joinedAt.After(fill.ReleasedAt) {

@@ -108,7 +108,7 @@ func (v *Verifier) recordAnswer(peer peerIndex, at time.Time) {
 // the directory did not list then.
 func (v *Verifier) addUnseenPeer(peer peerIndex, since time.Time) {
 	for _, b := range v.batches {
-		if v.version > firstRulesVersion && !b.isExclusive && !b.checkedAt.Before(since) {
+		if v.rules.accountsForUnlistedPeers && !b.isExclusive && !b.checkedAt.Before(since) {
 			for _, l := range b.layers {
 				l.unaccounted = append(l.unaccounted, peer)
 			}
@@ -135,7 +135,7 @@ func (v *Verifier) selectRequiredPeers(record *measurement.Batch, members pairs.
 	for peer := range peerIndex(len(v.peers)) {
 		state := &v.peers[peer]
 		isListed := state.leftAt.IsZero() || state.leftAt.After(record.ReleasedAt)
-		hasJoined := int(peer) < record.PeerCount || v.version > firstRulesVersion && state.joinedAt.Sub(record.CheckedAt) <= joinLag
+		hasJoined := int(peer) < record.PeerCount || v.rules.accountsForUnlistedPeers && state.joinedAt.Sub(record.CheckedAt) <= joinLag
 		switch {
 		case !state.isPeer() || !hasJoined:
 		case members != nil:
@@ -143,7 +143,7 @@ func (v *Verifier) selectRequiredPeers(record *measurement.Batch, members pairs.
 				required.Add(peer)
 			}
 		case !isListed:
-			if v.version > firstRulesVersion {
+			if v.rules.accountsForUnlistedPeers {
 				departed = append(departed, peer)
 			}
 		case state.missingSince.IsZero() || record.ReleasedAt.Sub(state.missingSince) < unreachableTimeout:

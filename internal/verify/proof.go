@@ -145,7 +145,7 @@ func (c *proofChecker) findPossibleRelay(p *probe) (peerIndex, bool) {
 	// carrier beside the marker's holders explains that as well as a link of the pair does.
 	receiverIndex := slices.IndexFunc(unvisited, canReceive)
 	senderIndex := slices.IndexFunc(unvisited, func(carrier peerIndex) bool { return isAdjacent(carrier, p.sink) })
-	if index := max(receiverIndex, senderIndex); index >= 0 && c.version > firstRulesVersion && hasAbsence(c.batches[:p.number+1], p.source, p.sink) {
+	if index := max(receiverIndex, senderIndex); index >= 0 && c.rules.tracksPasses && hasAbsence(c.batches[:p.number+1], p.source, p.sink) {
 		return unvisited[index], true
 	}
 	if min(receiverIndex, senderIndex) < 0 {

@@ -10,12 +10,9 @@ import (
 )
 
 // A link of a sweep with Settings.Receipts needs mutual receipt in minReceiptCount batches, and no
-// missing receipt. Each end must have led minLeadCount of them by measurement.MinReceiptLead. Under
-// firstRulesVersion it must have been the pair's only origin in one.
+// missing receipt. Each end must have led minLeadCount of them by minReceiptLead. Without
+// rules.needsReceiptLeads it must have been the pair's only origin in one.
 const minReceiptCount, minLeadCount = 10, 2
-
-// twoSidedReceiptsVersion is the first version of the rules that needs leads on each side of the instant.
-const twoSidedReceiptsVersion = 3
 
 // receiptChecker collects the receipts of a sweep. The zero value is ready for use.
 type receiptChecker struct {
@@ -69,7 +66,9 @@ func (c *receiptChecker) addAnswer(batch *measurement.Batch, echoTimes measureme
 	}
 	if tally.latestBatch = batch; isReceived {
 		tally.receiptCount++
-		if echoTimes.HasLed(direction.Source, direction.Sink) {
+		sourceEchoAt, hasSourceEcho := echoTimes[direction.Source]
+		sinkEchoAt, hasSinkEcho := echoTimes[direction.Sink]
+		if hasSourceEcho && hasSinkEcho && sinkEchoAt.Sub(sourceEchoAt) >= minReceiptLead {
 			tally.leadCount++
 			tally.firstLead, tally.lastLead = cmp.Or(tally.firstLead, batch), batch
 		}
@@ -81,16 +80,16 @@ func (c *receiptChecker) addAnswer(batch *measurement.Batch, echoTimes measureme
 }
 
 // checkLink returns an error unless the receipts confirm the link between a and b.
-func (c *receiptChecker) checkLink(a, b peerIndex, version int) error {
+func (c *receiptChecker) checkLink(a, b peerIndex, selected rules) error {
 	for _, direction := range []measurement.Probe{{Source: a, Sink: b}, {Source: b, Sink: a}} {
 		switch tally := c.tallies[direction]; {
 		case tally.missingBatch != nil:
 			return fmt.Errorf("peer %d has no receipt of peer %d in batch %d", direction.Sink, direction.Source, tally.missingBatch.ID)
 		case tally.receiptCount < minReceiptCount:
 			return fmt.Errorf("peer %d has %d receipts of peer %d, expected at least %d", direction.Sink, tally.receiptCount, direction.Source, minReceiptCount)
-		case version > firstRulesVersion && tally.leadCount < minLeadCount:
+		case selected.needsReceiptLeads && tally.leadCount < minLeadCount:
 			return fmt.Errorf("peer %d has led peer %d in %d batches, expected at least %d", direction.Source, direction.Sink, tally.leadCount, minLeadCount)
-		case version == firstRulesVersion && !tally.wasOnlyOrigin:
+		case !selected.needsReceiptLeads && !tally.wasOnlyOrigin:
 			return fmt.Errorf("peer %d has no receipt from a batch with peer %d as the only origin of the two", direction.Sink, direction.Source)
 		}
 	}
@@ -99,8 +98,9 @@ func (c *receiptChecker) checkLink(a, b peerIndex, version int) error {
 
 // checkLinkAt is checkLink for a link at instant. A hidden relay can carry either proof, so each end must have led
 // a layer that was checked before instant, and one that was released after it.
-func (c *receiptChecker) checkLinkAt(a, b peerIndex, version int, instant time.Time) error {
-	if err := c.checkLink(a, b, version); err != nil || version < twoSidedReceiptsVersion {
+func (c *receiptChecker) checkLinkAt(a, b peerIndex, selected rules, instant time.Time) error {
+	err := c.checkLink(a, b, selected)
+	if err != nil || !selected.needsTwoSidedLeads {
 		return err
 	}
 	for _, direction := range []measurement.Probe{{Source: a, Sink: b}, {Source: b, Sink: a}} {

@@ -36,7 +36,7 @@ func TestReceiptChecker(t *testing.T) {
 				}
 				checker.addResult(result)
 			}
-			if err := checker.checkLink(0, 1, firstRulesVersion); test.expectedError == "" {
+			if err := checker.checkLink(0, 1, getRules(firstRulesVersion)); test.expectedError == "" {
 				require.NoError(t, err)
 			} else {
 				require.ErrorContains(t, err, test.expectedError)
@@ -49,7 +49,7 @@ func TestReceiptsNeedLeadsOnEachSideOfInstant(t *testing.T) {
 	var checker receiptChecker
 	getTime := func(second int) time.Time { return time.Unix(int64(second), 0) }
 	for index := range minReceiptCount { // the ends lead in turn
-		origin, lead := measurement.PeerIndex(index%2), measurement.Microseconds(measurement.MinReceiptLead.Microseconds())
+		origin, lead := measurement.PeerIndex(index%2), measurement.Microseconds(minReceiptLead.Microseconds())
 		plan := measurement.Plan{Layers: make([]measurement.Layer, 1), Receipts: &measurement.ReceiptPlan{Pairs: [][2]measurement.PeerIndex{{0, 1}}}}
 		checker.addResult(&measurement.Result{
 			Batch: &measurement.Batch{Plan: plan, ReleasedAt: getTime(20 * index), CheckedAt: getTime(20*index + 50)},
@@ -60,7 +60,7 @@ func TestReceiptsNeedLeadsOnEachSideOfInstant(t *testing.T) {
 		})
 	}
 	for second, isValid := range map[int]bool{-1: false, 69: false, 71: true, 159: true, 161: false} {
-		require.Equal(t, isValid, checker.checkLinkAt(0, 1, RulesVersion, getTime(second)) == nil, "instant at %d s", second)
-		require.NoError(t, checker.checkLinkAt(0, 1, twoSidedReceiptsVersion-1, getTime(second)))
+		require.Equal(t, isValid, checker.checkLinkAt(0, 1, getRules(RulesVersion), getTime(second)) == nil, "instant at %d s", second)
+		require.NoError(t, checker.checkLinkAt(0, 1, getRules(2), getTime(second)))
 	}
 }

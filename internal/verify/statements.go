@@ -81,7 +81,7 @@ func (v *Verifier) checkSettings(published *snapshot.Snapshot) error {
 	switch horizon, statedMs := v.settings.AbsenceHorizon, published.Coverage.AbsenceHorizonMs; {
 	case statedMs != float64(horizon)/float64(time.Millisecond):
 		return fmt.Errorf("absence_horizon_ms is %g, but the sweep's horizon is %s", statedMs, horizon)
-	case v.version > firstRulesVersion && (horizon <= 0 || !v.settings.Calibrated):
+	case v.rules.needsCalibration && (horizon <= 0 || !v.settings.Calibrated):
 		return fmt.Errorf("proof_rules_version %d requires calibration and an absence horizon", v.version)
 	default:
 		return nil
@@ -127,7 +127,7 @@ func (v *Verifier) checkPeers(stated []snapshot.Peer) error {
 // checkAbsences requires a layer for each pair that the snapshot calls absent, on each side of the instant. The horizon of
 // the first precedes the instant, because a slow link that closes after the instant loses the markers in flight.
 func (v *Verifier) checkAbsences(c *claims) error {
-	if v.version < fillRulesVersion {
+	if !v.rules.needsTwoSidedAbsences {
 		return c.checkAbsencesIn(v.batches, "in the window")
 	}
 	before := slices.DeleteFunc(slices.Clone(v.batches), func(b *batch) bool {

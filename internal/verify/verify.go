@@ -17,6 +17,8 @@
 //	receipts.go    a link passed the receipt test, if the sweep has one
 //	statements.go  absences, peers, statuses and the window
 //
+// rules.go has the table that selects the checks of each version.
+//
 // It ignores what heuristics decide: delays, the estimates, and which proved links were
 // withheld. The evidence digest protects those.
 package verify
@@ -32,25 +34,6 @@ import (
 	"gossipmap/snapshot"
 )
 
-// The versions of the rules. They are part of the stored format: a map is always checked
-// under the version that it states, so a released version must never become stricter.
-const (
-	// firstRulesVersion applies to maps that state none. It takes Batch.Members on trust.
-	firstRulesVersion = 1
-	// fillRulesVersion is the first that does not take ChannelHistory.Fill on trust.
-	fillRulesVersion = 3
-	// firstProofRulesVersion is the first with the same rules for both proofs of a link.
-	firstProofRulesVersion = 4
-	// controlRulesVersion is the first that requires probes on control channels.
-	controlRulesVersion = 4
-	// fillRoundRulesVersion is the first that requires a pass in each of measurement.MinFillRoundCount fill rounds.
-	fillRoundRulesVersion = 5
-	// mandatoryControlRulesVersion is the first in which no number of fill rounds replaces the probe on a control channel.
-	mandatoryControlRulesVersion = 6
-	// RulesVersion is the version under which the leader publishes.
-	RulesVersion = 6
-)
-
 // maxPeerCount bounds the time and memory that an untrusted archive can take.
 const maxPeerCount = 1 << 18
 
@@ -61,6 +44,7 @@ var ErrMismatch = errors.New("snapshot does not follow from its evidence")
 // Verifier accumulates what the events of one sweep show.
 type Verifier struct {
 	version  int
+	rules    rules
 	sweep    measurement.SweepID
 	settings measurement.Settings
 	roster   measurement.Roster
@@ -82,21 +66,17 @@ type Verifier struct {
 
 // New returns a verifier of the current rules, before the first event of record.
 func New(record measurement.Sweep) *Verifier {
-	return &Verifier{version: RulesVersion, sweep: record.ID, settings: record.Settings}
-}
-
-// GetRulesVersion returns the version of the rules under which published is checked.
-func GetRulesVersion(published *snapshot.Snapshot) int {
-	return cmp.Or(published.ProofRulesVersion, firstRulesVersion)
+	return &Verifier{version: RulesVersion, rules: getRules(RulesVersion), sweep: record.ID, settings: record.Settings}
 }
 
 // CheckSnapshot returns nil if events, the whole log of the snapshot's sweep, contain
 // two independent proofs of each link and show each pair absent that the snapshot calls so.
 func CheckSnapshot(published *snapshot.Snapshot, events iter.Seq2[measurement.Event, error]) error {
-	v := &Verifier{version: GetRulesVersion(published), sweep: published.Sweep, settings: published.Settings}
-	if v.version > RulesVersion {
-		return fmt.Errorf("proof_rules_version is %d, but this program knows the versions up to %d", v.version, RulesVersion)
+	version := GetRulesVersion(published)
+	if version > RulesVersion {
+		return fmt.Errorf("proof_rules_version is %d, but this program knows the versions up to %d", version, RulesVersion)
 	}
+	v := &Verifier{version: version, rules: getRules(version), sweep: published.Sweep, settings: published.Settings}
 	for event, err := range events {
 		if err != nil {
 			return fmt.Errorf("read event %d of sweep %d: %w", v.eventCount, published.Sweep, err)
@@ -160,7 +140,7 @@ func (v *Verifier) applyResult(result *measurement.Result) error {
 	if result.Batch.IsControl {
 		return v.applyControlBatch(result)
 	}
-	if result.Batch.IsFill && v.version >= fillRulesVersion {
+	if result.Batch.IsFill && v.rules.observesFills {
 		return v.applyFill(result)
 	}
 	v.receipts.addResult(result)
