@@ -44,6 +44,15 @@ linters:
           deny:
             - pkg: gossipmap/internal/lab
               desc: the mapper must not have access to the emulator, its truth or the scorer
+        below-serve:
+          files:
+            - "**/internal/evidence/**"
+            - "**/internal/leader/**"
+            - "**/internal/status/**"
+            - "**/internal/storage/**"
+          deny:
+            - pkg: gossipmap/internal/serve
+              desc: serving depends on the leader and the store, and not the reverse
     gocognit:
       min-complexity: 30
     misspell:

@@ -18,7 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 )
 
 const testContent = "complete content"

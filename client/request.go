@@ -14,7 +14,7 @@ import (
 	"net/http"
 	"time"
 
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 )
 
 const (

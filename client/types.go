@@ -5,7 +5,7 @@ import (
 	"gossipmap/internal/serve/export"
 	"gossipmap/internal/serve/finding"
 	"gossipmap/internal/serve/query"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/internal/storage/membership"
 )
 

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/snapshot"
 )
 

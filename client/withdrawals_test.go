@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/snapshot"
 )
 

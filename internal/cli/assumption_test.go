@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"gossipmap/internal/serve/export/evidence/evidencetest"
+	"gossipmap/internal/evidence/evidencetest"
 	"gossipmap/snapshot"
 )
 

@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/internal/evidence/evidencetest"
 	"gossipmap/internal/serve/api/apitest"
-	"gossipmap/internal/serve/export/evidence/evidencetest"
 	"gossipmap/snapshot"
 	"gossipmap/snapshot/snapshottest"
 )

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/client"
+	"gossipmap/internal/evidence/evidencetest"
 	"gossipmap/internal/platform/security"
 	"gossipmap/internal/serve/api/apitest"
-	"gossipmap/internal/serve/export/evidence/evidencetest"
 	"gossipmap/internal/storage/archive"
 	"gossipmap/internal/storage/replica/replicatest"
 	"gossipmap/snapshot"

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"gossipmap/internal/cli/progress"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/internal/storage/membership"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"gossipmap/internal/serve/export/evidence"
+	"gossipmap/internal/evidence"
 )
 
 func newEvidenceCommand() *cobra.Command {

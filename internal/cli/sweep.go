@@ -13,7 +13,7 @@ import (
 	"gossipmap/internal/cli/progress"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/serve/query"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 )
 
 func newSweepCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gossipmap/internal/serve/export/evidence/evidencetest"
+	"gossipmap/internal/evidence/evidencetest"
 	"gossipmap/internal/storage/replica/replicatest"
 )
 

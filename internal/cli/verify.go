@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"gossipmap/internal/serve/export/evidence"
+	"gossipmap/internal/evidence"
 	"gossipmap/internal/verify"
 )
 

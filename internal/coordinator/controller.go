@@ -8,7 +8,7 @@ import (
 
 	"gossipmap/internal/leader"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/internal/storage/archive"
 )
 

@@ -16,7 +16,7 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/leader"
 	"gossipmap/internal/prober/daemon"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/internal/storage/archive"
 	"gossipmap/internal/storage/replica/replicatest"
 	"gossipmap/protocol"

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/control"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/internal/storage/replica/replicatest"
 	"gossipmap/internal/timing"
 )

@@ -13,10 +13,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/internal/evidence"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/codec"
-	"gossipmap/internal/serve/export/evidence"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/internal/storage/archive"
 	"gossipmap/internal/storage/replica/replicatest"
 	"gossipmap/internal/verify"

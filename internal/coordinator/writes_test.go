@@ -19,7 +19,7 @@ import (
 	"gossipmap/client"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/serve/api"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/internal/storage/archive"
 	"gossipmap/internal/storage/replica/replicatest"
 	"gossipmap/snapshot/snapshottest"

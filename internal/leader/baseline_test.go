@@ -11,7 +11,7 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/internal/storage/memory"
 	"gossipmap/internal/sweep"
 	"gossipmap/snapshot"

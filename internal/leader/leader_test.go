@@ -11,7 +11,7 @@ import (
 
 	"gossipmap/internal/control"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/internal/timing"
 )
 

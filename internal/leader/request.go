@@ -9,8 +9,8 @@ import (
 
 	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/status"
 	"gossipmap/internal/settings"
+	"gossipmap/internal/status"
 	"gossipmap/internal/timing"
 	"gossipmap/internal/verify"
 )

@@ -14,7 +14,7 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/control"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/internal/storage/memory"
 	"gossipmap/internal/timing"
 	"gossipmap/protocol"

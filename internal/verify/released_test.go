@@ -17,9 +17,9 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/internal/evidence"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/codec"
-	"gossipmap/internal/serve/export/evidence"
 	"gossipmap/internal/verify"
 	"gossipmap/snapshot"
 )

@@ -21,7 +21,7 @@ import (
 	"gossipmap/internal/lab/harness/cluster"
 	"gossipmap/internal/lab/harness/measure"
 	"gossipmap/internal/lab/scenario"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 )
 
 const (

@@ -19,11 +19,11 @@ import (
 	"gossipmap/client"
 	"gossipmap/geth/chain"
 	"gossipmap/geth/testnet"
+	"gossipmap/internal/evidence"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/score"
 	"gossipmap/internal/lab/truth"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/export/evidence"
 	"gossipmap/internal/sweep/calibrate"
 	"gossipmap/snapshot"
 )

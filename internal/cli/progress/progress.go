@@ -12,7 +12,7 @@ import (
 	"golang.org/x/term"
 
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 )
 
 const (

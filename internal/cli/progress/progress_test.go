@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 )
 
 func TestLogOutputHasOneLineForEachPhaseOrInterval(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"gossipmap/internal/lab/simulator/virtual"
 	"gossipmap/internal/leader"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/protocol"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/lab/scenario"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 )
 
 const hiddenFloodLimit = 6

@@ -11,7 +11,7 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/lab/simulator/virtual"
 	"gossipmap/internal/lab/truth"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 )
 
 func TestFaultOfManyPeersCostsTheirLinksOnlyIfItLasts(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/lab/simulator/virtual"
 	"gossipmap/internal/lab/truth"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 )
 
 // rejectFrames makes the peer discard each frame of marked messages from a prober, with reason.

@@ -8,7 +8,7 @@ import (
 
 	"gossipmap/internal/cli/progress"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 )
 
 // progressTimeout is how long the display ignores answers without progress, which

@@ -12,7 +12,7 @@ import (
 	"gossipmap/internal/lab/harness/measure"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 )
 
 const (

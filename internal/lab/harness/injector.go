@@ -13,7 +13,7 @@ import (
 	"gossipmap/internal/lab/harness/cluster"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 )
 
 const (

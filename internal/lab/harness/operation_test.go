@@ -11,7 +11,7 @@ import (
 	"gossipmap/client"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/internal/sweep/plan"
 )
 

@@ -12,7 +12,7 @@ import (
 	"gossipmap/internal/lab/harness/cluster"
 	"gossipmap/internal/lab/harness/measure"
 	"gossipmap/internal/lab/scenario"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 )
 
 // Run starts a cluster on this machine, runs the scenario's sweeps under its

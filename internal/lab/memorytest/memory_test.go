@@ -24,7 +24,7 @@ import (
 	"gossipmap/internal/lab/simulator/virtual"
 	"gossipmap/internal/leader"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/internal/storage/archive"
 	"gossipmap/internal/storage/replica/replicatest"
 	"gossipmap/protocol"

@@ -12,7 +12,7 @@ import (
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator/virtual"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 )
 
 func TestResumedSweepKeepsTheLowestBudgetOfItsLeaders(t *testing.T) {

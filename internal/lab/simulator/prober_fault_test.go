@@ -13,7 +13,7 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/prober"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/internal/timing"
 	"gossipmap/protocol"
 )

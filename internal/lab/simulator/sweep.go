@@ -8,7 +8,7 @@ import (
 
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/internal/timing"
 )
 

@@ -12,7 +12,7 @@ import (
 	"gossipmap/internal/control"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/internal/timing"
 )
 

@@ -16,7 +16,7 @@ import (
 
 	"gossipmap/internal/platform/security"
 	"gossipmap/internal/serve/query"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/internal/storage/archive"
 	"gossipmap/internal/storage/replica"
 )

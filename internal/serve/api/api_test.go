@@ -11,8 +11,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/internal/evidence/evidencetest"
 	"gossipmap/internal/serve/api/apitest"
-	"gossipmap/internal/serve/export/evidence/evidencetest"
 	"gossipmap/snapshot/snapshottest"
 )
 

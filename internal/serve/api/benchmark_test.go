@@ -13,12 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/client"
+	"gossipmap/internal/evidence/evidencetest"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/security"
 	"gossipmap/internal/serve/api"
 	"gossipmap/internal/serve/api/apitest"
 	"gossipmap/internal/serve/export"
-	"gossipmap/internal/serve/export/evidence/evidencetest"
 	"gossipmap/internal/storage/archive"
 	"gossipmap/internal/storage/replica"
 	"gossipmap/snapshot"

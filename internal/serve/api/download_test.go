@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/internal/evidence/evidencetest"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/serve/api/apitest"
-	"gossipmap/internal/serve/export/evidence/evidencetest"
 	"gossipmap/snapshot/snapshottest"
 )
 

@@ -11,7 +11,7 @@ import (
 	"gossipmap/internal/serve/analysis"
 	"gossipmap/internal/serve/export"
 	"gossipmap/internal/serve/query"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/internal/storage/archive"
 	"gossipmap/internal/storage/replica"
 )

@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"strings"
 
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 )
 
 // forwardedHeader marks a forwarded request, which is not forwarded again.

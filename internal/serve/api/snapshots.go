@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"gossipmap/internal/serve/export/evidence"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/evidence"
+	"gossipmap/internal/status"
 	"gossipmap/snapshot"
 )
 

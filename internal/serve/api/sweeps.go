@@ -6,7 +6,7 @@ import (
 	"strconv"
 
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 )
 
 func parseSweepID(r *http.Request) (measurement.SweepID, error) {

@@ -10,7 +10,7 @@ import (
 	"regexp"
 
 	"gossipmap/internal/platform/rawsocket"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 )
 
 var requestIDPattern = regexp.MustCompile(`^[[:print:]]{1,64}$`)

@@ -12,7 +12,7 @@ import (
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/serve/api/apitest"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/internal/storage/membership"
 )
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/internal/storage/replica"
 )
 

@@ -8,10 +8,10 @@ import (
 	"slices"
 
 	"gossipmap/gossip"
+	"gossipmap/internal/evidence"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/codec"
 	"gossipmap/internal/platform/parallel"
-	"gossipmap/internal/serve/export/evidence"
 	"gossipmap/internal/storage/replica"
 )
 

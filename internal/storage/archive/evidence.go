@@ -6,9 +6,9 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"gossipmap/internal/evidence"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/codec"
-	"gossipmap/internal/serve/export/evidence"
 )
 
 // rawResult encodes as a measurement.Result.

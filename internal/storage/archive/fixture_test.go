@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/gossip"
+	"gossipmap/internal/evidence"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/export/evidence"
 	"gossipmap/internal/storage/replica/replicatest"
 	"gossipmap/snapshot"
 )

@@ -10,7 +10,7 @@ import (
 	"gossipmap/client"
 	"gossipmap/internal/lab/history"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 
-	"gossipmap/internal/serve/export/evidence"
+	"gossipmap/internal/evidence"
 )
 
 // VerifySnapshot checks document against its evidence archive in this process, so that it

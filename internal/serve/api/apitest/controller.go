@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/internal/storage/archive"
 )
 

@@ -14,8 +14,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/internal/evidence/evidencetest"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/serve/export/evidence/evidencetest"
 	"gossipmap/snapshot"
 )
 

@@ -14,7 +14,7 @@ import (
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/codec"
 	"gossipmap/internal/platform/parallel"
-	"gossipmap/internal/serve/status"
+	"gossipmap/internal/status"
 	"gossipmap/internal/verify"
 	"gossipmap/snapshot"
 )
