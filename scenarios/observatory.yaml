@@ -30,7 +30,10 @@ network:
     links_per_hour: 0.05
     peers_per_hour: 0.0
     delisted_per_hour: 0.0    # become unreachable, keep their links and are not replaced
+    outages_per_hour: 0.0     # lose all connections for a time, and then regain the same links
+    outage_mean: 2m           # exponential
   unreachable_fraction: 0.0   # relay, but are unlisted and refuse probers
+  unreachable_outbound_links: 0  # unless 0, their degree; all their neighbors are then reachable
   silent_fraction: 0.0        # are listed and store messages, but never relay
   replace_bump_percent: 10
   flood_limit: 10

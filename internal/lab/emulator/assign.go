@@ -103,7 +103,7 @@ func (d *Directory) findAffectedHosts(event network.Event) map[*hostSession]bool
 	for _, link := range slices.Concat(event.Closed, event.Opened) {
 		hosts[d.getHost(link.A)], hosts[d.getHost(link.B)] = true, true
 	}
-	for _, peer := range []*network.Peer{event.Left, event.Joined, event.Delisted} {
+	for _, peer := range []*network.Peer{event.Left, event.Joined, event.Delisted, event.Offline, event.Online} {
 		if peer != nil {
 			hosts[d.getHost(peer.Index)] = true
 		}

@@ -113,3 +113,25 @@ func TestAliasAddressIsIndependentOfItsPeer(t *testing.T) {
 	_, err := l.dialPeer("p0", entries[forwarded[0].Aliases[0]])
 	require.ErrorIs(t, err, protocol.ErrClosedByPeer, "both ids share the four prober slots")
 }
+
+func TestOfflinePeerRefusesProbersUntilItsOutageEnds(t *testing.T) {
+	t.Parallel()
+	l := startLab(t, newScenario(t, 4, 4, "network.churn={outages_per_hour: 100, outage_mean: 2s}", "seed=15"), 2) // offline from 3.5 to 10.1 s
+	var row truth.Peer
+	l.waitUntil(func() bool {
+		peers := l.getTruth().Peers
+		row = peers[max(0, slices.IndexFunc(peers, func(row truth.Peer) bool { return len(row.Outages) > 0 }))]
+		return len(row.Outages) > 0
+	})
+	entries := l.listPeers()
+	entry := entries[slices.IndexFunc(entries, func(entry gossip.DirectoryEntry) bool { return entry.ID == row.ID })]
+	_, err := l.dialPeer("p0", entry)
+	require.ErrorContains(t, err, "no peer with id")
+	var restored *client
+	l.waitUntil(func() bool {
+		restored, err = l.dialPeer("p0", entry)
+		return err == nil
+	})
+	restored.sendRequest(newMessages(1, 0, 1), gossip.Message{})
+	l.waitUntil(func() bool { return l.getReport().Network.MessageCount > 1 })
+}

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// Event is one step of churn: a link or a peer is replaced, or a peer is delisted.
-// Apply the fields in the order of their declaration.
+// Event is one step of churn: a link or a peer is replaced, or a peer is delisted, or its outage
+// starts or ends. Apply the fields in the order of their declaration.
 type Event struct {
 	At     time.Duration
 	Closed []Link
@@ -15,28 +15,43 @@ type Event struct {
 	Left, Joined *Peer
 	Opened       []Link
 	Delisted     *Peer
+	// Offline closes and refuses prober connections, until it is the Online of a later event or leaves.
+	Offline, Online *Peer
 }
 
 // DrawEvents extends the history to the offset until and returns the new events
 // in order. The stream does not depend on how it is divided into calls.
 func (n *Network) DrawEvents(until time.Duration) []Event {
 	var events []Event
-	for min(n.nextEventAt, n.nextDelistingAt) <= min(until, Never-1) {
-		if n.nextDelistingAt < n.nextEventAt {
-			events = append(events, n.delistPeer())
-			n.scheduleDelisting()
-			continue
+	for {
+		event := Event{At: min(n.nextEventAt, n.nextDelistingAt, n.nextOutageAt, n.getNextOutageEnd())}
+		if event.At > min(until, Never-1) {
+			return events
 		}
-		event := Event{At: n.nextEventAt}
-		if linkRate, peerRate := n.getHourlyRates(); n.random.Float64()*(linkRate+peerRate) < linkRate {
-			n.replaceLink(&event)
-		} else {
-			n.replacePeer(&event)
+		switch event.At {
+		case n.nextEventAt:
+			n.replaceLinkOrPeer(&event)
+			n.scheduleEvent()
+		case n.nextDelistingAt:
+			n.delistPeer(&event)
+			n.scheduleDelisting()
+		case n.nextOutageAt:
+			n.startOutage(&event)
+			n.scheduleOutage()
+		default:
+			n.endOutage(&event)
 		}
 		events = append(events, event)
-		n.scheduleEvent()
 	}
-	return events
+}
+
+func (n *Network) replaceLinkOrPeer(event *Event) {
+	linkRate, peerRate := n.getHourlyRates()
+	if n.random.Float64()*(linkRate+peerRate) < linkRate {
+		n.replaceLink(event)
+	} else {
+		n.replacePeer(event)
+	}
 }
 
 func (n *Network) getHourlyRates() (linkRate, peerRate float64) {
@@ -61,45 +76,56 @@ func drawNextTime(random *rand.Rand, previous time.Duration, hourlyRate float64)
 	return previous + max(time.Microsecond, time.Duration(gap).Round(time.Microsecond))
 }
 
-// delistPeer returns an empty event if no peer is reachable.
-func (n *Network) delistPeer() Event {
-	event := Event{At: n.nextDelistingAt}
+// delistPeer leaves event empty if no peer is reachable.
+func (n *Network) delistPeer(event *Event) {
 	if reachable := n.listReachablePeers(event.At); len(reachable) > 0 {
 		peer := &n.Peers[reachable[n.delistingRandom.IntN(len(reachable))]]
 		peer.Delisted = event.At
 		event.Delisted = new(*peer)
 	}
-	return event
 }
 
+// replaceLink leaves event empty if it draws a suspended edge, so that the rate applies to open links.
 func (n *Network) replaceLink(event *Event) {
-	closing := n.graph.edges[n.random.IntN(len(n.graph.edges))].ends
-	// The replacement is drawn first, so that it differs unless no other pair is free.
-	opening, found := n.model.drawLink(n.graph, anyVertex)
-	if !found {
-		opening = closing
+	closing := n.graph.edges[n.random.IntN(len(n.graph.edges))]
+	if closing.linkIndex == suspended {
+		return
 	}
-	n.closeLink(closing, event)
-	event.Opened = append(event.Opened, n.openLink(opening, event.At))
+	vertex := int32(anyVertex)
+	for _, end := range closing.ends {
+		if n.model.isOutboundOnly[end] {
+			vertex = end
+		}
+	}
+	// The replacement is drawn first, so that it differs unless no other pair is free.
+	opening, found := n.model.drawLink(n.graph, vertex)
+	if !found {
+		opening = closing.ends
+	}
+	n.removeEdge(closing.ends, event)
+	n.addEdge(opening, event)
 }
 
+// replacePeer lets each outbound-only neighbor of the departing peer replace its link. The new peer replaces the others.
 func (n *Network) replacePeer(event *Event) {
 	vertex := n.random.Int32N(int32(n.config.Peers))
-	for _, neighbor := range slices.Clone(n.graph.neighbors[vertex]) {
-		n.closeLink(newVertexPair(vertex, neighbor), event)
+	neighbors := slices.Clone(n.graph.neighbors[vertex])
+	for _, neighbor := range neighbors {
+		n.removeEdge(newVertexPair(vertex, neighbor), event)
 	}
+	n.removeOutage(vertex)
 	n.Peers[n.occupants[vertex]].Left = event.At
 	event.Left = new(n.Peers[n.occupants[vertex]])
 	event.Joined = new(n.addPeer(vertex, *event.Left, event.At))
-	for range event.Closed {
-		if ends, found := n.model.drawLink(n.graph, vertex); found {
-			event.Opened = append(event.Opened, n.openLink(ends, event.At))
+	ownCount := 0
+	for _, neighbor := range neighbors {
+		if n.model.isOutboundOnly[neighbor] {
+			n.addEdgeOf(neighbor, event)
+		} else {
+			ownCount++
 		}
 	}
-}
-
-func (n *Network) closeLink(ends vertexPair, event *Event) {
-	linkIndex := n.graph.removeEdge(ends)
-	n.RecordDisconnect(linkIndex, event.At)
-	event.Closed = append(event.Closed, n.Links[linkIndex])
+	for range ownCount {
+		n.addEdgeOf(vertex, event)
+	}
 }

@@ -42,7 +42,7 @@ func (p *Peer) ListIDs() []string {
 	return []string{p.ID, p.Alias}
 }
 
-// IsReachable reports whether the peer accepts probers at the offset at.
+// IsReachable reports whether the peer is listed at the offset at, and accepts probers except in an Outage.
 func (p *Peer) IsReachable(at time.Duration) bool {
 	return p.Kind != truth.KindUnreachable && p.Joined <= at && at < min(p.Left, p.Delisted)
 }

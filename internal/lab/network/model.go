@@ -27,20 +27,26 @@ type model struct {
 	// cumulativeWeights is nil if vertices are drawn uniformly.
 	cumulativeWeights []float64
 	regions           []scenario.Region
-	regionVertices    [scenario.RegionCount][]int32
+	// isOutboundOnly marks the vertices that no draw selects. inboundVertices and regionVertices list the others.
+	isOutboundOnly  []bool
+	inboundVertices []int32
+	regionVertices  [scenario.RegionCount][]int32
 }
 
-func newModel(config *scenario.Network, regions []scenario.Region, random *rand.Rand) *model {
-	m := &model{config: config, random: random, maxDegree: config.Topology.MaxDegree, regions: regions}
+func newModel(config *scenario.Network, regions []scenario.Region, isOutboundOnly []bool, random *rand.Rand) *model {
+	m := &model{config: config, random: random, maxDegree: config.Topology.MaxDegree, regions: regions, isOutboundOnly: isOutboundOnly}
+	for vertex, region := range regions {
+		if !isOutboundOnly[vertex] {
+			m.inboundVertices = append(m.inboundVertices, int32(vertex))
+			m.regionVertices[region] = append(m.regionVertices[region], int32(vertex))
+		}
+	}
 	switch config.Topology.Model {
 	case scenario.ModelRandom:
 	case scenario.ModelPowerLaw:
 		m.cumulativeWeights = computePowerLawDegrees(config)
 	case scenario.ModelRegional:
 		m.localProbability = config.Topology.LocalFraction
-		for vertex, region := range regions {
-			m.regionVertices[region] = append(m.regionVertices[region], int32(vertex))
-		}
 	case scenario.ModelSmallWorld:
 		m.localProbability = 1 - config.Topology.RewireProbability
 	case scenario.ModelFile:
@@ -51,8 +57,12 @@ func newModel(config *scenario.Network, regions []scenario.Region, random *rand.
 			m.cumulativeWeights[ends[1]]++
 		}
 	}
-	for index := 1; index < len(m.cumulativeWeights); index++ {
-		m.cumulativeWeights[index] += m.cumulativeWeights[index-1]
+	sum := 0.0
+	for vertex, weight := range m.cumulativeWeights {
+		if !isOutboundOnly[vertex] {
+			sum += weight
+		}
+		m.cumulativeWeights[vertex] = sum
 	}
 	return m
 }
@@ -91,6 +101,9 @@ func (m *model) drawInitialLink(graph *graph, index int) (vertexPair, bool) {
 		// Watts-Strogatz: enumerate the ring lattice, and rewire the far end of some links.
 		count := m.config.Peers
 		a, b := int32(index%count), int32((index+index/count+1)%count)
+		if m.isOutboundOnly[a] || m.isOutboundOnly[b] {
+			return m.drawLink(graph, anyVertex)
+		}
 		if m.drawIsLocal() && graph.canLink(a, b, m.maxDegree) {
 			return newVertexPair(a, b), true
 		}
@@ -102,6 +115,7 @@ func (m *model) drawInitialLink(graph *graph, index int) (vertexPair, bool) {
 }
 
 // drawLink draws a free pair that contains vertex, unless that is anyVertex.
+// Each end that it selects is online and accepts inbound links.
 func (m *model) drawLink(graph *graph, vertex int32) (vertexPair, bool) {
 	return m.findFreePair(graph, vertex, m.drawIsLocal())
 }
@@ -124,7 +138,8 @@ func (m *model) findFreePair(graph *graph, vertex int32, isLocal bool) (vertexPa
 		} else {
 			b = m.drawNeighbor(a, isLocal)
 		}
-		if graph.canLink(a, b, m.maxDegree) {
+		isSelectable := (a == vertex || !graph.isOffline[a]) && !graph.isOffline[b] && !m.isOutboundOnly[b]
+		if isSelectable && graph.canLink(a, b, m.maxDegree) {
 			return newVertexPair(a, b), true
 		}
 	}
@@ -133,7 +148,7 @@ func (m *model) findFreePair(graph *graph, vertex int32, isLocal bool) (vertexPa
 
 func (m *model) drawVertex(isUniform bool) int32 {
 	if isUniform || m.cumulativeWeights == nil {
-		return m.random.Int32N(int32(m.config.Peers))
+		return m.inboundVertices[m.random.Int32N(int32(len(m.inboundVertices)))]
 	}
 	vertex, _ := slices.BinarySearch(m.cumulativeWeights, m.random.Float64()*m.cumulativeWeights[m.config.Peers-1])
 	return int32(vertex)
@@ -145,6 +160,9 @@ func (m *model) drawNeighbor(vertex int32, isLocal bool) int32 {
 	switch {
 	case isLocal && isRegional:
 		candidates := m.regionVertices[m.regions[vertex]]
+		if len(candidates) == 0 {
+			return vertex
+		}
 		return candidates[m.random.IntN(len(candidates))]
 	case isLocal:
 		count := m.config.Peers
@@ -152,7 +170,7 @@ func (m *model) drawNeighbor(vertex int32, isLocal bool) int32 {
 		return int32((int(vertex) + count - radius + m.random.IntN(2*radius+1)) % count)
 	}
 	other := m.drawVertex(false)
-	if isRegional && m.regions[other] == m.regions[vertex] && len(m.regionVertices[m.regions[vertex]]) < m.config.Peers {
+	if isRegional && m.regions[other] == m.regions[vertex] && len(m.regionVertices[m.regions[vertex]]) < len(m.inboundVertices) {
 		return vertex
 	}
 	return other

@@ -53,6 +53,8 @@ type Network struct {
 	Peers       []Peer
 	Links       []Link
 	DeadEntries []DeadEntry
+	// Outages is ordered by Start.
+	Outages []Outage
 
 	config scenario.Network
 	random *rand.Rand
@@ -64,6 +66,10 @@ type Network struct {
 	// Delisting has its own random stream, so that its rate does not alter other churn.
 	delistingRandom *rand.Rand
 	nextDelistingAt time.Duration
+	// So have outages. activeOutages is ordered by End.
+	outageRandom  *rand.Rand
+	nextOutageAt  time.Duration
+	activeOutages []Outage
 	// occupants maps a vertex of the model to the index of its current peer. The
 	// replacement of a departed peer takes over its vertex, region, kind and rules.
 	occupants []int32
@@ -78,23 +84,46 @@ func New(config *scenario.Scenario) (*Network, error) {
 		random:          newRandom(config.Seed, "topology"),
 		idRandom:        newRandom(config.Seed, "peer ids"),
 		delistingRandom: newRandom(config.Seed, "delisting"),
+		outageRandom:    newRandom(config.Seed, "outages"),
 		graph:           newGraph(config.Network.Peers, config.Network.Links),
 		Links:           make([]Link, 0, config.Network.Links),
 	}
-	n.model = newModel(&n.config, n.createPeers(), n.random)
-	for index := range n.config.Links {
-		ends, found := n.model.drawInitialLink(n.graph, index)
-		if !found {
-			return nil, fmt.Errorf("network.links is %d, but the %s model found no free pair after %d links; lower it or raise max_degree (%d)",
-				n.config.Links, n.config.Topology.Model, index, n.config.Topology.MaxDegree)
-		}
-		n.openLink(ends, 0)
+	if !n.createLinks(n.createPeers()) {
+		return nil, fmt.Errorf("network.links is %d, but the %s model found no free pair after %d links; lower it or raise max_degree (%d)",
+			n.config.Links, n.config.Topology.Model, len(n.Links), n.config.Topology.MaxDegree)
 	}
 	n.assignClasses(newRandom(config.Seed, "classes"))
 	n.drawDirectory(newRandom(config.Seed, "directory"))
 	n.scheduleEvent()
 	n.scheduleDelisting()
+	n.scheduleOutage()
 	return n, nil
+}
+
+// createLinks draws the links of the outbound-only vertices, and then the others. It returns false if no pair is free.
+func (n *Network) createLinks(regions []scenario.Region) bool {
+	isOutboundOnly := make([]bool, len(n.occupants))
+	for vertex, index := range n.occupants {
+		isOutboundOnly[vertex] = n.config.UnreachableOutboundLinks > 0 && n.Peers[index].Kind == truth.KindUnreachable
+	}
+	n.model = newModel(&n.config, regions, isOutboundOnly, n.random)
+	var initial Event
+	for range n.config.UnreachableOutboundLinks {
+		for vertex := range int32(len(n.occupants)) {
+			if isOutboundOnly[vertex] && !n.addEdgeOf(vertex, &initial) {
+				return false
+			}
+		}
+	}
+	for index := range n.config.Links - len(n.Links) {
+		ends, found := n.model.drawInitialLink(n.graph, index)
+		if !found {
+			return false
+		}
+		initial.Opened = initial.Opened[:0]
+		n.addEdge(ends, &initial)
+	}
+	return true
 }
 
 func newRandom(seed uint64, purpose string) *rand.Rand {
@@ -110,7 +139,7 @@ func (n *Network) createPeers() []scenario.Region {
 	count := n.config.Peers
 	regions := n.config.AssignRegions(count)
 	n.random.Shuffle(count, func(a, b int) { regions[a], regions[b] = regions[b], regions[a] })
-	unreachableCount := int(math.Round(n.config.UnreachableFraction * float64(count)))
+	unreachableCount := n.config.CountUnreachablePeers()
 	silentCount := int(math.Round(n.config.SilentFraction * float64(count)))
 	kindRanks := n.random.Perm(count)
 	n.occupants = make([]int32, count)
@@ -140,15 +169,6 @@ func (n *Network) addPeer(vertex int32, template Peer, at time.Duration) Peer {
 	n.Peers = append(n.Peers, peer)
 	n.occupants[vertex] = peer.Index
 	return peer
-}
-
-func (n *Network) openLink(ends vertexPair, at time.Duration) Link {
-	a, b := n.occupants[ends[0]], n.occupants[ends[1]]
-	link := Link{Index: int32(len(n.Links)), A: min(a, b), B: max(a, b), Up: at, Down: Never}
-	link.Delay, link.IsSlow = drawLinkDelay(n.config.Delay, n.random, n.Peers[a].Region, n.Peers[b].Region)
-	n.Links = append(n.Links, link)
-	n.graph.addEdge(ends, link.Index)
-	return link
 }
 
 // RecordDisconnect notes in the history that a peer closed a link for flooding.
@@ -188,6 +208,13 @@ func (n *Network) BuildTruth(start time.Time, until time.Duration) *truth.Truth 
 			row.Joined = convertTime(peer.Joined)
 		}
 		history.Peers = append(history.Peers, row)
+	}
+	for _, outage := range n.Outages {
+		if outage.Start > until {
+			break
+		}
+		row := &history.Peers[outage.PeerIndex]
+		row.Outages = append(row.Outages, truth.Outage{Start: convertTime(outage.Start), End: convertTime(outage.End)})
 	}
 	for _, link := range n.Links {
 		if link.Up > until {

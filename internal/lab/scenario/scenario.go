@@ -3,6 +3,7 @@
 package scenario
 
 import (
+	"math"
 	"time"
 
 	"gossipmap/gossip"
@@ -36,9 +37,16 @@ type Network struct {
 	// IgnoreDuration is how long a peer ignores an expired channel from which it relayed.
 	IgnoreDuration time.Duration `yaml:"ignore_duration"`
 	// PoolSize is the number of messages above which a peer evicts a channel.
-	PoolSize    int         `yaml:"pool_size"`
-	PeerClasses []PeerClass `yaml:"peer_classes"`
-	Directory   Directory   `yaml:"directory"`
+	PoolSize int `yaml:"pool_size"`
+	// UnreachableOutboundLinks, unless 0, is the degree of every unreachable peer. Its neighbors are then all reachable.
+	UnreachableOutboundLinks int         `yaml:"unreachable_outbound_links"`
+	PeerClasses              []PeerClass `yaml:"peer_classes"`
+	Directory                Directory   `yaml:"directory"`
+}
+
+// CountUnreachablePeers returns the number of initial peers that are unreachable.
+func (n *Network) CountUnreachablePeers() int {
+	return int(math.Round(n.UnreachableFraction * float64(n.Peers)))
 }
 
 // Directory describes the errors of the directory.
@@ -89,6 +97,9 @@ type Churn struct {
 	PeersPerHour float64 `yaml:"peers_per_hour"`
 	// DelistedPerHour is the share of peers that become unreachable and keep their links.
 	DelistedPerHour float64 `yaml:"delisted_per_hour"`
+	// OutagesPerHour is the share of peers that lose all connections for an exponential time with the mean OutageMean.
+	OutagesPerHour float64       `yaml:"outages_per_hour"`
+	OutageMean     time.Duration `yaml:"outage_mean"`
 }
 
 // Mapper describes the measuring cluster and its settings.
@@ -126,7 +137,7 @@ func NewDefault() *Scenario {
 				Spread: 0.4, ExtraMax: 10 * time.Millisecond, Jitter: 2 * time.Millisecond,
 				SlowLinkFraction: 0.01, SlowLinkMax: 300 * time.Millisecond,
 			},
-			Churn:              Churn{LinksPerHour: 0.05},
+			Churn:              Churn{LinksPerHour: 0.05, OutageMean: 2 * time.Minute},
 			ReplaceBumpPercent: 10,
 			FloodLimit:         10,
 			ChannelExpiry:      time.Minute,

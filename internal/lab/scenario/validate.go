@@ -77,7 +77,10 @@ func (n *Network) validate(v *validator) {
 	checkRange(v, "network.churn.links_per_hour", n.Churn.LinksPerHour, 0, 100)
 	checkRange(v, "network.churn.peers_per_hour", n.Churn.PeersPerHour, 0, 100)
 	checkRange(v, "network.churn.delisted_per_hour", n.Churn.DelistedPerHour, 0, 100)
+	checkRange(v, "network.churn.outages_per_hour", n.Churn.OutagesPerHour, 0, 100)
+	checkRange(v, "network.churn.outage_mean", n.Churn.OutageMean, time.Millisecond, 24*time.Hour)
 	checkRange(v, "network.unreachable_fraction", n.UnreachableFraction, 0, 1)
+	n.validateOutboundLinks(v)
 	checkRange(v, "network.silent_fraction", n.SilentFraction, 0, 1)
 	if sum := n.UnreachableFraction + n.SilentFraction; sum > 1 {
 		v.addError("network.unreachable_fraction and network.silent_fraction sum to %.4g; expected at most 1", sum)
@@ -109,6 +112,21 @@ func (n *Network) validateTopology(v *validator) {
 	if topology.Model != ModelFile && capacity > 0 && n.Links > capacity {
 		v.addError("network.links is %d, but %d peers with max_degree %d have at most %d links",
 			n.Links, n.Peers, topology.MaxDegree, capacity)
+	}
+}
+
+func (n *Network) validateOutboundLinks(v *validator) {
+	const key = "network.unreachable_outbound_links"
+	if n.UnreachableOutboundLinks == 0 {
+		return
+	}
+	unreachableCount := n.CountUnreachablePeers()
+	checkRange(v, key, n.UnreachableOutboundLinks, 0, min(n.Topology.MaxDegree, n.Peers-unreachableCount))
+	switch {
+	case n.Topology.Model == ModelFile:
+		v.addError("%s is %d; expected 0 with model file, whose edge list sets every link", key, n.UnreachableOutboundLinks)
+	case n.UnreachableOutboundLinks*unreachableCount > n.Links:
+		v.addError("%s is %d for %d unreachable peers, which exceeds network.links (%d)", key, n.UnreachableOutboundLinks, unreachableCount, n.Links)
 	}
 }
 

@@ -23,6 +23,12 @@ type peerRow struct {
 	Delisted *snapshot.Time `json:"delisted,omitempty"`
 	Aliases  []string       `json:"aliases,omitempty"`
 	Rules    Rules          `json:"rules,omitzero"`
+	Outages  []outageRow    `json:"outages,omitempty"`
+}
+
+type outageRow struct {
+	Start *snapshot.Time `json:"start"`
+	End   *snapshot.Time `json:"end"`
 }
 
 type linkRow struct {
@@ -43,11 +49,15 @@ func (t *Truth) Write(writer io.Writer) error {
 	buffered := bufio.NewWriter(writer)
 	encoder := json.NewEncoder(buffered)
 	for _, peer := range t.Peers {
+		var outages []outageRow
+		for _, outage := range peer.Outages {
+			outages = append(outages, outageRow{encodeTime(outage.Start), encodeTime(outage.End)})
+		}
 		row := struct {
 			rowHeader
 			peerRow
 		}{rowHeader{"peer"}, peerRow{
-			peer.ID, peer.Region, peer.Kind, encodeTime(peer.Joined), encodeTime(peer.Left), encodeTime(peer.Delisted), peer.Aliases, peer.Rules,
+			peer.ID, peer.Region, peer.Kind, encodeTime(peer.Joined), encodeTime(peer.Left), encodeTime(peer.Delisted), peer.Aliases, peer.Rules, outages,
 		}}
 		if err := encoder.Encode(row); err != nil {
 			return err
@@ -114,8 +124,12 @@ func (t *Truth) appendRow(line []byte) error {
 		if row.ID == "" || !slices.Contains([]Kind{KindNormal, KindUnreachable, KindSilent}, row.Kind) {
 			return fmt.Errorf("peer has id %q and kind %q; expected an id and normal, unreachable or silent", row.ID, row.Kind)
 		}
+		var outages []Outage
+		for _, outage := range row.Outages {
+			outages = append(outages, Outage{decodeTime(outage.Start), decodeTime(outage.End)})
+		}
 		t.Peers = append(t.Peers, Peer{
-			row.ID, row.Region, row.Kind, decodeTime(row.Joined), decodeTime(row.Left), decodeTime(row.Delisted), row.Aliases, row.Rules,
+			row.ID, row.Region, row.Kind, decodeTime(row.Joined), decodeTime(row.Left), decodeTime(row.Delisted), row.Aliases, row.Rules, outages,
 		})
 	case "link":
 		if row.A == "" || row.B == "" || row.Up == nil {

@@ -35,7 +35,12 @@ type Peer struct {
 	Aliases []string
 	// Rules is zero in a file that does not state them.
 	Rules Rules
+	// Outages is ordered by time.
+	Outages []Outage
 }
+
+// Outage is a period in which a peer had no connection. End is zero if it has not ended, and can follow Peer.Left.
+type Outage struct{ Start, End time.Time }
 
 // Rules are the values that a peer applies to what it receives.
 type Rules struct {

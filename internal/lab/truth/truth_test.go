@@ -12,14 +12,14 @@ import (
 func TestWriteAndReadUseDocumentedFormat(t *testing.T) {
 	const document = `{"type":"peer","id":"a","region":"europe","kind":"normal"}
 {"type":"peer","id":"b","region":"asia","kind":"unreachable","joined":"2030-01-01T00:00:00.000000Z","left":"2030-01-01T00:00:00.000001Z",` +
-		`"delisted":"2030-01-01T00:00:00.000000Z","aliases":["c"],"rules":{"flood_limit":8,"replace_bump_percent":12,"channel_expiry_seconds":0,"ignore_duration_seconds":600,"pool_size":4096}}
+		`"delisted":"2030-01-01T00:00:00.000000Z","aliases":["c"],"rules":{"flood_limit":8,"replace_bump_percent":12,"channel_expiry_seconds":0,"ignore_duration_seconds":600,"pool_size":4096},"outages":[{"start":"2030-01-01T00:00:00.000000Z","end":null}]}
 {"type":"link","a":"a","b":"b","delay_ms":40.8,"up":"2030-01-01T00:00:00.000000Z","down":null}
 {"type":"link","a":"a","b":"b","delay_ms":300,"slow":true,"up":"2030-01-01T00:00:00.000000Z","down":"2030-01-01T00:00:00.000001Z"}
 `
 	start := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	end := start.Add(time.Microsecond)
 	expected := &Truth{
-		Peers: []Peer{{ID: "a", Region: "europe", Kind: KindNormal}, {"b", "asia", KindUnreachable, start, end, start, []string{"c"}, Rules{8, 12, 0, 600, 4096}}},
+		Peers: []Peer{{ID: "a", Region: "europe", Kind: KindNormal}, {"b", "asia", KindUnreachable, start, end, start, []string{"c"}, Rules{8, 12, 0, 600, 4096}, []Outage{{Start: start}}}},
 		Links: []Link{{A: "a", B: "b", DelayMs: 40.8, Up: start}, {"a", "b", 300, true, start, end}},
 	}
 	var output strings.Builder

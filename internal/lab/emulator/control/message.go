@@ -15,7 +15,7 @@ import (
 
 const (
 	// Version covers this protocol and the one between hosts.
-	Version = 3
+	Version = 4
 	// HeartbeatInterval is the period of a host's clock requests.
 	HeartbeatInterval = time.Second
 )

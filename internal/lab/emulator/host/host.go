@@ -121,6 +121,12 @@ func (h *host) applyChurn(churn network.Event) {
 	for _, link := range churn.Opened {
 		h.openLink(link)
 	}
+	if churn.Offline != nil {
+		h.refuseProbers(churn.Offline, churn.At)
+	}
+	if churn.Online != nil {
+		h.acceptProbers(churn.Online)
+	}
 }
 
 func (h *host) applyFaults(faults *control.Faults, at time.Duration) {

@@ -27,24 +27,39 @@ type hostedPeer struct {
 func (h *host) addPeer(added network.Peer) {
 	p := &hostedPeer{pool: peer.NewGenerated(&added), region: added.Region, receiver: peer.Receiver{IsHidden: added.Kind == truth.KindUnreachable}}
 	h.peers[added.Index] = p
-	if !p.receiver.IsHidden {
-		for _, id := range added.ListIDs() {
-			h.reachablePeers[id] = p
-		}
+	h.acceptProbers(&added)
+}
+
+// acceptProbers ignores a hidden peer, and a peer of another host.
+func (h *host) acceptProbers(accepting *network.Peer) {
+	p := h.peers[accepting.Index]
+	if p == nil || p.receiver.IsHidden {
+		return
+	}
+	for _, id := range accepting.ListIDs() {
+		h.reachablePeers[id] = p
 	}
 }
 
-// delistPeer closes and refuses a peer's prober connections. It ignores a peer of another host.
+// delistPeer is a permanent refuseProbers.
 func (h *host) delistPeer(delisted *network.Peer, at time.Duration) {
 	p := h.peers[delisted.Index]
+	if p != nil {
+		p.receiver.IsHidden = true
+	}
+	h.refuseProbers(delisted, at)
+}
+
+// refuseProbers closes and refuses a peer's prober connections. It ignores a peer of another host.
+func (h *host) refuseProbers(refusing *network.Peer, at time.Duration) {
+	p := h.peers[refusing.Index]
 	if p == nil {
 		return
 	}
-	p.receiver.IsHidden = true
 	for _, c := range slices.Clone(p.probers) {
 		c.closeAtPeer(at, reasonPeerLeft)
 	}
-	for _, id := range delisted.ListIDs() {
+	for _, id := range refusing.ListIDs() {
 		delete(h.reachablePeers, id)
 	}
 }

@@ -110,7 +110,7 @@ func (c *Connection) acceptOrRefuse() {
 		return
 	case c.failure == network.FailureReset:
 		err = ErrConnectionReset
-	case c.node != nil && c.network.history.Peers[c.node.index].IsReachable(c.network.now):
+	case c.node != nil && !c.node.isOffline && c.network.history.Peers[c.node.index].IsReachable(c.network.now):
 		err = c.node.gate.AdmitProber(c.network.now, c.client.Name)
 	}
 	if err != nil {

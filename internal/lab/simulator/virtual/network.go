@@ -59,6 +59,7 @@ type node struct {
 	receiver    peer.Receiver
 	// acceptedCount is the number of prober connections that the peer has ever accepted.
 	acceptedCount int
+	isOffline     bool
 }
 
 // New starts the network of a valid scenario at virtual time 0.
@@ -140,6 +141,19 @@ func (n *Network) applyChurn(event network.Event) {
 	for _, link := range event.Opened {
 		n.openLink(link)
 	}
+	if event.Offline != nil {
+		n.nodes[event.Offline.Index].isOffline = true
+		n.nodes[event.Offline.Index].closeConnections()
+	}
+	if event.Online != nil {
+		n.nodes[event.Online.Index].isOffline = false
+	}
+}
+
+func (n *node) closeConnections() {
+	for _, connection := range slices.Clone(n.connections) {
+		connection.closeFromPeer(ErrPeerUnreachable)
+	}
 }
 
 func (n *Network) addNode(joined network.Peer) {
@@ -159,9 +173,7 @@ func (n *Network) RejectProbers(id string) {
 // disconnectProbers handles a peer that has left or is delisted.
 func (n *Network) disconnectProbers(unreachable *node) {
 	unreachable.receiver.IsHidden = true
-	for _, connection := range slices.Clone(unreachable.connections) {
-		connection.closeFromPeer(ErrPeerUnreachable)
-	}
+	unreachable.closeConnections()
 	changedAt := n.now
 	n.ScheduleAfter(network.DirectoryLag, func() { n.directory, n.directoryTime = gossip.Directory{}, changedAt })
 }

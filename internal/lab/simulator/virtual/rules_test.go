@@ -75,3 +75,31 @@ func TestLinkAppliesTheReceiversFloodLimit(t *testing.T) {
 	n.openLink(n.history.Links[0])
 	assert.Empty(t, n.nodes[0].links, "the sender is banned")
 }
+
+func TestOfflinePeerStaysListedAndKeepsItsPool(t *testing.T) {
+	n := startNetwork(t, "seed=1", "network={peers: 2, links: 1, channel_expiry: 0s, churn: {outages_per_hour: 1, outage_mean: 1m}}")
+	n.scheduleChurn(24 * time.Hour)
+	outage := n.history.Outages[0]
+	require.Greater(t, outage.End-outage.Start, 2*network.DirectoryLag)
+	require.Greater(t, n.history.Outages[1].Start, outage.End+time.Minute)
+	index := int(outage.PeerIndex)
+	n.AdvanceTime(outage.Start - 2*time.Second)
+	closed := dialPeer(n, index, "p0")
+	closed.sendRelease(1)
+	n.AdvanceTime(3*time.Second + network.DirectoryLag)
+	refused := dialPeer(n, index, "p1")
+	dialPeer(n, 1-index, "p0").sendRelease(2)
+	assert.Len(t, n.GetDirectory().Peers, 2)
+	n.AdvanceTime(outage.End - n.GetTime())
+	assert.Equal(t, []error{ErrPeerUnreachable, ErrPeerUnreachable}, []error{closed.closeError, refused.closeError})
+
+	sender, receiver := dialPeer(n, index, "p0"), dialPeer(n, index, "p1")
+	neighbor := dialPeer(n, 1-index, "p1")
+	n.AdvanceTime(time.Second)
+	for _, channel := range []int{1, 2, 3} {
+		sender.sendRelease(channel)
+	}
+	n.AdvanceTime(2 * time.Second)
+	assert.Len(t, receiver.echoes, 2, "the peer holds channel 1 and has missed channel 2")
+	assert.Len(t, neighbor.echoes, 1, "the link carries channel 3")
+}
