@@ -50,6 +50,8 @@ type Snapshot struct {
 	// UncertainLinks have two proofs, but are withheld from Links for their risk of having
 	// been closed at the instant and reopened. Their pairs are undecided.
 	UncertainLinks []Link `json:"uncertain_links,omitempty"`
+	// HiddenPeers are inferred, and not proved. Their IDs appear in neither Peers nor Links.
+	HiddenPeers []HiddenPeer `json:"hidden_peers,omitempty"`
 }
 
 // Window is the period that contains all evidence. Every link has a proof on

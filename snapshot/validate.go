@@ -30,7 +30,11 @@ func (s *Snapshot) Validate() error {
 			return fmt.Errorf("snapshot links[%d] (%q, %q): %w", i, s.Links[i].A, s.Links[i].B, err)
 		}
 	}
-	return s.validateUndecidedPairs(indexes, linked)
+	err = s.validateUndecidedPairs(indexes, linked)
+	if err != nil {
+		return err
+	}
+	return s.validateHiddenPeers(indexes, linked)
 }
 
 // validateUndecidedPairs checks UndecidedPairs, and that the pair of each uncertain link is undecided.

@@ -662,6 +662,21 @@ components:
         links: {type: array, items: {$ref: "#/components/schemas/Link"}}
         undecided_pairs: {$ref: "#/components/schemas/Pairs"}
         uncertain_links: {type: array, items: {$ref: "#/components/schemas/Link"}, description: Withheld for their risk of having reopened.}
+        hidden_peers:
+          type: array
+          description: Inferred, and not proved. Their ids appear in neither peers nor links.
+          items:
+            type: object
+            properties:
+              id: {type: string}
+              links:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    peer: {type: string}
+                    delay_ms: {$ref: "#/components/schemas/Delay"}
+                    evidence: {type: array, items: {$ref: "#/components/schemas/Evidence"}}
         proof_rules_version: {type: integer}
     Peer:
       type: object
