@@ -42,7 +42,12 @@ func Load(nameOrPath string, overrides ...string) (*scenario.Scenario, error) {
 	if info, err := os.Stat(nameOrPath); err == nil && !info.IsDir() || filepath.Base(nameOrPath) != nameOrPath {
 		return scenario.Load(nameOrPath, overrides...)
 	}
-	document, err := ReadBuiltIn(nameOrPath)
+	return LoadBuiltIn(nameOrPath, overrides...)
+}
+
+// LoadBuiltIn is Load for a name that no file shadows.
+func LoadBuiltIn(name string, overrides ...string) (*scenario.Scenario, error) {
+	document, err := ReadBuiltIn(name)
 	if err != nil {
 		return nil, err
 	}

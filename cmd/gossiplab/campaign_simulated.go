@@ -31,7 +31,7 @@ func simulateCampaign(ctx context.Context, config harness.CampaignConfig, mapper
 		failures []error
 		counters truth.Counters
 	)
-	totals := aggregate{failedSeeds: map[string][]uint64{}}
+	totals := newAggregate()
 	err := config.RunScenarios(ctx, func(generated *scenario.Scenario) error {
 		result, err := simulateGenerated(ctx, generated, mapperFlags)
 		path := filepath.Join(config.OutputDirectory, fmt.Sprintf("seed-%d.yaml", generated.Seed))

@@ -116,7 +116,7 @@ func (f *simulateFlags) loadScenario(command *cobra.Command, nameOrPath string) 
 func (f *simulateFlags) runSeeds(command *cobra.Command, config *scenario.Scenario) error {
 	var mutex sync.Mutex
 	var failures []error
-	totals := aggregate{failedSeeds: map[string][]uint64{}}
+	totals := newAggregate()
 	group, ctx := errgroup.WithContext(command.Context())
 	group.SetLimit(f.parallelCount)
 	for index := 0; index < f.seedCount && ctx.Err() == nil; index++ {

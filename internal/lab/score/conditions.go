@@ -11,6 +11,7 @@ import (
 
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/truth"
+	"gossipmap/scenarios"
 	"gossipmap/snapshot"
 )
 
@@ -46,11 +47,11 @@ func (r *Report) evaluateConditions(coverage snapshot.Coverage, peers []truth.Pe
 		requireNoViolations("misreported peers", r.MisreportedPeers),
 		requireNoViolations("window errors", r.WindowErrors),
 	}
-	counters, config, defaults := options.Counters, options.Scenario, scenario.NewDefault()
+	counters, config := options.Counters, options.Scenario
 	if counters != nil {
 		r.Conditions = append(r.Conditions, evaluateBudget(*counters, options.getBudget(peers))...)
 	}
-	isObservatory := config != nil && len(config.Faults) == 0 && reflect.DeepEqual(config.Network, defaults.Network)
+	minInstantRecall := findMinInstantRecall(config)
 	errorLimitMs := options.computeErrorLimitMs()
 	r.Conditions = append(r.Conditions,
 		requireAbsenceHorizon(coverage.AbsenceHorizonMs),
@@ -59,12 +60,29 @@ func (r *Report) evaluateConditions(coverage snapshot.Coverage, peers []truth.Pe
 		requireMinRatio("recall, top 1% by degree", r.Recall.HighDegree, 990),
 		requireMinRatio("recall, inter-region links", r.Recall.InterRegion, 990),
 		requireMinRatio("recall, slow links", r.Recall.Slow, 990),
-		requireMinRatio("recall of all links at the instant", r.Recall.AtInstant, 995).applyIf(isObservatory),
+		requireMinRatio("instant recall", r.Recall.Instant, minInstantRecall).applyIf(minInstantRecall > 0),
+		Condition{Name: "share of all links, hidden peers' too", Measured: r.Recall.AtInstant.String(), Passed: true},
 		requireMinRatio("delay coverage", r.Delay.Coverage, 950),
 		requireMaxMilliseconds("median delay error", r.Delay.MedianErrorMs, errorLimitMs).applyIf(config != nil),
 		requireMaxMilliseconds("median delay half-width", r.Delay.MedianHalfWidthMs, halfWidthFactor*errorLimitMs).
 			applyIf(config != nil && max(r.LinkCount, r.Recall.AtInstant.Total) >= minHalfWidthLinkCount),
 		Condition{Name: fmt.Sprintf("broadcast time to %d%%", broadcastReachedPercent), Measured: r.Broadcast.String(), Passed: true})
+	r.Conditions = append(r.Conditions, r.Hidden.listConditions()...)
+}
+
+// findMinInstantRecall returns the required instant recall in thousandths. It is 0 unless config has
+// no fault and the network of a reference scenario.
+func findMinInstantRecall(config *scenario.Scenario) int {
+	if config == nil || len(config.Faults) > 0 {
+		return 0
+	}
+	for name, minPerMille := range map[string]int{"observatory": 995, "living": 990, "rotating": 950} {
+		reference, err := scenarios.LoadBuiltIn(name)
+		if err == nil && reflect.DeepEqual(config.Network, reference.Network) {
+			return minPerMille
+		}
+	}
+	return 0
 }
 
 func (o Options) computeErrorLimitMs() float64 {
@@ -168,6 +186,10 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 			fmt.Fprintf(table, "  %s: %s\n", condition.Name, example)
 		}
 	}
+	for _, cause := range r.FalseLinkCauses[:min(len(r.FalseLinkCauses), maxExampleCount)] {
+		fmt.Fprintf(table, "  %s\n", cause)
+	}
+	fmt.Fprintf(table, "  Expected false links, as the map states: %.3g\n", r.ExpectedFalseLinks)
 	fmt.Fprintf(table, "  Quality grade: %s\n", strings.Join(append([]string{cmp.Or(string(r.Quality.Grade), "none")}, r.Quality.Reasons...), "; "))
 	return table.Flush()
 }

@@ -20,7 +20,9 @@ type Recall struct {
 	HighDegree  Ratio `json:"high_degree"`
 	InterRegion Ratio `json:"inter_region"`
 	Slow        Ratio `json:"slow"`
-	// AtInstant is all links that are alive at the instant, observable or not.
+	// Instant is the links between normal peers that are alive at the instant.
+	Instant Ratio `json:"instant"`
+	// AtInstant is all links that are alive at the instant. Those of hidden peers count if they were correctly inferred.
 	AtInstant Ratio `json:"at_instant"`
 }
 
@@ -46,7 +48,12 @@ func (r *Report) checkRecall(index *query.Index, peers []truth.Peer, alive []tru
 		if err == nil && pair.State == query.StateAbsent && !isTransient && link.DelayMs <= maxDelayMs {
 			r.FalseAbsences.addViolation("%q is stated absent, but was linked with a delay of %.1f ms", newPairKey(link.A, link.B), link.DelayMs)
 		}
-		if a, b := profiles[link.A], profiles[link.B]; a.isObservable && b.isObservable && link.IsAliveThroughout(window.Start.Time(), window.End.Time()) {
+		a, b := profiles[link.A], profiles[link.B]
+		if !a.isObservable || !b.isObservable {
+			continue
+		}
+		r.Recall.Instant.addSample(isPublished)
+		if link.IsAliveThroughout(window.Start.Time(), window.End.Time()) {
 			r.Recall.addStableLink(a, b, link.IsSlow, isPublished)
 		}
 	}

@@ -34,6 +34,10 @@ type Report struct {
 	FalseLinks Violations `json:"false_links"`
 	// NeverLinkedCount is the number of false links that did not exist at any time.
 	NeverLinkedCount int `json:"never_linked_count"`
+	// FalseLinkCauses explains the first maxCauseCount of FalseLinks.
+	FalseLinkCauses []FalseLinkCause `json:"false_link_causes,omitempty"`
+	// ExpectedFalseLinks is the map's own estimate of FalseLinks.Count.
+	ExpectedFalseLinks float64 `json:"expected_false_links"`
 	// FalseAbsences are stated absent, but were linked at the instant with a delay within the
 	// absence horizon. A link that both opened and closed inside the window does not count.
 	FalseAbsences Violations `json:"false_absences"`
@@ -47,6 +51,7 @@ type Report struct {
 	Broadcast    BroadcastTime    `json:"broadcast"`
 	Recall       Recall           `json:"recall"`
 	Delay        DelayAccuracy    `json:"delay"`
+	Hidden       HiddenAccuracy   `json:"hidden"`
 	Conditions   []Condition      `json:"conditions"`
 }
 
@@ -99,13 +104,28 @@ type DelayAccuracy struct {
 	MedianHalfWidthMs float64 `json:"median_half_width_ms"`
 }
 
+type delaySamples struct {
+	coverage                   Ratio
+	absoluteErrors, halfWidths []float64
+}
+
+func (d *delaySamples) addSample(stated snapshot.Delay, actualMs float64) {
+	d.coverage.addSample(stated.Lower <= actualMs && actualMs <= stated.Upper)
+	d.absoluteErrors = append(d.absoluteErrors, math.Abs(stated.Estimate-actualMs))
+	d.halfWidths = append(d.halfWidths, (stated.Upper-stated.Lower)/2)
+}
+
+func (d *delaySamples) computeAccuracy() DelayAccuracy {
+	return DelayAccuracy{Coverage: d.coverage, MedianErrorMs: computeMedian(d.absoluteErrors), MedianHalfWidthMs: computeMedian(d.halfWidths)}
+}
+
 type pairKey [2]string
 
 func newPairKey(a, b string) pairKey { return pairKey{min(a, b), max(a, b)} }
 
 // Evaluate scores published against history, which must extend to the end of its window.
 func Evaluate(published *snapshot.Snapshot, history *truth.Truth, options Options) *Report {
-	report := &Report{Snapshot: published.Number, LinkCount: len(published.Links), Quality: published.Quality}
+	report := &Report{Snapshot: published.Number, LinkCount: len(published.Links), Quality: published.Quality, ExpectedFalseLinks: published.Coverage.ExpectedFalseLinks}
 	history = renamePeers(history, report.checkPeers(published, history, options.Scenario))
 	instant := published.Window.Instant.Time()
 	alive := slices.DeleteFunc(slices.Clone(history.Links), func(link truth.Link) bool { return !link.IsAliveThroughout(instant, instant) })
@@ -113,6 +133,7 @@ func Evaluate(published *snapshot.Snapshot, history *truth.Truth, options Option
 	report.checkLinks(published, history)
 	report.checkEvidence(published)
 	report.checkRecall(query.NewIndex(published), history.Peers, alive)
+	report.checkHiddenPeers(published, history.Peers, alive)
 	report.compareBroadcastTimes(published, history.Peers, alive)
 	report.evaluateConditions(published.Coverage, history.Peers, options)
 	return report
@@ -120,7 +141,8 @@ func Evaluate(published *snapshot.Snapshot, history *truth.Truth, options Option
 
 func (r *Report) checkLinks(published *snapshot.Snapshot, history *truth.Truth) {
 	lifetimes := selectLifetimes(history, published.Window.Instant.Time())
-	var absoluteErrors, halfWidths []float64
+	var delays delaySamples
+	var falseLinks []snapshot.Link
 	for _, link := range published.Links {
 		key := newPairKey(link.A, link.B)
 		switch actual, everLinked := lifetimes[key]; {
@@ -130,12 +152,12 @@ func (r *Report) checkLinks(published *snapshot.Snapshot, history *truth.Truth) 
 		case actual == nil:
 			r.FalseLinks.addViolation("%q was linked, but not at the instant", key)
 		default:
-			r.Delay.Coverage.addSample(link.Delay.Lower <= actual.DelayMs && actual.DelayMs <= link.Delay.Upper)
-			absoluteErrors = append(absoluteErrors, math.Abs(link.Delay.Estimate-actual.DelayMs))
-			halfWidths = append(halfWidths, (link.Delay.Upper-link.Delay.Lower)/2)
+			delays.addSample(link.Delay, actual.DelayMs)
+			continue
 		}
+		falseLinks = append(falseLinks, link)
 	}
-	r.Delay.MedianErrorMs, r.Delay.MedianHalfWidthMs = computeMedian(absoluteErrors), computeMedian(halfWidths)
+	r.Delay, r.FalseLinkCauses = delays.computeAccuracy(), explainFalseLinks(falseLinks, published, history)
 }
 
 // selectLifetimes maps every pair that was ever linked to its lifetime at instant, or to nil.

@@ -11,6 +11,7 @@ import (
 
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/truth"
+	"gossipmap/scenarios"
 	"gossipmap/snapshot"
 )
 
@@ -150,7 +151,7 @@ func TestEachDefectFailsOnlyItsCondition(t *testing.T) {
 		{"flood disconnects", func(f *fixture) { f.counters.FloodDisconnects = 1 }},
 		{"peak rate on a connection", func(f *fixture) { f.counters.PeakConnectionRate = 11 }},
 		{"peak rate from all probers", func(f *fixture) { f.counters.PeakInjectionRate = 11 }},
-		{"recall of all links at the instant", func(f *fixture) { f.addClosingLink(150) }},
+		{"instant recall", func(f *fixture) { f.addClosingLink(150) }},
 		{"", func(f *fixture) { f.addClosingLink(150); f.config.Network.Peers = 5 }},
 		{"false absences", func(f *fixture) { f.addUnpublishedLink(150); f.config.Network.Peers = 5 }},
 		{"false absences", func(f *fixture) { f.addClosingLink(1); f.config.Network.Peers = 5 }},
@@ -187,12 +188,22 @@ func TestRecallCountsEachGroup(t *testing.T) {
 	f.history.Peers[1].Region, f.history.Links[1].IsSlow = "asia", true
 	f.published.Links = f.published.Links[:2]
 	assert.Equal(t, Recall{
-		Stable: Ratio{2, 4}, LowDegree: Ratio{0, 1}, HighDegree: Ratio{2, 3}, InterRegion: Ratio{1, 2}, Slow: Ratio{1, 1}, AtInstant: Ratio{2, 4},
+		Stable: Ratio{2, 4}, LowDegree: Ratio{0, 1}, HighDegree: Ratio{2, 3}, InterRegion: Ratio{1, 2}, Slow: Ratio{1, 1},
+		Instant: Ratio{2, 4}, AtInstant: Ratio{2, 4},
 	}, f.buildReport().Recall)
 	assert.Len(t, f.buildReport().ListMissedTargets(), 5)
 
 	f.history.Peers[3].Kind, f.history.Links[3].Down = truth.KindUnreachable, convertTime(300)
-	assert.Equal(t, Ratio{2, 2}, f.buildReport().Recall.Stable)
+	recall := f.buildReport().Recall
+	assert.Equal(t, []Ratio{{2, 2}, {2, 3}, {2, 4}}, []Ratio{recall.Stable, recall.Instant, recall.AtInstant})
+}
+
+func TestReferenceNetworksRequireTheirInstantRecall(t *testing.T) {
+	for name, expected := range map[string]int{"observatory": 995, "living": 990, "rotating": 950, "outages": 0, "demo": 0} {
+		config, err := scenarios.LoadBuiltIn(name, "seed=7")
+		require.NoError(t, err)
+		assert.Equal(t, expected, findMinInstantRecall(config), name)
+	}
 }
 
 func TestMissedLinkBreaksPromiseOnlyIfStatedAbsent(t *testing.T) {

@@ -39,8 +39,7 @@ func (r *Result) WriteSummary(writer io.Writer) error {
 			continue
 		}
 		coverage := sweep.Snapshot.Coverage
-		fmt.Fprintf(writer, "The map states %d undecided pairs, %.1f hidden relays and %.3g expected false links\n",
-			coverage.UndecidedPairCount, coverage.EstimatedHiddenRelays, coverage.ExpectedFalseLinks)
+		fmt.Fprintf(writer, "The map states %d undecided pairs and %.1f hidden relays\n", coverage.UndecidedPairCount, coverage.EstimatedHiddenRelays)
 		if err := sweep.Score.WriteSummary(writer); err != nil {
 			return err
 		}
