@@ -23,6 +23,8 @@ type ChannelHistory struct {
 	Lacking []PeerIndex `cbor:",omitempty"`
 	// Fill is nil unless the channel is reused.
 	Fill *Fill `cbor:",omitempty"`
+	// Pair is nil unless the channel is one of a pair.
+	Pair *Pair `cbor:",omitempty"`
 }
 
 // IgnoreDuration is how long a peer ignores an expired channel from which it has relayed.

@@ -2,6 +2,7 @@ package measurement
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -32,6 +33,8 @@ type Observation struct {
 	EpochTime time.Time    `json:"epoch_time"`
 	Peers     []PeerRecord `json:"peers"`
 	Hits      []Hit        `json:"hits"`
+	// StagedHits holds the markers that sinks with a gap in the channel held at the check. Their times are those of the answers.
+	StagedHits []Hit `json:"staged_hits,omitempty" cbor:",omitempty"`
 	// Horizons holds the answers for Batch.HorizonBatches.
 	Horizons []HorizonRecord `json:"horizons,omitempty"`
 	// Receipts holds the answers for Plan.Receipts.
@@ -108,7 +111,7 @@ func (o *Observation) Validate(batch *Batch) error {
 			return fmt.Errorf("observation %s names peer index %d, but the batch has %d peers", o.ID(), record.Peer, batch.PeerCount)
 		}
 	}
-	for _, hit := range o.Hits {
+	for _, hit := range slices.Concat(o.Hits, o.StagedHits) {
 		if isUnknown(hit.Peer) || isUnknown(hit.Source) || int(hit.Layer) >= len(batch.Layers) {
 			return fmt.Errorf("observation %s has a hit outside the batch: %+v", o.ID(), hit)
 		}

@@ -1,0 +1,48 @@
+package measurement
+
+import "time"
+
+// Stage is the part of a sweep that is running. internal/sweep/stage.go has the transitions.
+type Stage string
+
+// The stages, in their usual order. A sweep without channel pairs omits StageFill, StageScreen and StageControl.
+const (
+	// StageBackOff waits for another cluster to leave the network.
+	StageBackOff Stage = "back-off"
+	// StageCalibrate measures the rules of the reachable peers, and StageFloodTest the flood limits of the hidden ones.
+	StageCalibrate Stage = "calibrate"
+	StageFloodTest Stage = "flood-test"
+	// StageFill gossips the first channel pairs.
+	StageFill Stage = "fill"
+	// StageDiscover decides the pairs of peers, and proves each link once.
+	StageDiscover Stage = "discover"
+	// StageScreen probes the links with varied origins, which refutes most paths through non-expiring relays.
+	StageScreen Stage = "screen"
+	// StageWait waits for the channels of the proofs.
+	StageWait Stage = "wait"
+	// StageRefresh repeats the probes that should be recent at the instant.
+	StageRefresh Stage = "refresh"
+	// StageReceipts runs the receipt layers that precede the instant.
+	StageReceipts Stage = "receipts"
+	// StageControl proves each link on a control channel.
+	StageControl Stage = "control"
+	// StageInstant waits for the instant to be saved.
+	StageInstant Stage = "instant"
+	// StageStars proves the links of hubs after the instant, and StageProve all others.
+	StageStars Stage = "stars"
+	StageProve Stage = "prove"
+	// StageRediscover shows each absent pair absent after the instant.
+	StageRediscover Stage = "rediscover"
+	// StageFinish measures the missing delays, and StageSample the churn.
+	StageFinish Stage = "finish"
+	StageSample Stage = "sample"
+	// StagePublish builds and verifies the snapshot.
+	StagePublish Stage = "publish"
+)
+
+// StageChange is the start of a stage. It is no evidence.
+type StageChange struct {
+	Stage Stage `json:"stage"`
+	// At is a cluster time.
+	At time.Time `json:"at"`
+}
