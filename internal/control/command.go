@@ -79,6 +79,8 @@ type Watch struct {
 	Peers    []measurement.PeerIndex
 	Ranks    []uint32
 	Receipts *measurement.ReceiptPlan `cbor:",omitempty"`
+	// FirstKey, unless nil, starts a frame that ends with the release. The prober reports only the echoes of it that lack the release.
+	FirstKey *measurement.Key `cbor:",omitempty"`
 }
 
 // GrantID identifies a grant. IDs increase over all sweeps of one store.

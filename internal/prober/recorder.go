@@ -24,6 +24,7 @@ type batchRecorder struct {
 	measurement.Slot
 	id         measurement.BatchID
 	layerCount int
+	firstKey   *measurement.Key
 	state      recorderState
 	epoch      time.Duration
 	// peers is indexed by slotIndex.
@@ -62,7 +63,7 @@ type peerTrace struct {
 
 func newBatchRecorder(watch *control.Watch, slotCount int, now time.Duration) *batchRecorder {
 	return &batchRecorder{
-		Slot: watch.Slot, id: watch.Batch, layerCount: watch.LayerCount, receipts: watch.Receipts, epoch: now,
+		Slot: watch.Slot, id: watch.Batch, layerCount: watch.LayerCount, firstKey: watch.FirstKey, receipts: watch.Receipts, epoch: now,
 		peers: make([]batchPeer, slotCount),
 	}
 }

@@ -27,10 +27,10 @@ func (p *Pool) recordLoss(peer measurement.PeerIndex) {
 	}
 }
 
-// startEarlyRenewals serves as many channels as a peer has credits for one second, of either the control channels or the others.
-func (p *Pool) startEarlyRenewals(isControl bool, now time.Time) {
+// startEarlyRenewals serves as many channels as a peer has credits for one second.
+func (p *Pool) startEarlyRenewals(now time.Time) {
 	interval, servedCount := p.Expiry.Shortest/earlyRenewalInverse, 0
-	for _, c := range p.listChannels(isControl) {
+	for _, c := range p.channels {
 		if len(p.record.EarlyPeers) == 0 || servedCount == p.Issuer.Ledger.Limit {
 			return
 		}
@@ -40,7 +40,7 @@ func (p *Pool) startEarlyRenewals(isControl bool, now time.Time) {
 			servedCount++
 		}
 		peers = slices.DeleteFunc(peers, c.hasLost)
-		if len(peers) > 0 && min(p.getAge(c, now), now.Sub(c.earlyRenewalAt)) > interval && p.canRenewChannel(c) {
+		if len(peers) > 0 && min(p.getAge(c, now), now.Sub(c.earlyRenewalAt)) > interval && c.RenewalCount < maxRenewalCount {
 			p.addRenewal(c, peers, now)
 			c.renewal.isEarly, c.earlyRenewalAt = true, now
 		}

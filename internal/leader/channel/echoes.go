@@ -26,9 +26,6 @@ func (p *Pool) ListRelaying() *bitset.BitSet {
 
 // RecordResult notes the peers that held a batch of the channel and did not relay it.
 func (p *Pool) RecordResult(id uint64, result *measurement.Result, now time.Time) {
-	if result.Batch.IsFill {
-		p.Supply.recordFill(id, result, now)
-	}
 	var echoless, echoed bitset.BitSet
 	// listenerCounts holds, by peer, the probers that have heard other peers relay the batch.
 	listenerCounts := make([]uint8, result.Batch.PeerCount)

@@ -9,7 +9,7 @@ import (
 // not on the pool's clock. A new leader's cluster time can come from wall clocks, and so can lag
 // that of its predecessor. Only the monotonic clock of a prober that has outlived both shows by how much.
 
-// RetainSavedClocks prepares AccountForOutage if the pool, its canaries and its supply have started with any channel.
+// RetainSavedClocks prepares AccountForOutage if the pool, its canaries and its pairs have started with any channel.
 func (p *Pool) RetainSavedClocks() {
 	if p.hasAnyChannel() {
 		p.predecessor = new(p.record)
@@ -26,14 +26,16 @@ func (p *Pool) AccountForOutage(now time.Time) {
 	}
 	if savedAt, uncertainty, isKnown := p.Issuer.Fleet.DateReadings(saved.ProberClocks); isKnown {
 		shortestOutage := max(0, saved.SavedAt-p.readClock(savedAt)-uncertainty)
-		for _, c := range p.Supply.record.Channels {
-			c.RelayedUntil -= shortestOutage
+		for _, r := range p.Pairs.record.Pairs {
+			r.FilledUntil -= shortestOutage
 		}
-		p.subtractClockLag(max(0, saved.ClusterTime.Sub(p.Anchor.Convert(savedAt))+uncertainty), now)
+		p.Pairs.Ignore.record.RelayedUntil -= shortestOutage
+		p.subtractClockLag(max(0, saved.ClusterTime.Sub(p.Anchor.Convert(savedAt))+uncertainty))
 	} else {
 		p.discardUndatedChannels(now)
 	}
-	p.Supply.saveRecord(now)
+	p.Pairs.saveRecord(now)
+	p.Pairs.Ignore.saveRecord(now)
 	p.Canaries.saveRecord()
 }
 
@@ -42,28 +44,21 @@ func (t *CanaryTest) SkipSeed(seed Relay) {
 	t.record.LastSeed = max(t.record.LastSeed, seed.Slot.Channel)
 }
 
-func (p *Pool) subtractClockLag(lag time.Duration, now time.Time) {
-	for _, c := range p.Supply.record.Channels {
-		c.ReleasedAt = c.ReleasedAt.Add(-lag)
+func (p *Pool) subtractClockLag(lag time.Duration) {
+	for _, r := range p.Pairs.record.Pairs {
+		r.FilledAt = r.FilledAt.Add(-lag)
 	}
-	for _, c := range p.channels {
-		if c.Fill != nil {
-			c.Fill.ReleasedAt = c.Fill.ReleasedAt.Add(-lag)
-			p.saveChannel(c, now)
-		}
-	}
+	p.Pairs.Ignore.record.ReleasedAt = p.Pairs.Ignore.record.ReleasedAt.Add(-lag)
 	for index, c := range p.Canaries.record.Channels {
 		p.Canaries.record.Channels[index].RelayedAt = c.RelayedAt.Add(-lag)
 	}
 }
 
 func (p *Pool) discardUndatedChannels(now time.Time) {
-	p.Supply.record.Channels = nil
-	for _, c := range slices.Clone(p.channels) {
-		if c.Fill != nil || c.IsControl && !p.Supply.record.HasSeeded { // new fills follow new control channels
-			p.RemoveChannel(c.NextSlot.Channel, now)
-		}
+	for _, r := range slices.Clone(p.Pairs.record.Pairs) {
+		p.Pairs.discardPair(r, now)
 	}
+	p.Pairs.Ignore.restart(now)
 	if len(p.Canaries.record.Channels) > 0 && !p.Canaries.HasPassed() {
 		p.Canaries.Restart()
 	}

@@ -30,15 +30,29 @@ type Choice struct {
 	Channel *Channel
 	// Usable holds the members that are expected to relay.
 	Members, Usable *bitset.BitSet
-	// mismatchCount weighs the members that would relay unobserved, the missing peers other than joiners, and the unfilled ones.
+	// mismatchCount weighs the members that would relay unobserved, and the missing peers other than joiners.
 	mismatchCount uint
 }
 
-// ChooseChannel returns the channel that suits a batch in leadTime best. Without one, it
-// returns an estimate of the further wait. isControl selects the control channels instead of the others.
-func (p *Pool) ChooseChannel(leadTime time.Duration, isControl bool, now time.Time) (best *Choice, wait time.Duration) {
+// newChoice returns nil if hidden peers can be among holders, or if the renewal of c is overdue.
+func (c *Channel) newChoice(holders, relaying *bitset.BitSet) *Choice {
+	if holders == nil {
+		return nil
+	}
+	if c.unreleasedCount > 0 { // that batch will reach all of its members
+		holders = c.Members.Difference(c.Lacking)
+	}
+	if usable := c.listUsable(holders); 2*usable.Count() >= relaying.Count() {
+		return &Choice{Channel: c, Members: holders, Usable: usable}
+	}
+	return nil
+}
+
+// ChooseChannel returns the ordinary channel that suits a batch in leadTime best. Without one, it
+// returns an estimate of the further wait.
+func (p *Pool) ChooseChannel(leadTime time.Duration, now time.Time) (best *Choice, wait time.Duration) {
 	wait, relaying, releaseAt := p.getLongestExpiry(), p.ListRelaying(), p.readClock(now)+leadTime
-	for _, c := range p.listChannels(isControl) {
+	for _, c := range p.listOrdinaryChannels() {
 		members := c.listHolders(releaseAt, p.getChannelLifetime(c))
 		if idleWait := p.getIdleWait(c, releaseAt); members == nil || p.Expiry.Longest == 0 || idleWait > 0 {
 			if !c.IsRelaying {
@@ -46,22 +60,15 @@ func (p *Pool) ChooseChannel(leadTime time.Duration, isControl bool, now time.Ti
 			}
 			continue
 		}
-		if c.unreleasedCount > 0 { // that batch will reach all of its members
-			members = c.Members.Difference(c.Lacking)
-		}
-		choice := &Choice{Channel: c, Members: members, Usable: c.listUsable(members)}
-		if 2*choice.Usable.Count() < relaying.Count() { // its renewal is overdue
+		choice := c.newChoice(members, relaying)
+		if choice == nil {
 			continue
 		}
-		choice.mismatchCount = unobservedWeight*members.DifferenceCardinality(relaying) + p.countMissingPeers(choice.Usable, relaying)
-		if c.Unfilled != nil {
-			choice.mismatchCount += c.Unfilled.IntersectionCardinality(relaying)
-		}
+		choice.mismatchCount = unobservedWeight*choice.Members.DifferenceCardinality(relaying) + p.countMissingPeers(choice.Usable, relaying)
 		// A tie goes to the channel in use, so that the others stay idle.
 		if best == nil {
 			best = choice
-		} else if order := cmp.Or(cmp.Compare(choice.mismatchCount, best.mismatchCount), cmp.Compare(best.Usable.Count(), choice.Usable.Count()),
-			cmp.Compare(best.Channel.CountRemainingLayers(), c.CountRemainingLayers())); order < 0 || order == 0 && c == p.current {
+		} else if order := cmp.Or(cmp.Compare(choice.mismatchCount, best.mismatchCount), cmp.Compare(best.Usable.Count(), choice.Usable.Count())); order < 0 || order == 0 && c == p.current {
 			best = choice
 		}
 	}
@@ -87,24 +94,29 @@ func (p *Pool) getRotationInterval() time.Duration {
 
 func (p *Pool) hasVanishedPeers() bool { return !p.Placement.Available.IsSuperSet(p.Tested) }
 
+// countFreshChannels counts the ordinary channels that have a third of their renewals and sequences left.
+func (p *Pool) countFreshChannels() (count int) {
+	for _, c := range p.listOrdinaryChannels() {
+		if c.RenewalCount < maxRenewalCount*2/3 && c.NextSlot.ReleaseSequence < maxSequenceCount*2/3 {
+			count++
+		}
+	}
+	return count
+}
+
 // NeedsChannel reports whether the pool should get the channel of another open batch,
 // besides pendingCount that it will get.
 func (p *Pool) NeedsChannel(pendingCount int, now time.Time) bool {
-	freshCount := pendingCount
-	for _, c := range p.channels {
-		if c.RenewalCount < maxRenewalCount*2/3 && c.NextSlot.ReleaseSequence < maxSequenceCount*2/3 {
-			freshCount++
-		}
-	}
+	freshCount := pendingCount + p.countFreshChannels()
 	interval, age := p.getRotationInterval(), p.readClock(now)-p.record.ReservedAt
 	if freshCount < minChannelCount || freshCount >= maxChannelCount || age < interval {
 		return freshCount < minChannelCount
 	}
-	best, _ := p.ChooseChannel(interval, false, now)
+	best, _ := p.ChooseChannel(interval, now)
 	// A renewed channel is used about two intervals later, and for one interval. The turn after that is vacant.
 	hasVacantTurn := p.hasVanishedPeers() && age > 2*interval && p.readClock(now)-p.record.RenewedAt > 4*interval
 	isPeerLost := slices.ContainsFunc(p.record.EarlyPeers, func(peer measurement.PeerIndex) bool {
-		return p.Placement.IsAvailable(peer) && !slices.ContainsFunc(p.channels, func(c *Channel) bool { return !c.hasLost(peer) })
+		return p.Placement.IsAvailable(peer) && !slices.ContainsFunc(p.listOrdinaryChannels(), func(c *Channel) bool { return !c.hasLost(peer) })
 	})
 	return best == nil || hasVacantTurn || isPeerLost || age > p.getLongestExpiry() && !best.Usable.IsSuperSet(p.ListRelaying())
 }
@@ -119,9 +131,9 @@ func (p *Pool) isRedundant(due *Channel, now time.Time) bool {
 		return p.countMissingPeers(c.listUsable(cmp.Or(c.listHolders(p.readClock(now), p.getChannelLifetime(c)), relaying.Difference(c.Lacking))), relaying)
 	}
 	missingCount := countMissing(due)
-	alternatives := slices.DeleteFunc(slices.Clone(p.channels), func(c *Channel) bool {
+	alternatives := slices.DeleteFunc(p.listOrdinaryChannels(), func(c *Channel) bool {
 		return c == due || c.RenewalCount < max(1, due.RenewalCount) || countMissing(c) > missingCount
 	})
 	isTurnNeeded := p.hasVanishedPeers() || p.Tested.Len() > p.record.InitialPeerCount || p.readClock(now)-p.record.RenewedAt > p.Expiry.Shortest/minChannelCount
-	return due.Fill == nil && !due.IsControl && len(alternatives) >= minChannelCount && (!isTurnNeeded || int(missingCount) > p.Placement.GetToleratedCount())
+	return len(alternatives) >= minChannelCount && (!isTurnNeeded || int(missingCount) > p.Placement.GetToleratedCount())
 }

@@ -41,6 +41,10 @@ type batchRecord struct {
 	// IsTruncationTest is true if a short echo of the frame lowers the budget, and IsContinued if later releases use its first channel.
 	IsTruncationTest bool `cbor:",omitempty"`
 	IsContinued      bool `cbor:",omitempty"`
+	// Frame, unless nil, replaces the release.
+	Frame *channel.Frame `cbor:",omitempty"`
+	// UnusedLayerCount layers of a filled channel follow those of the plan. A relay that has only the body of the fill releases them.
+	UnusedLayerCount int `cbor:",omitempty"`
 	// Unstaged lists the peers that had not confirmed staging at the release, or the
 	// previous release on the channel. The release is never injected at them.
 	Unstaged  []measurement.PeerIndex
@@ -65,8 +69,8 @@ type batch struct {
 	state batchState
 	// expectedLoad is the load if every peer that the plan counts on gets staged.
 	expectedLoad budget.Load
-	// isRestored is true for the batch of an earlier leader.
-	isRestored bool
+	// isRestored is true for the batch of an earlier leader, and hadSpread if that leader saved HasSpread.
+	isRestored, hadSpread bool
 	// progressAt is when a peer last confirmed a write or the release.
 	enteredAt, stagingStartAt, progressAt time.Time
 	// channel is that of an exclusive batch, until its release.

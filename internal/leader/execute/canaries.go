@@ -72,9 +72,9 @@ func (e *Executor) queueCanarySeed(queue []*batch, now time.Time) bool {
 	return count > 0
 }
 
-// canKeeperRelay reports whether a hidden peer may copy an exclusive batch. Reused channels do not exclude one that has joined since their fill.
+// canKeeperRelay reports whether a hidden peer may copy an exclusive batch. No channel of a sweep with pairs excludes all of them.
 func (e *Executor) canKeeperRelay() bool {
-	return e.sweep.Settings.Canaries && !e.pool.Canaries.HasPassed()
+	return e.sweep.ReusesChannels() || e.sweep.Settings.Canaries && !e.pool.Canaries.HasPassed()
 }
 
 // delayOpenBatch keeps an open batch further from an exclusive one before it. A keeper gets

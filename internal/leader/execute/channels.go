@@ -16,10 +16,10 @@ import (
 // restoreChannels takes over the saved channels if areUsable, and otherwise discards them.
 func (e *Executor) restoreChannels(config Config, areUsable bool) error {
 	p := e.pool
-	p.Anchor, p.Canaries, p.Supply = &e.anchor, channel.CanaryTest{Pool: p, Guard: &e.guard, IsEnabled: e.sweep.Settings.Canaries}, channel.Supply{Pool: p}
+	p.Anchor, p.Canaries, p.Pairs = &e.anchor, channel.CanaryTest{Pool: p, Guard: &e.guard, IsEnabled: e.sweep.Settings.Canaries}, channel.Pairs{Pool: p}
 	defer p.RetainSavedClocks()
 	return errors.Join(p.Start(config.State, areUsable, config.PredecessorStoppedAt),
-		p.Canaries.Start(config.State, areUsable, config.PredecessorStoppedAt), p.Supply.Start(config.State, areUsable))
+		p.Canaries.Start(config.State, areUsable, config.PredecessorStoppedAt), p.Pairs.Start(config.State, areUsable))
 }
 
 func (e *Executor) stepChannels(now time.Time) {
@@ -29,14 +29,14 @@ func (e *Executor) stepChannels(now time.Time) {
 		if b.IsVoid { // the next batch on its channel would lack the history of this one
 			e.abandonBatch(b, now)
 		} else if b.release != nil {
-			relays = append(relays, b.describeRelay())
+			relays = append(relays, b.listRelays()...)
 		}
 	}
 	e.pool.EchoUncertainty, e.pool.SendWindow = e.fleet.GetEchoUncertainty(), e.findSendWindow(now)
+	e.pool.IsFilling = e.isFilling(now)
 	e.pool.RecordRelays(relays, now)
 	e.pool.Step(now)
-	e.pool.Supply.RecordRelays(relays)
-	e.finishFills(now)
+	e.pool.Pairs.Step(relays, now)
 	e.stepCanaries(now)
 	e.delayOpenBatch()
 }
@@ -46,14 +46,25 @@ func (b *batch) describeRelay() channel.Relay {
 	for peer := 0; peer < len(b.peers) && b.openWriteCount > 0 && !hasOpenWrites; peer++ {
 		hasOpenWrites = b.peers[peer].openWriteCount > 0 && !b.hasConfirmed(measurement.PeerIndex(peer)) // otherwise it has only duplicates
 	}
-	return channel.Relay{Slot: b.Slot, SpreadEndedAt: b.spreadEndAt, HasSpread: b.HasSpread, WritesEndedAt: writesEndedAt, HasOpenWrites: hasOpenWrites}
+	return channel.Relay{
+		Slot: b.Slot, SpreadEndedAt: b.spreadEndAt, HasSpread: b.HasSpread, WritesEndedAt: writesEndedAt, HasOpenWrites: hasOpenWrites,
+		IsSettled: b.hadSpread, ListConfirmed: b.listConfirmed,
+	}
 }
 
 // recordChannelRelease runs once, before the release of b is saved.
 func (r *releaser) recordChannelRelease(b *batch, now time.Time) {
-	r.pool.Supply.RecordRelease(b.Slot, &b.Batch.Plan, now)
+	if pairs := &r.pool.Pairs; r.sweep.ReusesChannels() {
+		if b.Frame != nil {
+			pairs.RecordFrame(b.Frame, now)
+		} else if b.countMessages() == 1 && pairs.Ignore.NeedsChannel() { // the beacon
+			pairs.Ignore.SetChannel(b.Slot.Channel, now)
+			b.providesChannel = false
+		}
+		pairs.RecordGossip(b.countMessages(), now)
+	}
 	if b.Batch.Channel = (&measurement.ChannelHistory{Slot: b.Slot}); b.providesChannel {
-		r.pool.AddChannel(measurement.Slot{Channel: b.Slot.Channel, ReleaseSequence: b.Slot.ReleaseSequence + 1 + uint32(len(b.Batch.Layers))}, nil, now)
+		r.pool.AddChannel(measurement.Slot{Channel: b.Slot.Channel, ReleaseSequence: b.Slot.ReleaseSequence + 1 + uint32(len(b.Batch.Layers))}, now)
 		b.providesChannel = false
 	}
 	if b.channel == nil {

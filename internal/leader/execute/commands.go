@@ -58,9 +58,13 @@ func (e *Executor) sendScope() {
 
 func (b *batch) sendWatch(prober *fleet.Prober, peers []measurement.PeerIndex) {
 	command := prober.GetCommand()
-	command.Watches = append(command.Watches, &control.Watch{
+	watch := &control.Watch{
 		Slot: b.Slot, Batch: b.Batch.ID, LayerCount: b.roles.layerCount, Peers: peers, Ranks: b.roles.listRanks(peers), Receipts: b.Batch.Receipts,
-	})
+	}
+	if b.Frame != nil {
+		watch.FirstKey = &b.Frame.Keys[0]
+	}
+	command.Watches = append(command.Watches, watch)
 }
 
 func (b *batch) sendCheck(prober *fleet.Prober, notBefore, answerBy time.Duration) {

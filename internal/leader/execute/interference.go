@@ -17,13 +17,17 @@ const beaconOriginCount = 8
 // GetRefusal returns the reason for which the executor has stopped itself, or nil.
 func (e *Executor) GetRefusal() *measurement.RefusalError { return e.refusal }
 
-// GetWaitingPhase returns the measurement.Progress.Phase that keeps batches from running, or "".
-func (e *Executor) GetWaitingPhase(now time.Time) string {
+// GetWaitingStage returns the stage that keeps the engine's batches from running, or "".
+func (e *Executor) GetWaitingStage(now time.Time) measurement.Stage {
 	switch {
 	case e.backoff.IsActive(now), e.calibrator.IsNetworkOccupied():
-		return "back-off"
-	case !e.rules.isReady, e.calibrator.HasInheritedFrames(), e.releaser.isTestExtended() && e.needsTruncationTest():
-		return "calibrate"
+		return measurement.StageBackOff
+	case !e.rules.isReady:
+		return measurement.StageCalibrate
+	case e.needsTruncationTest():
+		return measurement.StageFloodTest
+	case e.sweep.ReusesChannels() && !e.pool.Pairs.HasFilled():
+		return measurement.StageFill
 	}
 	return ""
 }

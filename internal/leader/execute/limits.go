@@ -23,7 +23,6 @@ func (e *Executor) applyLimits(now time.Time) {
 		e.guard.HitReserve = max(reserve, e.sweep.Settings.AbsenceHorizon)
 	}
 	e.issuer.Ledger.Limit, e.pool.Expiry, e.pool.HitReserve = e.rules.budget, e.rules.expiry, reserve
-	e.pool.HighestBumpPercent = e.rules.getHighestBump()
 }
 
 func listExpectedLoads(queue []*batch) (loads []budget.Load) {

@@ -87,6 +87,9 @@ func (r *releaser) releaseIfDue(b *batch, now time.Time) {
 		r.nextGuardAt = now.Add(backlogInterval)
 		return
 	}
+	if b.Frame != nil && len(b.Frame.Keys) <= r.rules.budget && !r.canReleaseFrame(b, startAt, now) {
+		return
+	}
 	r.excludeLaggingPeers(b)
 	load, guard := b.measureLoad(len(r.rules.bumps)), r.guard
 	if b.IsTruncationTest && r.followsOnlyBeacons() && r.record.Tail.UnreachedCount == 0 { // otherwise hidden peers get the beacon late too
@@ -95,7 +98,7 @@ func (r *releaser) releaseIfDue(b *batch, now time.Time) {
 	switch {
 	case !b.isSeed() && r.calibrator.CountMissingFrames() > 0: // the frame before it was abandoned
 		r.abandonBatch(b, now)
-	case !b.IsTruncationTest && (!b.isSeed() || b.SeedCount > 0) && r.calibrator.NeedsMinLimitTest(): // the budget fell while b was queued
+	case !b.IsTruncationTest && (!b.isSeed() || b.isFrame()) && r.calibrator.NeedsMinLimitTest(): // the budget fell while b was queued
 		r.abandonBatch(b, now)
 	case guard.CanRelease(&load, startAt):
 		if !b.isSeed() && !r.sweep.Settings.Receipts && r.clockTest.addRelease(b.Batch.ID, r.fleet.PathEpoch) { // a grant that arrives late hides an error
@@ -138,6 +141,9 @@ func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time
 		origins = r.chooseOrigins(b)
 	}
 	group := r.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now)
+	if b.Frame != nil {
+		group = r.newReleaseGroup(b, now)
+	}
 	group.NotBefore = r.delayRelease(b, now)
 	var originDelay time.Duration
 	for _, origin := range r.filterOrigins(b, previous, origins) {
@@ -208,7 +214,7 @@ func (r *releaser) chooseOrigins(b *batch) []measurement.PeerIndex {
 	case b.Batch.ID == r.clockTest.batch:
 		return b.waiting
 	}
-	return slices.DeleteFunc(slices.Clone(b.waiting), func(peer measurement.PeerIndex) bool { return !r.origins.Contains(&b.Batch, peer) })
+	return r.origins.Select(&b.Batch, b.Frame != nil, b.waiting)
 }
 
 // injectRelease prefers the witness, unless its connection is slow.
@@ -218,7 +224,7 @@ func (r *releaser) injectRelease(b *batch, group *grant.Group, peer measurement.
 	if r.awaitsCalibration(b, peer) {
 		return false
 	}
-	if b.SeedCount > 0 {
+	if b.isFrame() {
 		return r.injectFrame(b, group, peer)
 	}
 	senders := r.placement.ListSenders(peer)

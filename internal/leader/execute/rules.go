@@ -73,8 +73,6 @@ func (r *peerRules) listBumps() []int {
 
 func (r *peerRules) getLowestBump() int { return append(r.listBumps(), 1)[0] }
 
-func (r *peerRules) getHighestBump() int { return slices.Max(append(r.listBumps(), 1)) }
-
 // countChain returns how often a peer with lowestBump can replace a decoy that it has
 // copied, in a layer whose sinks have the ascending sinkBumps. A higher bump has a lower decoy.
 func countChain(sinkBumps []int, lowestBump int) int {

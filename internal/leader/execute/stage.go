@@ -80,7 +80,7 @@ func (s stager) stagePeers(b, previous *batch, now time.Time) bool {
 	near, far, isStaged := s.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now), s.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now), true
 	near.SendWindow = s.findSendWindow(now)
 	lacksFrame := func(measurement.PeerIndex) bool { return false } // such a peer may need all credits for its injection
-	if index := slices.Index(s.batches, b); index > 0 && s.batches[index-1].SeedCount > 0 && s.batches[index-1].state == batchSpreading {
+	if index := slices.Index(s.batches, b); index > 0 && s.batches[index-1].isFrame() && s.batches[index-1].state == batchSpreading {
 		frame := s.batches[index-1]
 		b.progressAt = now
 		lacksFrame = func(peer measurement.PeerIndex) bool { return frame.hasPeer(peer) && !frame.peers[peer].isReleased }

@@ -210,12 +210,15 @@ func (e *Executor) restoreBatch(record batchRecord, config Config, now time.Time
 	if err := state.DecodeValue(config.State, state.MakeKey(state.PlanPrefix, record.Batch.ID), &plan); err != nil {
 		return err
 	}
-	b := &batch{batchRecord: record, state: batchStaging, isRestored: true, roles: newRoleTable(plan.Layers, e.rules.bumps, e.rules.getLowestBump())}
+	b := &batch{batchRecord: record, state: batchStaging, isRestored: true, hadSpread: record.HasSpread, roles: newRoleTable(plan.Layers, e.rules.bumps, e.rules.getLowestBump())}
 	plan.Origins = b.Batch.Origins
 	b.Batch.Plan, b.peers, e.batches = plan, make([]peerProgress, len(e.rules.bumps)), append(e.batches, b)
 	if b.Batch.ReleasedAt.IsZero() {
 		e.abandonBatch(b, now)
 		return nil
+	}
+	if b.Frame != nil && !b.HasSpread { // nobody has checked all of its echoes
+		e.pool.Pairs.DiscardFill(b.Frame, now)
 	}
 	savedTime := clock.GetLater(b.Batch.ReleasedAt, b.Batch.CheckedAt)
 	e.anchor = clock.Anchor{Local: now, Cluster: clock.GetLater(e.anchor.Convert(now), savedTime)}
@@ -240,7 +243,7 @@ func (e *Executor) restoreBatch(record batchRecord, config Config, now time.Time
 }
 
 func (e *Executor) restoreGrant(record grant.Record, now time.Time) {
-	b := e.findBatch(record.Batch)
+	b := e.findBatch(cmp.Or(record.Batch, record.FrameBatch))
 	if b == nil {
 		e.issuer.Restore(record, func(grant.Result) {}, now)
 		return

@@ -27,7 +27,8 @@ const (
 
 // frameSpread follows the latest released frame of several releases.
 type frameSpread struct {
-	payload *control.Payload
+	payload      *control.Payload
+	payloadBatch measurement.BatchID
 	// region is that of the latest origins, which got the frame at startedAt.
 	region     string
 	startedAt  time.Time
@@ -140,11 +141,16 @@ func (r *releaser) countFrameOrigins() int { return 1 + int(r.rules.tested.Count
 
 // countReleases returns the number of messages in the frame of b, or 0 if b is no such frame.
 func (b *batch) countReleases() int {
+	if b.Frame != nil {
+		return len(b.Frame.Keys)
+	}
 	if b.GapChannel != 0 {
 		return b.SeedCount + 1
 	}
 	return b.SeedCount
 }
+
+func (b *batch) isFrame() bool { return b.countReleases() > 0 }
 
 // getFrameLength is below b.countReleases if the budget has fallen since the release.
 func (r *releaser) getFrameLength(b *batch) int { return min(b.countReleases(), r.rules.budget) }
@@ -157,7 +163,7 @@ func (r *releaser) fitFrame(b *batch) {
 		length = min(length, budget.MinLimit)
 	}
 	switch {
-	case b.countReleases() <= length:
+	case b.countReleases() <= length, b.Frame != nil:
 	case b.GapChannel != 0 && length >= budget.MinLimit:
 		b.SeedCount, b.GapChannel = length-1, b.Slot.Channel+uint64(length-1)
 	default:
@@ -167,7 +173,7 @@ func (r *releaser) fitFrame(b *batch) {
 
 // newReleaseGroup returns a group for injectRelease.
 func (r *releaser) newReleaseGroup(b *batch, now time.Time) *grant.Group {
-	if b.SeedCount == 0 {
+	if !b.isFrame() {
 		return r.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now)
 	}
 	if b.IsTruncationTest { // the rounding spares most steps a save
@@ -214,26 +220,38 @@ func (r *releaser) injectFrame(b *batch, group *grant.Group, peer measurement.Pe
 	if len(senders) == 0 || pending != nil && !pending.IsStalled {
 		return false
 	}
-	if payload := r.frame.payload; payload == nil || payload.Messages[0] != b.Slot.NewRelease() || len(payload.Messages) != length {
-		r.frame.payload = &control.Payload{}
-		for offset := range uint64(length) {
-			slot := measurement.Slot{Channel: b.Slot.Channel + offset, ReleaseSequence: b.Slot.ReleaseSequence}
-			if int(offset) == b.SeedCount {
-				slot.Channel = b.GapChannel
-			}
-			r.frame.payload.Messages = append(r.frame.payload.Messages, slot.NewRelease())
+	if r.frame.payload == nil || r.frame.payloadBatch != b.Batch.ID || len(r.frame.payload.Messages) != length {
+		r.frame.payload, r.frame.payloadBatch = &control.Payload{}, b.Batch.ID
+		for _, key := range b.listKeys()[:length] {
+			r.frame.payload.Messages = append(r.frame.payload.Messages, measurement.Slot{Channel: key.Channel, ReleaseSequence: key.Sequence}.NewRelease())
 		}
 	}
 	write := control.Write{Peer: peer, Release: true, FrameSize: length, Allowance: r.guard.Limit}
 	granted := group.AddExchange(senders[0], write, r.frame.payload)
 	if granted != nil {
+		if b.Frame != nil {
+			granted.FrameBatch = b.Batch.ID
+		}
 		b.recordWrite(granted, write)
 		b.Batch.Origins = append(b.Batch.Origins, peer)
 	}
 	return granted != nil
 }
 
+func (b *batch) listKeys() (keys []measurement.Key) {
+	if b.Frame != nil {
+		return b.Frame.Keys
+	}
+	for offset := range uint64(b.SeedCount) {
+		keys = append(keys, measurement.Key{Channel: b.Slot.Channel + offset, Sequence: b.Slot.ReleaseSequence})
+	}
+	return append(keys, measurement.Key{Channel: b.GapChannel, Sequence: b.Slot.ReleaseSequence})
+}
+
 func (r *releaser) recordSeedEchoes(b *batch, update fleet.Update, now time.Time) {
+	if b.Frame != nil && b.Frame.IsFill() {
+		r.recordShortFillEcho(b, update, now)
+	}
 	if !b.IsTruncationTest {
 		return
 	}

@@ -50,6 +50,8 @@ type Record struct {
 	Sweep       measurement.SweepID
 	Prober      string
 	Incarnation uint64
+	// FrameBatch, unless 0, is the batch whose frame these exchanges inject.
+	FrameBatch measurement.BatchID `cbor:",omitempty"`
 	// MessageCounts is parallel to Writes.
 	MessageCounts []uint8
 	// RemainingLease bounds the time from the save to the end of the lease. It can be negative.
