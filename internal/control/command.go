@@ -146,6 +146,16 @@ type Check struct {
 	HorizonBatches []measurement.BatchID
 	// NotBefore and AnswerBy apply to the queries as those of a Grant do to its writes.
 	NotBefore, AnswerBy time.Duration
+	// StagedMarkers lists the markers for which their sinks are asked too.
+	StagedMarkers []StagedMarker `cbor:",omitempty"`
+}
+
+// StagedMarker is the marker of a target whose sink has a gap in the channel, and so echoes nothing.
+type StagedMarker struct {
+	_     struct{} `cbor:",toarray"`
+	Probe measurement.Probe
+	Layer uint8
+	Rank  uint32
 }
 
 // split returns commands that have the effect of c, each with one element of its lists.

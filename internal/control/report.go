@@ -11,7 +11,7 @@ import (
 )
 
 // ProtocolVersion is the version of the messages in this package.
-const ProtocolVersion = 6
+const ProtocolVersion = 7
 
 // RoundTripUnit is the resolution of Heartbeat.SlowPeers.
 const RoundTripUnit = 80 * time.Millisecond

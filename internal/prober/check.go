@@ -30,8 +30,9 @@ type scheduledQuery struct {
 // checkQuery is the check of one peer. It implements request.
 type checkQuery struct {
 	batch *batchRecorder
-	// decoys describes the versions that follow those of batch in the query.
-	decoys []horizonDecoy
+	// markers and then decoys describe the versions that follow those of batch in the query.
+	markers []control.StagedMarker
+	decoys  []horizonDecoy
 }
 
 type horizonDecoy struct{ recordIndex, layerIndex int }
@@ -138,6 +139,12 @@ func (p *Prober) sendFrame(w *write, peer *peerConnection, messages, query []gos
 func (p *Prober) buildCheckQuery(batch *batchRecorder, peer *peerConnection, prefix []gossip.Message) *checkQuery {
 	query := &checkQuery{batch: batch}
 	p.queryBuffer = batch.appendVersions(append(p.queryBuffer[:0], prefix...), peer.index, peer.slot)
+	for _, marker := range batch.check.StagedMarkers {
+		if marker.Probe.Sink == peer.index && len(query.markers) < batch.layerCount {
+			p.queryBuffer = append(p.queryBuffer, batch.NewRankedVersion(int(marker.Layer), marker.Probe.Source, marker.Rank))
+			query.markers = append(query.markers, marker)
+		}
+	}
 	for recordIndex, other := range batch.horizonBatches {
 		for layerIndex, rank := range other.getPeer(peer.slot).ranks {
 			if rank < measurement.BlockerRank && len(p.queryBuffer)-len(prefix) < gossip.MaxVersionsPerQuery {
@@ -159,8 +166,13 @@ func (q *checkQuery) handleAnswer(stream *Stream, held []bool, roundTrip time.Du
 	if held[0] { // a proof needs each version to be shown after the release
 		trace.Held = measurement.LayerMask(packBits(held[1 : 1+b.layerCount]))
 	}
+	for index, marker := range q.markers {
+		if held[1+b.layerCount+index] {
+			b.stagedHits = append(b.stagedHits, measurement.Hit{Peer: peer, Source: marker.Probe.Source, Layer: marker.Layer, At: b.getOffset(received)})
+		}
+	}
 	for index, decoy := range q.decoys {
-		if !held[1+b.layerCount+index] {
+		if !held[1+b.layerCount+len(q.markers)+index] {
 			continue
 		}
 		record := &b.horizons[decoy.recordIndex]

@@ -35,6 +35,7 @@ type batchRecorder struct {
 	check control.Check
 	// unansweredCount is the number of the check's queries that await an answer.
 	unansweredCount int
+	stagedHits      []measurement.Hit
 	// horizonBatches is parallel to horizons.
 	horizonBatches []*batchRecorder
 	horizons       []measurement.HorizonRecord
@@ -177,7 +178,8 @@ func (b *batchRecorder) buildObservation(hello control.Hello, scope control.Scop
 	o := &measurement.Observation{
 		Sweep: scope.Sweep, Batch: b.id, Prober: hello.Name, Incarnation: hello.Incarnation,
 		ReleaseLag: summarizeLags(b.releaseLags), MarkerLag: summarizeLags(b.markerLags),
-		Epoch: b.epoch, EpochTime: scope.ClockOrigin.Add(b.epoch), Horizons: b.horizons, Receipts: b.receiptRecords, TimedReceipts: b.timedReceipts,
+		Epoch: b.epoch, EpochTime: scope.ClockOrigin.Add(b.epoch), StagedHits: b.stagedHits,
+		Horizons: b.horizons, Receipts: b.receiptRecords, TimedReceipts: b.timedReceipts,
 	}
 	traces := make([]*peerTrace, 0, len(b.peers))
 	for index := range b.peers {

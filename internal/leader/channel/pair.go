@@ -234,6 +234,16 @@ func (s *Pairs) ChooseChannel(uses []measurement.PairUse, releaseAt time.Time) (
 	return nil, nil
 }
 
+// ListGapPeers returns measurement.Constraints.GapPeers. It omits a peer that can still hold the channel, because staging would renew it there.
+func (p *Pool) ListGapPeers(choice *Choice, now time.Time) []measurement.PeerIndex {
+	c := choice.Channel
+	holders := c.listHolders(p.readClock(now), p.getChannelLifetime(c))
+	if !c.isControl() || holders == nil {
+		return nil
+	}
+	return listIndexes(p.ListRelaying().Difference(choice.Members).Difference(holders).Difference(c.Confirmed))
+}
+
 // recordPlan takes a batch on c, which is a channel of a pair.
 func (s *Pairs) recordPlan(c *Channel, now time.Time) {
 	if c.isFilled() {

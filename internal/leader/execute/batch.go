@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/budget"
 	"gossipmap/internal/leader/channel"
@@ -77,6 +79,9 @@ type batch struct {
 	channel *channel.Channel
 	// providesChannel is true until the pool has the channel of this open batch.
 	providesChannel bool
+
+	// gapSinks holds the peers that are staged although they are no members.
+	gapSinks bitset.BitSet
 
 	peers []peerProgress
 	// waiting holds the peers that may still lack their versions or, later, the release.

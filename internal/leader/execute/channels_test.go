@@ -40,12 +40,12 @@ func TestVanishedPeerStaysAMemberUntilTheChannelHasExpiredThere(t *testing.T) {
 		}
 	}
 	for s.now.Sub(used.release.LastEchoAt) < time.Minute+s.pool.HitReserve {
-		chosen, _ := s.pool.ChooseChannel(0, false, s.now)
+		chosen, _ := s.pool.ChooseChannel(0, s.now)
 		require.True(t, chosen.Members.Test(3))
 		s.advanceTime(time.Second)
 	}
 	s.advanceTime(time.Second)
-	chosen, _ := s.pool.ChooseChannel(0, false, s.now)
+	chosen, _ := s.pool.ChooseChannel(0, s.now)
 	require.False(t, chosen.Members.Test(3))
 	require.EqualValues(t, peerCount-1, chosen.Members.Count())
 }
@@ -76,8 +76,8 @@ func TestOutageLeavesAnExclusiveChannel(t *testing.T) {
 		s.now = s.now.Add(outage)
 		s.changeLeader()
 		survivorCount := 0
-		for s.placement.Update(s.now); !s.pool.IsEmpty(); {
-			chosen, _ := s.pool.ChooseChannel(outage, false, s.now)
+		for s.placement.Update(s.now); ; {
+			chosen, _ := s.pool.ChooseChannel(outage, s.now)
 			if chosen == nil {
 				break
 			}

@@ -72,7 +72,7 @@ func (b *batch) sendCheck(prober *fleet.Prober, notBefore, answerBy time.Duratio
 		command := prober.GetCommand()
 		command.Checks = append(command.Checks, control.Check{
 			Batch: b.Batch.ID, Cutoff: check.Cutoff, PeerCount: b.Batch.PeerCount, HorizonBatches: b.Batch.HorizonBatches,
-			NotBefore: notBefore, AnswerBy: answerBy,
+			NotBefore: notBefore, AnswerBy: answerBy, StagedMarkers: b.listStagedMarkers(),
 		})
 	}
 }

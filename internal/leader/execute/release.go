@@ -127,6 +127,7 @@ func (r *releaser) excludeLaggingPeers(b *batch) {
 }
 
 func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time) {
+	b.forgetGapSinks()
 	for index, progress := range b.peers {
 		if !progress.isStaged {
 			b.Unstaged = append(b.Unstaged, measurement.PeerIndex(index))

@@ -38,6 +38,7 @@ type script struct {
 	// writes holds those of batches, and checks the latest of each batch.
 	writes map[measurement.BatchID][]control.Write
 	checks map[measurement.BatchID]control.Check
+	demand measurement.ChannelDemand
 }
 
 func newScript(t *testing.T) *script {
@@ -48,6 +49,7 @@ func newScript(t *testing.T) *script {
 		calibration.Peers = append(calibration.Peers, measurement.PeerCalibration{Peer: peer, Rules: rules})
 	}
 	s := &script{t: t, origin: origin, now: origin, writes: map[measurement.BatchID][]control.Write{}, checks: map[measurement.BatchID]control.Check{}}
+	s.demand.PrefersExclusive = true
 	s.config = Config{
 		Sweep: measurement.Sweep{ID: 1, Settings: measurement.Settings{
 			Rules: gossip.Rules{FloodLimit: 10, ReplaceBumpPercent: 10}, Budget: 10, AbsenceHorizon: timing.AbsenceHorizon, ExclusiveChannels: true,
@@ -125,7 +127,7 @@ func (s *script) answerGrant(name string, granted *control.Grant) {
 // addBatch waits for a plan request, and answers it with layerCount layers. Peer 0 is a sink in the first.
 func (s *script) addBatch(layerCount int) *batch {
 	for range 2000 {
-		if request := s.GetPlanRequest(true, s.now); request != nil {
+		if request := s.GetPlanRequest(s.demand, s.now); request != nil {
 			layers := make([]measurement.Layer, layerCount)
 			layers[0].Sinks = []measurement.PeerIndex{0}
 			require.NoError(s.t, request.SetPlan(measurement.Plan{Layers: layers}))

@@ -58,7 +58,7 @@ func (s stager) startStaging(b *batch, now time.Time) {
 	for peer := range measurement.PeerIndex(len(b.peers)) {
 		if b.isSeed() {
 			b.peers[peer].isStaged = s.placement.Roster.Listed[peer] && s.placement.IsLive(peer)
-		} else if s.rules.tested.Test(uint(peer)) && b.Batch.Members.Contains(peer) {
+		} else if s.rules.tested.Test(uint(peer)) && b.Batch.Members.Contains(peer) || b.gapSinks.Test(uint(peer)) {
 			b.waiting = append(b.waiting, peer)
 		}
 	}
