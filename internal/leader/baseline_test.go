@@ -77,7 +77,7 @@ func (e *summaryEngine) Apply(event measurement.Event) {
 
 func (e *summaryEngine) GetStep() sweep.Step {
 	if e.isFinished {
-		return sweep.StepPublish
+		return measurement.StagePublish
 	}
 	return e.Engine.GetStep()
 }
@@ -106,7 +106,7 @@ func TestMapWithdrawnDuringASweepIsNotItsBaseline(t *testing.T) {
 	s.advanceTime(5 * time.Second)
 	require.Equal(t, 1, engine.roster.Summary.BaselinePeerCount)
 	store.manifests[0].Withdrawal.Reason, engine.isFinished = "wrong directory", true
-	s.run.view.step = sweep.StepPublish
+	s.run.view.stage = measurement.StagePublish
 	s.advanceTime(30 * time.Second)
 	require.Equal(t, &measurement.DirectorySummary{}, engine.gradedSummary)
 }

@@ -29,17 +29,6 @@ func (r *sweepRun) saveCalibrations() {
 	}
 }
 
-// describeProgress adds to the engine's progress what only the executor knows.
-func (r *sweepRun) describeProgress(now time.Time) *measurement.Progress {
-	progress := *r.view.progress
-	progress.Directory = &measurement.DirectoryStatus{DirectoryOmissions: r.directory.omissions, DialErrors: r.listDialErrors(now)}
-	if r.describePreparation(&progress, now) {
-		progress.Fraction = updateFraction(&progress, max(0, r.readClusterTime(now).Sub(r.record.StartedAt)))
-	}
-	progress.Phase = cmp.Or(r.executor.GetWaitingPhase(now), progress.Phase)
-	return &progress
-}
-
 // listDialErrors returns the commonest causes first.
 func (l *Leader) listDialErrors(now time.Time) []measurement.DialError {
 	var causes []measurement.DialError

@@ -3,6 +3,7 @@ package leader
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"gossipmap/internal/measurement"
@@ -14,9 +15,7 @@ import (
 // Engine has the methods of sweep.Engine. The budget tests replace it with the worst plans.
 type Engine interface {
 	Apply(event measurement.Event)
-	GetStep() sweep.Step
-	GetProgress() measurement.Progress
-	NeedsExclusiveBatches() bool
+	GetReady() sweep.Ready
 	AddEarlyHits(id measurement.BatchID, hits []measurement.Probe)
 	PlanBatch(constraints measurement.Constraints) (measurement.Plan, bool)
 	AbandonBatch(id measurement.BatchID)
@@ -28,8 +27,8 @@ type Engine interface {
 
 // engineView is what the event loop knows of the engine.
 type engineView struct {
-	step                  sweep.Step
-	needsExclusiveBatches bool
+	stage    measurement.Stage
+	channels measurement.ChannelDemand
 	// progress is nil before the engine exists. It is immutable.
 	progress *measurement.Progress
 }
@@ -41,8 +40,9 @@ func (r *sweepRun) startEngineJob(kind JobKind, run func(context.Context) error,
 		if err := run(ctx); err != nil || r.engine == nil {
 			return err
 		}
-		if view.progress = new(r.engine.GetProgress()); view.progress.PeerCount > 0 {
-			view.step, view.needsExclusiveBatches = r.engine.GetStep(), r.engine.NeedsExclusiveBatches()
+		ready := r.engine.GetReady()
+		if view.progress = &ready.Progress; ready.Progress.PeerCount > 0 {
+			view.stage, view.channels = ready.Stage, ready.Channels
 		}
 		return nil
 	}, func(now time.Time) {
@@ -104,15 +104,15 @@ func (r *sweepRun) saveEvent(event measurement.Event, handleSaved func(now time.
 func (r *sweepRun) advanceEngine(now time.Time) {
 	switch {
 	case r.state != sweepMeasuring || len(r.roster.Peers) == 0 || !r.engineJobs.isIdle() || !r.recordJobs.isIdle():
-	case r.superviseExclusion(now):
-	case r.view.step == sweep.StepCommitInstant:
+	case r.saveStageChange(now), r.superviseCanaries(now):
+	case r.view.stage == measurement.StageInstant:
 		instant := r.engine.ChooseInstant(r.readClusterTime(now))
 		r.saveEvent(measurement.Event{Instant: &instant}, func(time.Time) {
 			r.runtime.Logger.Info("instant committed", "sweep", r.record.ID, "instant", instant)
 		})
-	case r.view.step == sweep.StepPublish && r.directory.history.BaselinePeerCount > 0 && r.directory.finalBaseline == nil:
+	case r.view.stage == measurement.StagePublish && r.directory.history.BaselinePeerCount > 0 && r.directory.finalBaseline == nil:
 		r.saveFinalBaseline()
-	case r.view.step == sweep.StepPublish:
+	case r.view.stage == measurement.StagePublish:
 		r.buildSnapshot(now)
 	case now.After(r.nextPlanAt):
 		r.planBatch(now)
@@ -120,7 +120,8 @@ func (r *sweepRun) advanceEngine(now time.Time) {
 }
 
 func (r *sweepRun) planBatch(startedAt time.Time) {
-	request := r.executor.GetPlanRequest(r.view.needsExclusiveBatches, startedAt)
+	demand := r.view.channels
+	request := r.executor.GetPlanRequest(demand, startedAt)
 	if request == nil {
 		return
 	}
@@ -134,14 +135,16 @@ func (r *sweepRun) planBatch(startedAt time.Time) {
 		return request.SetPlan(plan)
 	}, func(now time.Time) {
 		if !hasWork {
-			r.nextPlanAt = startedAt.Add(timing.ReplanInterval)
+			if slices.Equal(demand.Uses, r.view.channels.Uses) { // otherwise another channel may suit the engine
+				r.nextPlanAt = startedAt.Add(timing.ReplanInterval)
+			}
 			return
 		}
 		if refusal := r.executor.AddPlan(request, now); refusal != nil {
 			r.refuseSweep(refusal, now)
 			return
 		}
-		r.runtime.Logger.Info("batch planned", "batch", request.Batch, "layer_count", len(plan.Layers), "exclusive", request.IsExclusive,
+		r.runtime.Logger.Info("batch planned", "batch", request.Batch, "layer_count", len(plan.Layers), "exclusive", request.IsExclusive, "pair", request.PairUse,
 			"unavailable_count", len(request.Unavailable), "planning_ms", now.Sub(startedAt).Milliseconds())
 	})
 }

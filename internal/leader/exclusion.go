@@ -4,79 +4,33 @@ import (
 	"context"
 	"time"
 
-	"gossipmap/gossip"
-	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/sweep"
 )
 
-// superviseExclusion runs the defenses against peers that keep channels. The engine must be
-// idle. It reports whether the engine's next step must wait.
-func (r *sweepRun) superviseExclusion(now time.Time) bool {
-	switch supervisor, test := r.engine.GetSupervisor(), r.executor.GetCanaryTest(); {
-	case supervisor == nil:
-		return false
-	case r.record.ReusesChannels():
-		return r.superviseReuse(supervisor, now)
-	default:
-		return test != nil && r.superviseCanaries(supervisor, test, now)
-	}
-}
-
-// superviseReuse ends the baseline, starts the fills, and selects the control channels after the proofs.
-func (r *sweepRun) superviseReuse(supervisor *sweep.Supervisor, now time.Time) bool {
-	wait := channel.PreparationTime
-	if count := supervisor.GetBaselineCount(); count > 0 {
-		linkCount, passLayerCount := supervisor.EstimateProofPass()
-		r.executor.StartFills(count, linkCount, passLayerCount, now)
-		if !r.executor.SetControlNeeded(supervisor.NeedsControlBatches()) {
-			r.startEngineJob(JobUpdate, func(context.Context) error {
-				supervisor.SkipControlBatches()
-				return nil
-			}, func(time.Time) { r.runtime.Logger.Warn("no control channel is left", "sweep", r.record.ID) })
-			return true
-		}
-		wait = r.executor.GetPreparationTime(now)
-	}
-	if wait = max(wait+r.executor.GetLaterWait(), r.executor.GetMinRemainingWait(now)); r.view.step == sweep.StepPublish { // the map needs no further channel
-		wait = 0
-	}
-	if duration, maxWindow := r.readClusterTime(now).Sub(r.record.StartedAt)+wait, r.record.Settings.MaxWindow; wait > 0 && duration > maxWindow {
-		r.refuseSweep(measurement.NewRefusal(measurement.RefusalWindow, "the sweep would exceed max_window (%s): "+
-			"it needs reused channels against peers that keep channels, and those take until %s", maxWindow, duration.Round(time.Second)), now)
-		return true
-	}
-	if !supervisor.IsBaselineDue() {
-		return false
-	}
-	r.view.step = sweep.StepProbe // the remaining results are saved first
-	if !r.executor.AwaitsResult() {
-		r.saveEvent(measurement.Event{Alarm: &measurement.Alarm{At: r.record.AlarmAt, Reason: "the sweep requires reused channels"}}, func(time.Time) {
-			r.runtime.Logger.Info("baseline complete", "sweep", r.record.ID)
-		})
-	}
-	return true
-}
-
 // superviseCanaries passes the canary test between the executor and the engine, and saves an alarm.
-func (r *sweepRun) superviseCanaries(supervisor *sweep.Supervisor, test *channel.CanaryTest, now time.Time) bool {
+// The engine must be idle. It reports whether the engine's next action must wait.
+func (r *sweepRun) superviseCanaries(now time.Time) bool {
+	supervisor, test := r.engine.GetSupervisor(), r.executor.GetCanaryTest()
+	if supervisor == nil || test == nil {
+		return false
+	}
 	if reason := supervisor.GetAlarmReason(); reason != "" {
 		r.saveAlarm(&measurement.Alarm{At: r.readClusterTime(now), Reason: reason}, now)
 		return true
 	}
-	if r.executor.GetWaitingPhase(now) == "" {
+	if r.executor.GetWaitingStage(now) == "" {
 		if refusal := test.CheckTimeout(r.view.progress, now); refusal != nil {
 			r.refuseSweep(refusal, now)
 			return true
 		}
 	}
 	instant := supervisor.GetSecondProofStart()
-	if r.view.step == sweep.StepCommitInstant { // a batch can be released while it is saved
+	if r.view.stage == measurement.StageInstant { // a batch can be released while it is saved
 		instant = r.readClusterTime(now)
 	}
 	if test.SetInstant(instant); !test.CoversSecondProofs() {
 		r.runtime.Logger.Warn("the canaries were idle for longer than a channel of the second proofs; repeating those", "sweep", r.record.ID)
-		r.view.step = sweep.StepCommitInstant
+		r.view.stage = measurement.StageInstant
 		return false
 	}
 	if report, isNew := test.TakeReport(now); isNew {
@@ -115,19 +69,6 @@ func (r *sweepRun) saveAlarm(alarm *measurement.Alarm, now time.Time) {
 	})
 	record := r.record // followers serve the stored record
 	r.startJob(&r.recordJobs, JobStore, func(ctx context.Context) error { return r.runtime.Store.UpdateSweep(ctx, record) }, nil)
-}
-
-// describePreparation adds the waits for reused channels to progress, and reports whether there is one.
-func (r *sweepRun) describePreparation(progress *measurement.Progress, now time.Time) bool {
-	wait, laterWait := r.executor.GetPreparationTime(now), r.executor.GetLaterWait()
-	if wait > 0 {
-		progress.Phase = measurement.PhasePrepareChannels
-	}
-	if wait+laterWait > 0 {
-		progress.RemainingSeconds = (wait + laterWait).Seconds() + max(progress.RemainingSeconds, gossip.ChannelExpiry.Seconds())
-		progress.RemainingSeconds = max(progress.RemainingSeconds, r.executor.GetMinRemainingWait(now).Seconds())
-	}
-	return wait+laterWait > 0
 }
 
 // inheritAlarm makes a new sweep reuse channels if any earlier one has a recent alarm.

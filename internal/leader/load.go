@@ -18,6 +18,7 @@ type savedSweep struct {
 	// config.Sweep has the counts of the saved results.
 	config       execute.Config
 	observations []*measurement.Observation
+	stages       []measurement.StageChange
 	refusal      *measurement.RefusalError
 }
 
@@ -54,6 +55,7 @@ func (r *sweepRun) loadSweep(now time.Time) {
 			r.roster.Apply(change)
 		}
 		r.record, r.executorConfig, r.peerCount = saved.config.Sweep, saved.config, r.roster.CountListed()
+		r.stages = saved.stages
 		r.addObservations(saved.observations...)
 		r.enterState(sweepAwaitingProbers, now)
 	})
@@ -96,6 +98,8 @@ func (s *savedSweep) load(ctx context.Context, store Store, engine Engine) (err 
 			config.Calibrations, latestTime = append(config.Calibrations, event.Calibration), clock.GetLater(latestTime, event.Calibration.At)
 		case event.Alarm != nil:
 			config.Sweep.AlarmAt, latestTime = event.Alarm.At, clock.GetLater(latestTime, event.Alarm.At)
+		case event.Stage != nil:
+			s.stages = append(s.stages, *event.Stage)
 		case event.Instant != nil:
 			latestTime = clock.GetLater(latestTime, *event.Instant)
 		}

@@ -9,7 +9,6 @@ import (
 
 	"gossipmap/internal/leader/execute"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/sweep"
 	"gossipmap/internal/timing"
 	"gossipmap/snapshot"
 )
@@ -44,6 +43,8 @@ type sweepRun struct {
 	engineJobs jobQueue
 	view       engineView
 	nextPlanAt time.Time
+	// stages holds the saved changes of the stage.
+	stages []measurement.StageChange
 
 	// executor is nil before sweepMeasuring. Until then, executorConfig and observations collect its input.
 	executor       *execute.Executor
@@ -86,7 +87,7 @@ func (r *sweepRun) step(now time.Time) {
 			return
 		}
 		// An event behind the job that completes the map would make the engine estimate all delays again.
-		if r.engineJobs.isIdle() && r.view.step != sweep.StepPublish {
+		if r.engineJobs.isIdle() && r.view.stage != measurement.StagePublish {
 			r.saveCalibrations()
 			r.saveOutcomes()
 			r.pollDirectory(now)

@@ -63,9 +63,9 @@ type CanaryVerdict struct {
 }
 
 // Alarm states that some peer keeps channels for longer than exclusive batches assume. The results and
-// the instant before it are no evidence. After it, only a batch with a ChannelHistory.Fill is exclusive.
+// the instant before it are no evidence. The sweep then continues with channel pairs.
 //
-// A sweep that reuses channels already ends its baseline with an Alarm, whose At repeats Sweep.AlarmAt.
+// Under proof rules 3 to 6, a sweep also started each round of fills with an Alarm.
 type Alarm struct {
 	// At is a cluster time.
 	At     time.Time

@@ -121,14 +121,22 @@ type Event struct {
 	// Calibration precedes every batch that relies on it.
 	Calibration *Calibration `cbor:",omitempty"`
 	Alarm       *Alarm       `cbor:",omitempty"`
+	Stage       *StageChange `cbor:",omitempty"`
 }
 
-// PhasePrepareChannels is the Progress.Phase of a sweep that waits for reused channels.
+// PhasePrepareChannels is the Progress.Phase of a sweep that fills channel pairs or waits for them.
 const PhasePrepareChannels = "prepare-channels"
 
 // Progress describes a running sweep.
 type Progress struct {
+	// Phase is a coarser form of Stage.
 	Phase string `json:"phase"`
+	Stage Stage  `json:"stage,omitempty"`
+	// Stages holds the saved changes of the stage, oldest first.
+	Stages []StageChange `json:"stages,omitempty"`
+	// WaitingFor is empty unless the sweep has no batch to run. WaitingUntil is then the estimated end of that wait.
+	WaitingFor   string    `json:"waiting_for,omitempty"`
+	WaitingUntil time.Time `json:"waiting_until,omitzero"`
 	// Fraction estimates the elapsed share of the sweep's duration, from 0 to 1.
 	Fraction float64 `json:"fraction"`
 	// RemainingSeconds estimates the time left, and is 0 while there is no estimate. ProbingSeconds is

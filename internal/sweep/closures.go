@@ -2,13 +2,10 @@ package sweep
 
 import (
 	"math"
-	"time"
 
 	"gonum.org/v1/gonum/mathext"
 
-	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/infer"
-	"gossipmap/internal/sweep/pairs"
 )
 
 // This file bounds the closure rate from above. A small map sees few closures even at a high rate.
@@ -44,39 +41,9 @@ func (s closureSample) computeRateBound(odds float64) float64 {
 	}
 }
 
-// computeClosureRateBound returns the lowest bound of three samples, and at least rates.closureRate. The two longer samples
-// count the pairs that relays have carried as closures, which only raises their bounds.
+// computeClosureRateBound returns the lowest bound of two samples, and at least rates.closureRate. The longer sample
+// counts the pairs that relays have carried as closures, which only raises its bound.
 func (e *Engine) computeClosureRateBound(rates churnRates) float64 {
 	odds, allPasses := rates.odds.getMeanOdds(), newClosureSample(e.state.MeasureChurn(false))
-	return max(rates.closureRate, min(rates.sample.computeRateBound(0), allPasses.computeRateBound(odds), e.sampleEarlierLinks().computeRateBound(odds)))
-}
-
-// listObservedLinks returns the time of the latest pass of each candidate that has a proof.
-func (e *Engine) listObservedLinks() map[measurement.Probe]time.Time {
-	passTimes := map[measurement.Probe]time.Time{}
-	for _, link := range e.state.MeasureChurn(false).Links {
-		if link.IsOpen() {
-			passTimes[getProbe(link)] = link.GetLatestTrialTime()
-		}
-	}
-	return passTimes
-}
-
-// sampleEarlierLinks spans the wait for reused channels. A closed link adds no time.
-func (e *Engine) sampleEarlierLinks() (sample closureSample) {
-	for pair := range e.earlierLinks {
-		if e.state.GetPairState(pair.Source, pair.Sink) == pairs.Absent {
-			sample.closureCount++
-		}
-	}
-	for _, link := range listCandidates(&e.state) {
-		if passedAt, found := e.earlierLinks[getProbe(link)]; found && link.IsReopened() {
-			sample.closureCount++
-		} else if found {
-			sample.linkCount++
-			sample.linkSeconds += link.GetLatestTrialTime().Sub(passedAt).Seconds()
-		}
-	}
-	sample.linkCount += sample.closureCount
-	return sample
+	return max(rates.closureRate, min(rates.sample.computeRateBound(0), allPasses.computeRateBound(odds)))
 }

@@ -1,6 +1,6 @@
 // Package sweep is the state machine of one sweep: it plans batches, decides when to
 // commit the instant and when to publish, and builds the snapshot. It performs no I/O
-// and reads time only from events. docs/planning.md describes the phases.
+// and reads time only from events. stage.go has its stages and transitions.
 package sweep
 
 import (
@@ -21,19 +21,16 @@ import (
 	"gossipmap/snapshot"
 )
 
-// Step is what the driver of an Engine must do next.
-type Step uint8
-
-const (
-	// StepProbe asks the driver to plan and run batches.
-	StepProbe Step = iota
-	// StepCommitInstant asks the driver to apply the instant that ChooseInstant returns.
-	// It need not wait for planned batches.
-	StepCommitInstant
-	// StepPublish asks the driver to call BuildSnapshot. It need not wait for planned
-	// batches. If it applies another event, it must call GetStep again.
-	StepPublish
-)
+// Ready is what the driver of an Engine must do next. It is valid until the next call that changes the engine.
+type Ready struct {
+	// Stage selects the action. The driver need not wait for planned batches.
+	//   - measurement.StageInstant: apply the instant that ChooseInstant returns.
+	//   - measurement.StagePublish: call BuildSnapshot.
+	//   - Any other: call PlanBatch with a channel that suits Channels, and run the plan.
+	Stage    measurement.Stage
+	Channels measurement.ChannelDemand
+	Progress measurement.Progress
+}
 
 // Engine runs one sweep. Its methods must not be called concurrently.
 type Engine struct {
@@ -43,6 +40,8 @@ type Engine struct {
 	estimator *delay.Estimator
 	receipts  *receipt.Tracker
 	timing    plan.Timing
+	// pairs is nil in a sweep without channel pairs.
+	pairs *pairProofs
 	// sequencer decides which work is due, and planner and tasks turn it into batches.
 	sequencer *sequencer
 	planner   layerPlanner
@@ -51,8 +50,6 @@ type Engine struct {
 	// inFlight holds the planned batches without a result, oldest first.
 	inFlight      []plannedBatch
 	remeasurement repetition
-	// earlierLinks is the result of listObservedLinks for the previous engine of the sweep, if any.
-	earlierLinks map[measurement.Probe]time.Time
 	// work and proved describe the applied events, and are nil until they are needed.
 	work   *work
 	proved *provedMap
@@ -89,12 +86,18 @@ func New(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (*E
 	if record.Settings.ExclusiveChannels {
 		e.sequencer.channelWait = gossip.ChannelExpiry
 	}
+	if record.Settings.ExclusiveChannels && record.Settings.ReusedChannels {
+		e.pairs = &pairProofs{}
+	}
 	return e, nil
 }
 
 // Apply adds the next event. A result may belong to a batch that another engine
 // planned, so applying a sweep's saved events resumes it.
 func (e *Engine) Apply(event measurement.Event) {
+	if event.Stage != nil { // the other events imply it
+		return
+	}
 	e.proved = nil
 	var estimation sync.WaitGroup // these share no mutable data with the state
 	if event.Result != nil && e.state.ValidateResult(event.Result) == nil {
@@ -120,22 +123,22 @@ func (e *Engine) Apply(event measurement.Event) {
 		e.receipts.AddResult(event.Result)
 		e.planner.suspects.recordOutcomes(&e.state)
 	}
+	if e.pairs != nil {
+		e.pairs.applyEvent(event)
+	}
 	e.sequencer.applyEvent(event)
 	for _, t := range e.tasks {
 		t.applyEvent(e, event)
 	}
 }
 
-// GetStep returns what the driver must do next. The first roster must have been applied.
-func (e *Engine) GetStep() Step {
-	switch e.sequencer.updatePhase().(type) {
-	case instantPhase:
-		return StepCommitInstant
-	case publishPhase:
-		return StepPublish
-	default:
-		return StepProbe
+// GetReady makes the transitions that are due. Its Stage is valid once the first roster has been applied.
+func (e *Engine) GetReady() Ready {
+	ready := Ready{Stage: e.sequencer.updateStage(), Progress: e.describeProgress()}
+	if ready.Channels.PrefersExclusive = e.prefersExclusiveBatches(); e.pairs != nil {
+		addPairDemand(e.sequencer, &ready.Channels)
 	}
+	return ready
 }
 
 // ChooseInstant returns the instant to commit at the cluster time now.

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// This file has the phases before the instant.
+// This file has the stages before the instant that need no channel pair.
 
 const (
 	// instantLeadTime is the time before the first exclusive release at which the instant is
@@ -16,20 +16,11 @@ const (
 	resultDelay = 3500 * time.Millisecond
 	// settledRiskShare is the relative change of the risk within resultDelay below which a refresh ends.
 	settledRiskShare = 0.08
-	// refreshedRiskMargin allows for the results in flight, which estimateRefreshedRisk counts and estimateRisk does not.
-	refreshedRiskMargin = 1.5
 )
 
-// discoveryPhase decides the pairs and proves each link once. If a relay is detected while no
-// channel is exclusive, open batches prove nothing, and the survey requests no proof of them.
-type discoveryPhase struct{}
-
-// chooseNext ends the phase once nearly all links probably have a first proof, and nearly
-// all other pairs a confirmed absence.
-func (*discoveryPhase) chooseNext(s *sequencer) phase {
-	if s.stall.isStalled() {
-		return choosePhaseAfterFirstProofs(s)
-	}
+// isDiscoveryComplete reports whether nearly all links probably have a first proof, and nearly all other pairs a confirmed absence.
+// If a relay is detected while no channel is exclusive, open batches prove nothing, and the survey requests no proof of them.
+func isDiscoveryComplete(s *sequencer) bool {
 	missingCount := s.pace.estimateMissedLinks(s.work, s.stall.isSlow()) + float64(s.work.unfinishedCount-s.work.expectedCount) - s.work.falseCandidateCount
 	// A joiner voids recent open proofs, for good if it cannot be mapped.
 	if s.hasJoiners() && !s.needsExclusiveProofs() || s.work.isSmallNetwork {
@@ -37,23 +28,10 @@ func (*discoveryPhase) chooseNext(s *sequencer) phase {
 	}
 	missingCount = max(missingCount, s.work.weighMissingAbsences(s.stall.isSlow()))
 	isCalibrating := !s.pace.hasProbed() && s.state.GetPeerCount() > 0 // no peer is awaited yet
-	if isCalibrating || !s.work.canLeaveOver(missingCount, s.stall.isBlocked()) {
-		return nil
-	}
-	if isRefreshRedundant(s) {
-		return choosePhaseAfterFirstProofs(s)
-	}
-	return &waitPhase{}
+	return !isCalibrating && s.work.canLeaveOver(missingCount, s.stall.isBlocked())
 }
 
-// isRefreshRedundant reports whether the pass of exclusive proofs has left about the risk that a refresh would.
-// A refresh would then only use up the reused channels that the second proofs need.
-func isRefreshRedundant(s *sequencer) bool {
-	return s.record.Settings.ReusedChannels && s.areOpenProofsOver && s.channelWait == 0 &&
-		s.forecast.estimateRisk(s) <= refreshedRiskMargin*s.forecast.estimateRefreshedRisk(s)
-}
-
-func (*discoveryPhase) listDemand(s *sequencer) demand {
+func listDiscoveryDemand(s *sequencer) demand {
 	needed := demand{requests: s.work.requests, isPerturbed: s.stall.needsPerturbation(), isDiscovery: true}
 	needed.awaitsAbsences, needed.awaitsHorizon = true, s.work.unconfirmedPairCount > 0
 	// Varied origins reveal relays, which matters at once only if no channel will exclude them.
@@ -76,63 +54,54 @@ func (*discoveryPhase) listDemand(s *sequencer) demand {
 	return needed
 }
 
-// waitPhase has its first proofs, and waits until a channel is about to become exclusive.
-type waitPhase struct{}
-
-func (*waitPhase) getTimeLeft(s *sequencer) time.Duration {
+// getWaitTimeLeft returns the time until one pass of proofs would end as a channel becomes exclusive.
+func getWaitTimeLeft(s *sequencer) time.Duration {
 	return s.channelWait - s.estimatePassTime() - resultDelay
 }
 
-func (p *waitPhase) chooseNext(s *sequencer) phase {
-	if p.getTimeLeft(s) > 0 {
-		return nil
-	}
-	return &refreshPhase{startedAt: s.pace.probingTime, earlierBatchCount: s.state.GetBatchCount() + len(s.inFlight)}
-}
-
-func (p *waitPhase) listDemand(s *sequencer) demand {
+func listWaitDemand(s *sequencer) demand {
 	if s.forecast.isRiskNegligible(s) {
 		return demand{requests: s.work.requests, idleTime: s.channelWait}
 	}
-	return demand{requests: s.work.requests, idleTime: p.getTimeLeft(s)}
+	return demand{requests: s.work.requests, idleTime: getWaitTimeLeft(s)}
 }
 
-// refreshPhase proves links again just before the instant, the riskiest most often, because
-// one that closes and reopens between its two proofs can be false.
-type refreshPhase struct {
+// refreshState belongs to the stage that proves links again just before the instant, the riskiest most often,
+// because one that closes and reopens between its two proofs can be false.
+type refreshState struct {
 	startedAt time.Duration
-	// earlierBatchCount counts the batches that were planned before the phase.
+	// earlierBatchCount counts the batches that were planned before the stage.
 	earlierBatchCount int
 	// risk is the forecast at the probing time sampledAt, or 0 at first.
 	risk      float64
 	sampledAt time.Duration
 }
 
-// chooseNext ends the phase once a channel is exclusive, and the risk is low, has stopped falling, or a whole
-// pass has ended. Further passes would only hold the risk where it is.
-func (p *refreshPhase) chooseNext(s *sequencer) phase {
-	passTime := s.estimatePassTime() + resultDelay
-	switch {
-	case s.channelWait > 2*passTime: // the channel expiry is longer than estimated
-		return &waitPhase{}
-	case s.channelWait <= instantLeadTime && (!s.needsCitableProofs() || !s.forecast.isRiskHigh(s) || p.hasRiskSettled(s) || s.pace.probingTime-p.startedAt > passTime):
-		return choosePhaseAfterFirstProofs(s)
-	default:
-		return nil
-	}
+func enterRefresh(s *sequencer) {
+	s.refresh = refreshState{startedAt: s.pace.probingTime, earlierBatchCount: s.state.GetBatchCount() + len(s.inFlight)}
 }
 
-// hasRiskSettled samples the risk once in each resultDelay. Most of a pass can precede the phase.
-func (p *refreshPhase) hasRiskSettled(s *sequencer) bool {
-	if s.state.GetBatchCount() < p.earlierBatchCount || s.pace.probingTime-p.sampledAt < resultDelay {
+// isRefreshEarly reports whether the channel expiry is longer than estimated.
+func isRefreshEarly(s *sequencer) bool { return s.channelWait > 2*(s.estimatePassTime()+resultDelay) }
+
+// isRefreshOver reports whether a channel is exclusive, and the risk is low, has stopped falling, or a whole
+// pass has ended. Further passes would only hold the risk where it is.
+func isRefreshOver(s *sequencer) bool {
+	return s.channelWait <= instantLeadTime && (!s.needsCitableProofs() || !s.forecast.isRiskHigh(s) || s.refresh.hasRiskSettled(s) ||
+		s.pace.probingTime-s.refresh.startedAt > s.estimatePassTime()+resultDelay)
+}
+
+// hasRiskSettled samples the risk once in each resultDelay. Most of a pass can precede the stage.
+func (r *refreshState) hasRiskSettled(s *sequencer) bool {
+	if s.state.GetBatchCount() < r.earlierBatchCount || s.pace.probingTime-r.sampledAt < resultDelay {
 		return false
 	}
-	previousRisk := p.risk
-	p.risk, p.sampledAt = s.forecast.estimateRisk(s), s.pace.probingTime
-	return math.Abs(previousRisk-p.risk) < settledRiskShare*p.risk
+	previousRisk := r.risk
+	r.risk, r.sampledAt = s.forecast.estimateRisk(s), s.pace.probingTime
+	return math.Abs(previousRisk-r.risk) < settledRiskShare*r.risk
 }
 
-func (*refreshPhase) listDemand(s *sequencer) demand {
+func listRefreshDemand(s *sequencer) demand {
 	needed := demand{requests: s.work.requests}
 	if s.channelWait > resultDelay || s.forecast.isRiskHigh(s) { // otherwise the result would follow the instant
 		needed.requests = slices.Concat(s.forecast.listRefreshes(s, true), s.work.requests)

@@ -32,6 +32,9 @@ func (e *Engine) AddEarlyHits(id measurement.BatchID, hits []measurement.Probe) 
 // AbandonBatch tells the engine that a planned batch will have no result.
 func (e *Engine) AbandonBatch(id measurement.BatchID) {
 	e.inFlight = slices.DeleteFunc(e.inFlight, func(planned plannedBatch) bool { return planned.id == id })
+	if e.pairs != nil && e.pairs.AbandonBatch(id) {
+		e.work, e.sequencer.needsFullSurvey = nil, true
+	}
 }
 
 // markBatchesBeforeInstant assumes that all batches in flight but the latest have been released.
@@ -69,7 +72,7 @@ func (p pendingProbes) addBatch(planned *plannedBatch, hasSpread, strictOnly boo
 			sinkCounts[target.Source]++
 		}
 		for _, target := range layer.Targets {
-			if ends := normalizeProbe(target); !strictOnly || !layer.IsDeferred || sinkCounts[target.Source] == 1 {
+			if ends := target.Normalize(); !strictOnly || !layer.IsDeferred || sinkCounts[target.Source] == 1 {
 				hasFailed := !layer.IsDeferred && isFailure(target, strictOnly && sinkCounts[target.Source] == 1)
 				p[ends[0]] = append(p[ends[0]], pendingProbe{ends[1], hasFailed})
 			}
@@ -103,7 +106,7 @@ func (b *plannedBatch) findFailures(peerCount int, hasSpread bool) func(target m
 
 // countProbes returns the number of pending probes of link that can succeed, and whether another has failed.
 func (p pendingProbes) countProbes(link measurement.Probe) (count int, hasFailed bool) {
-	ends := normalizeProbe(link)
+	ends := link.Normalize()
 	for _, probe := range p[ends[0]] {
 		switch {
 		case probe.higherEnd != ends[1]:

@@ -31,8 +31,6 @@ type provedMap struct {
 	links []provedLink
 	// candidateCount is the number of links that the sweep has tried to prove.
 	candidateCount int
-	// baseline is the latest baseline, or nil unless restrictMap has applied it.
-	baseline *baseline
 	// imprecise holds the proved links with no delay, and changed those that
 	// are withheld for a changed delay. A stalled echo looks like such a change.
 	imprecise, changed []*infer.History

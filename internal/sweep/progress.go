@@ -21,20 +21,20 @@ const (
 	fractionTolerance = 0.15
 )
 
-// GetProgress describes the sweep. Its Fraction is the elapsed time over the sum of that and the
+// describeProgress describes the sweep. Its Fraction is the elapsed time over the sum of that and the
 // estimated time left. It decreases only if much work is added, as when the instant is withdrawn.
-func (e *Engine) GetProgress() measurement.Progress {
+func (e *Engine) describeProgress() measurement.Progress {
 	s := e.sequencer
-	s.updatePhase()
 	progress := measurement.Progress{
 		Phase:          PhaseProve,
+		Stage:          s.stage,
 		ProbingSeconds: math.Round(s.pace.probingTime.Seconds()),
 		PeerCount:      e.state.GetRoster().CountListed(),
 		UndecidedPairs: s.work.undecidedPairCount,
 		CandidateLinks: s.work.linkCount,
 		ProvedOnce:     s.work.linkCount - s.work.unprovedCount,
 	}
-	if _, isDiscovery := s.phase.(*discoveryPhase); isDiscovery && s.work.undecidedPairCount >= int64(s.work.unfinishedCount) || !s.pace.hasProbed() {
+	if s.stage == measurement.StageDiscover && s.work.undecidedPairCount >= int64(s.work.unfinishedCount) || !s.pace.hasProbed() {
 		progress.Phase = PhaseDiscover
 	} else if e.hasInstant() {
 		progress.Phase, progress.ProvedTwice = PhaseProveAgain, s.work.linkCount-s.work.notProvedTwiceCount
@@ -47,7 +47,7 @@ func (e *Engine) GetProgress() measurement.Progress {
 		estimate := publishFraction * elapsed / (elapsed + secondsLeft)
 		s.fraction = min(max(s.fraction, estimate), estimate+fractionTolerance*(1-estimate))
 	}
-	if s.phase == (publishPhase{}) {
+	if s.stage == measurement.StagePublish {
 		progress.Phase, progress.RemainingSeconds, s.fraction = PhasePublish, 0, publishFraction
 	}
 	progress.Fraction = s.fraction
@@ -56,14 +56,14 @@ func (e *Engine) GetProgress() measurement.Progress {
 
 func (s *sequencer) estimateSecondsLeft() float64 {
 	passSeconds, stallSeconds := s.estimatePassTime().Seconds(), 0.0
-	switch s.phase.(type) {
-	case *waitPhase, *refreshPhase, instantPhase, *rediscoveryPhase:
+	switch s.stage {
+	case measurement.StageWait, measurement.StageRefresh, measurement.StageInstant, measurement.StageRediscover:
 	default: // a wait without gain is expected to last as long again, up to its timeout
 		stallSeconds = max(0, min(s.stall.gainTime, stallTimeout-s.stall.gainTime).Seconds())
 	}
 	if !s.hasInstant() {
 		discoverySeconds := 0.0
-		if _, isDiscovery := s.phase.(*discoveryPhase); isDiscovery {
+		if s.stage == measurement.StageDiscover {
 			discoverySeconds = s.pace.estimateDiscoverySeconds(s.work)
 		}
 		waitSeconds := s.channelWait.Seconds()

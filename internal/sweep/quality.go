@@ -65,7 +65,7 @@ func (e *Engine) gradeSnapshot(result *snapshot.Snapshot, proved *provedMap) sna
 	if float64(unknownCount) > maxUnknownPeerShare*float64(peerCount) {
 		quality.AddReason(missingPeers, "%d of the %d listed peers that answered are unknown or undecided by default", unknownCount, peerCount)
 	}
-	undecidedCount, unprobedCount := proved.candidateCount-len(result.Links), e.estimateUnprobedLinks(graded, proved.baseline)
+	undecidedCount, unprobedCount := proved.candidateCount-len(result.Links), e.estimateUnprobedLinks(graded)
 	if float64(undecidedCount+unprobedCount) > max(1, maxUnprovedLinkShare*float64(proved.candidateCount+unprobedCount)) {
 		if undecidedCount > 0 {
 			quality.AddReason(missingLinks, "%d of the %d candidate links are undecided", undecidedCount, proved.candidateCount)

@@ -8,24 +8,19 @@ import (
 	"gossipmap/internal/timing"
 )
 
-// maxIdleReceiptBatchCount results without a gain end a receiptPhase. Up to 4 of them were planned before the latest gain.
+// maxIdleReceiptBatchCount results without a gain end the stage. Up to 4 of them were planned before the latest gain.
 const maxIdleReceiptBatchCount = 10
 
-// receiptPhase runs receipt layers before the instant, until each end of each candidate has led one.
-type receiptPhase struct {
+// earlyReceiptState belongs to the stage that runs receipt layers before the instant, until each end of each candidate has led one.
+type earlyReceiptState struct {
 	// leastCount is the fewest pairs that have lacked a lead, and gainBatchCount the number of results at that time.
 	leastCount, gainBatchCount int
 }
 
-func choosePhaseAfterFirstProofs(s *sequencer) phase {
-	if s.record.Settings.Receipts {
-		return &receiptPhase{leastCount: math.MaxInt}
-	}
-	return instantPhase{}
-}
+func enterReceipts(s *sequencer) { s.earlyReceipts = earlyReceiptState{leastCount: math.MaxInt} }
 
-func (p *receiptPhase) chooseNext(s *sequencer) phase {
-	pairCount := 0
+func areEarlyReceiptsOver(s *sequencer) bool {
+	p, pairCount := &s.earlyReceipts, 0
 	for _, link := range listCandidates(&s.state) {
 		if s.work.awaited.Contains(link.A) && s.work.awaited.Contains(link.B) && s.receipts.NeedsLeads(receipt.Pair{link.A, link.B}) {
 			pairCount++
@@ -34,14 +29,11 @@ func (p *receiptPhase) chooseNext(s *sequencer) phase {
 	if pairCount < p.leastCount {
 		p.leastCount, p.gainBatchCount = pairCount, s.state.GetBatchCount()
 	}
-	if pairCount > 0 && s.state.GetBatchCount()-p.gainBatchCount < maxIdleReceiptBatchCount {
-		return nil
-	}
-	return instantPhase{}
+	return pairCount == 0 || s.state.GetBatchCount()-p.gainBatchCount >= maxIdleReceiptBatchCount
 }
 
-// listDemand fills the other layers with probes that refresh the first proofs and sample the delays.
-func (*receiptPhase) listDemand(s *sequencer) demand {
+// listReceiptDemand fills the other layers with probes that refresh the first proofs and sample the delays.
+func listReceiptDemand(s *sequencer) demand {
 	var needed demand
 	needed.requests = append(needed.requests, s.work.requests...)
 	for _, link := range listCandidates(&s.state) {

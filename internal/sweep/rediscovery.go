@@ -3,12 +3,13 @@ package sweep
 import (
 	"time"
 
+	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/pairs"
 )
 
-// rediscoveryPhase shows each absent pair absent again, because its link may have opened between its first
+// rediscoveryState belongs to the work that shows each absent pair absent again, because its link may have opened between its first
 // absence and the instant. It follows the second proofs, whose risk grows with their distance from the instant.
-type rediscoveryPhase struct {
+type rediscoveryState struct {
 	table *pairs.Table
 	// startedAt is the probing time at the start.
 	startedAt time.Duration
@@ -24,35 +25,31 @@ func canStartRediscoveryEarly(s *sequencer) bool {
 			targetCount += countTargets(planned.plan.Layers)
 		}
 	}
-	return s.rediscovery == nil && s.forecast.instantRisk <= negligibleRisk && s.work.undecidedPairCount == 0 && s.work.unfinishedCount <= targetCount
+	return s.pairs == nil && s.rediscovery == nil && s.forecast.instantRisk <= negligibleRisk && s.work.undecidedPairCount == 0 && s.work.unfinishedCount <= targetCount
 }
 
-func startRediscovery(s *sequencer) phase {
-	s.rediscovery = &rediscoveryPhase{
-		table: s.state.StartRediscovery(), startedAt: s.pace.probingTime, hasStalled: s.stall.isStalled(),
-	}
+func enterRediscovery(s *sequencer) {
+	s.rediscovery = &rediscoveryState{table: s.state.StartRediscovery(), startedAt: s.pace.probingTime, hasStalled: s.stall.isStalled()}
 	s.stall, s.work = newStallDetector(s.pace.batchCount+len(s.inFlight)), nil
-	return s.rediscovery
 }
 
-// chooseNext returns to the second proofs, because a link that the phase has found can void proofs.
-func (p *rediscoveryPhase) chooseNext(s *sequencer) phase {
-	if !s.work.canLeaveOver(s.work.weighMissingAbsences(s.stall.isSlow()), s.stall.isBlocked()) && !s.stall.isStalled() {
-		return nil
-	}
-	p.hasStalled = p.hasStalled || s.stall.isStalled()
+func isRediscoveryOver(s *sequencer) bool {
+	return s.work.canLeaveOver(s.work.weighMissingAbsences(s.stall.isSlow()), s.stall.isBlocked()) || s.stall.isStalled()
+}
+
+func leaveRediscovery(s *sequencer) {
+	s.rediscovery.hasStalled, s.starLoadLimit = s.rediscovery.hasStalled || s.stall.isStalled(), 0
 	s.stall, s.work = newStallDetector(s.pace.batchCount+len(s.inFlight)), nil
-	return &secondProofPhase{}
 }
 
-func (*rediscoveryPhase) listDemand(s *sequencer) demand {
+func listRediscoveryDemand(s *sequencer) demand {
 	return demand{requests: s.work.requests, isPerturbed: s.stall.needsPerturbation(), awaitsHorizon: true, awaitsAbsences: true}
 }
 
-// getPlanningTable returns the table whose undecided pairs are the work of the current phase.
+// getPlanningTable returns the table whose undecided pairs are the work of the current stage.
 func (s *sequencer) getPlanningTable() *pairs.Table {
-	if current, isRediscovery := s.phase.(*rediscoveryPhase); isRediscovery {
-		return current.table
+	if s.rediscovery != nil && (s.stage == measurement.StageRediscover || s.pairs != nil) {
+		return s.rediscovery.table
 	}
 	return s.state.GetTable()
 }
@@ -63,7 +60,7 @@ func (s *sequencer) estimateRediscoverySeconds() float64 {
 	switch {
 	case s.rediscovery == nil:
 		return passSeconds + horizonSeconds
-	case s.phase != s.rediscovery:
+	case s.getPlanningTable() != s.rediscovery.table:
 		return 0
 	case s.work.undecidedPairCount > 0:
 		return max(0, passSeconds-(s.pace.probingTime-s.rediscovery.startedAt).Seconds()) + horizonSeconds

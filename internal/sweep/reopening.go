@@ -20,8 +20,6 @@ const (
 	// negligibleRisk is the expected number of reopened links up to which the risk does not
 	// affect the order of the proofs, and a small change of a delay counts as jitter.
 	negligibleRisk = 0.002
-	// usualOdds is the most that pairHistogram.getMeanOdds returns for a large network without clusters.
-	usualOdds = 0.25
 )
 
 // churnRates gives the chance, for each second, that a link closes, and that its pair is then linked again.
@@ -122,10 +120,4 @@ func withholdRiskiest(links []provedLink, excess float64) (kept, withheld []prov
 		}
 	}
 	return kept, withheld
-}
-
-// weighLinks returns the number of links at usualOdds that would have the candidates' risk of reopening, and at least their own number.
-func (e *Engine) weighLinks() int {
-	links := listCandidates(&e.state)
-	return int(float64(len(links)) * max(1, newPairHistogram(links, e.state.GetPeerCount()).getMeanOdds()/usualOdds))
 }

@@ -47,3 +47,5 @@ func (t *repetitionTask) planBatch(e *Engine, slot batchSlot) (measurement.Plan,
 }
 
 func (t *repetitionTask) isFinished(e *Engine) bool { return len(t.listRequests(e)) == 0 }
+
+func (*repetitionTask) canUseIdleTime(*Engine) bool { return false }

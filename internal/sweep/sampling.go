@@ -10,7 +10,7 @@ import (
 const (
 	// maxSamplingTime bounds the probing time of all sampling phases of a sweep.
 	maxSamplingTime = 5 * time.Minute
-	// sampledRiskShare of max_false_links is the target of sampling. The rest is for the risk that a baseline adds.
+	// sampledRiskShare of max_false_links is the target of sampling.
 	sampledRiskShare = 0.9
 	// minBoundRatio is the ratio of the closure rate's bound to its estimate below which sampling gains too little.
 	minBoundRatio = 1.2
@@ -22,24 +22,24 @@ const (
 	missingSampleShare = 0.1
 )
 
-// samplingPhase probes all links once more. That lengthens their observation, and so lowers the bound of the closure rate.
-type samplingPhase struct {
+// samplingState belongs to the stage that probes all links once more. That lengthens their observation, and so lowers the bound of the closure rate.
+type samplingState struct {
 	pass      repetition
 	linkCount int
-	// startedAt is the probing time at the start.
-	startedAt time.Duration
+	// startedAt is the probing time at the start, and earlierTime that of the sampling stages that have ended.
+	startedAt, earlierTime time.Duration
 }
 
-func newSamplingPhase(s *sequencer) *samplingPhase {
+func enterSampling(s *sequencer) {
 	usable := s.selectUsableMembers()
 	links := slices.DeleteFunc(listCandidates(&s.state), func(link *infer.History) bool { return !usable.Contains(link.A) || !usable.Contains(link.B) })
-	return &samplingPhase{
+	s.sampling = samplingState{
 		pass:      repetition{links: links, startedAt: s.state.GetTime(), earlierBatchCount: s.state.GetBatchCount()},
-		linkCount: len(links), startedAt: s.pace.probingTime,
+		linkCount: len(links), startedAt: s.pace.probingTime, earlierTime: s.sampling.earlierTime,
 	}
 }
 
-// hasSpareTime reports whether optional probes risk neither max_window nor another wait for reused channels.
+// hasSpareTime reports whether optional probes risk neither max_window nor a long wait for a channel.
 func hasSpareTime(s *sequencer) bool {
 	elapsed, maxWindow := s.state.GetTime().Sub(s.record.StartedAt), s.record.Settings.MaxWindow
 	return (maxWindow == 0 || elapsed.Seconds() < spareWindowShare*maxWindow.Seconds()) && s.channelWait < maxSamplingTime
@@ -48,23 +48,21 @@ func hasSpareTime(s *sequencer) bool {
 // needsChurnSample reports whether the map would withhold links because their churn is uncertain.
 func needsChurnSample(s *sequencer) bool {
 	proved, err := s.collectProvedMap() // BuildSnapshot reports an error
-	if err != nil || s.samplingTime >= maxSamplingTime || !hasSpareTime(s) {
+	if err != nil || s.sampling.earlierTime >= maxSamplingTime || !hasSpareTime(s) {
 		return false
 	}
 	target := sampledRiskShare*s.record.Settings.MaxFalseLinks - s.receipts.EstimateFalseLinks()
 	return sumRisks(proved.links) > target && proved.likelyRisk < maxSampledRiskRatio*target && proved.closureRateBound > minBoundRatio*proved.churn.closureRate
 }
 
-func (p *samplingPhase) chooseNext(s *sequencer) phase {
-	samplingTime := s.samplingTime + s.pace.probingTime - p.startedAt
+func isSamplingOver(s *sequencer) bool {
+	p := &s.sampling
 	isComplete := float64(len(p.pass.listRequests(false))) <= missingSampleShare*float64(p.linkCount) && s.state.GetBatchCount() > p.pass.earlierBatchCount
-	if !isComplete && samplingTime < maxSamplingTime && hasSpareTime(s) {
-		return nil
-	}
-	s.samplingTime = samplingTime
-	return &finishPhase{}
+	return isComplete || p.earlierTime+s.pace.probingTime-p.startedAt >= maxSamplingTime || !hasSpareTime(s)
 }
 
-func (p *samplingPhase) listDemand(s *sequencer) demand {
-	return demand{requests: p.pass.listRequests(s.record.Settings.ExclusiveChannels)}
+func leaveSampling(s *sequencer) { s.sampling.earlierTime += s.pace.probingTime - s.sampling.startedAt }
+
+func listSamplingDemand(s *sequencer) demand {
+	return demand{requests: s.sampling.pass.listRequests(s.record.Settings.ExclusiveChannels)}
 }

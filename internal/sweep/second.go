@@ -10,7 +10,7 @@ import (
 	"gossipmap/internal/sweep/plan"
 )
 
-// This file has the phases after the instant.
+// This file has the stages after the instant.
 
 // A layer holds at most one strict proof of each peer, and a star has no such limit. But
 // stars need a pass of rechecks and then a horizon. journal/timed-planning.md has
@@ -33,38 +33,33 @@ const (
 	strictProofWeight = 0.3
 )
 
-// starPhase proves the links of hubs with stars, and defers their rechecks. One pass of rechecks
-// after all stars takes far fewer layers than a recheck after each.
-type starPhase struct {
-	// loadLimit is the number of outstanding requests above which a peer gets stars, or 0 for none.
-	loadLimit float64
-}
-
-func newStarPhase(s *sequencer) *starPhase {
+// chooseStarLoadLimit returns the number of outstanding requests above which a peer gets stars, or 0 for none.
+func chooseStarLoadLimit(s *sequencer) float64 {
 	table, maxDegree, passLayerCount := s.state.GetTable(), 0, layersPerDegree*s.getMeanDegree()
 	for peer := range measurement.PeerIndex(table.GetPeerCount()) {
 		maxDegree = max(maxDegree, len(table.GetNeighbors(peer)))
 	}
 	if s.record.Settings.StrictProofs || s.record.Settings.Receipts || float64(maxDegree) <= passLayerCount+starOverheadLayerCount {
-		return &starPhase{}
+		return 0
 	}
-	return &starPhase{loadLimit: max(strictLoadLimit, passLayerCount/2)}
+	return max(strictLoadLimit, passLayerCount/2)
 }
 
-// chooseNext outlasts a few batches without gain, which one vanished member can cause. Rechecks
+// enterStars starts to prove the links of hubs with stars, and defers their rechecks. One pass of rechecks
+// after all stars takes far fewer layers than a recheck after each.
+func enterStars(s *sequencer) { s.starLoadLimit = chooseStarLoadLimit(s) }
+
+// areStarsOver outlasts a few batches without gain, which one vanished member can cause. Rechecks
 // beside most of the stars would take several times as long.
-func (p *starPhase) chooseNext(s *sequencer) phase {
-	if p.loadLimit > 0 && !s.stall.isStagnant() && !s.work.hasManyLateLinks() {
-		if _, starCount := allowStars(s, p.loadLimit); float64(starCount) > recheckStartShare*float64(len(s.work.recheckLinks)) {
-			return nil
-		}
+func areStarsOver(s *sequencer) bool {
+	if s.starLoadLimit == 0 || s.stall.isStagnant() || s.work.hasManyLateLinks() {
+		return true
 	}
-	return &secondProofPhase{loadLimit: lateLoadFactor * p.loadLimit}
+	_, starCount := allowStars(s, s.starLoadLimit)
+	return float64(starCount) <= recheckStartShare*float64(len(s.work.recheckLinks))
 }
 
-func (p *starPhase) listDemand(s *sequencer) demand {
-	return demand{requests: requestStars(s, p.loadLimit)}
-}
+func listStarDemand(s *sequencer) demand { return demand{requests: requestStars(s, s.starLoadLimit)} }
 
 // requestStars returns the requests of allowStars, and makes the survey await their rechecks.
 func requestStars(s *sequencer, loadLimit float64) []request {
@@ -97,25 +92,18 @@ func allowStars(s *sequencer, loadLimit float64) (requests []request, starCount 
 	return requests, starCount
 }
 
-// secondProofPhase runs the rechecks and the strict proofs, and waits for the horizons.
-type secondProofPhase struct {
-	loadLimit float64
-}
-
-func (*secondProofPhase) chooseNext(s *sequencer) phase {
-	switch {
-	case (s.rejectionCount == 0 && s.work.hasManyLateLinks() || s.forecast.isOutageTooLong(s)) && s.rejectInstant():
-		return nil
-	case areSecondProofsOver(s):
-		return &finishPhase{}
-	case canStartRediscoveryEarly(s):
-		return startRediscovery(s)
-	default:
-		return nil
+// needsLaterInstant reports whether the second proofs so far are of more use as first proofs.
+func needsLaterInstant(s *sequencer) bool {
+	if s.pairs != nil {
+		return needsAnotherWait(s)
 	}
+	return s.canRejectInstant() && (s.rejectionCount == 0 && s.work.hasManyLateLinks() || s.forecast.isOutageTooLong(s))
 }
 
 func areSecondProofsOver(s *sequencer) bool {
+	if s.pairs != nil {
+		return arePairProofsOver(s)
+	}
 	return s.stall.isStalled() || s.rediscovery != nil && s.rediscovery.hasStalled ||
 		s.work.canLeaveOver(s.work.weighUnpublishable(s.stall.isSlow()), s.stall.isBlocked())
 }
@@ -136,36 +124,21 @@ func isLaterInstantSafer(s *sequencer) bool {
 	return s.estimateLikelyFalseLinks(proved) > s.record.Settings.MaxFalseLinks && (isSafer(false) || isSafer(s.record.Settings.ExclusiveChannels))
 }
 
-func (p *secondProofPhase) listDemand(s *sequencer) demand {
+func listSecondProofDemand(s *sequencer) demand {
 	return demand{
-		requests: requestStars(s, p.loadLimit), isPerturbed: s.stall.needsPerturbation(),
+		requests: requestStars(s, lateLoadFactor*s.starLoadLimit), isPerturbed: s.stall.needsPerturbation(),
 		awaitsHorizon: s.work.unconfirmedPairCount > 0 || s.work.unconfirmedCount > 0,
 	}
 }
 
-// finishPhase has its proofs, and waits for the tasks.
-type finishPhase struct{}
-
-func (*finishPhase) chooseNext(s *sequencer) phase {
-	if !s.tasks.isFinished(s.Engine) || s.continueRemeasurement() {
-		return nil
+// enterFinish ends the stars of a sweep without channel pairs. Any later second proof is strict.
+func enterFinish(s *sequencer) {
+	if s.pairs == nil {
+		s.starLoadLimit = 0
 	}
-	if !areSecondProofsOver(s) { // a retraction has voided proofs meanwhile
-		return &secondProofPhase{}
-	}
-	if (isLaterInstantSafer(s) || canRecoverChangedLinks(s)) && s.rejectInstant() {
-		return nil
-	}
-	if s.rediscovery == nil {
-		return startRediscovery(s)
-	}
-	if needsChurnSample(s) {
-		return newSamplingPhase(s)
-	}
-	return publishPhase{}
 }
 
-func (*finishPhase) listDemand(s *sequencer) demand {
+func listFinishDemand(s *sequencer) demand {
 	return demand{requests: s.remeasurement.listRequests(s.record.Settings.ExclusiveChannels), idleTime: unlimitedIdleTime}
 }
 

@@ -7,39 +7,37 @@ import (
 	"gossipmap/internal/measurement"
 )
 
-// phase is one stage of a sweep. docs/planning.md describes each.
-type phase interface {
-	// chooseNext is the exit rule. It returns nil while the phase goes on.
-	chooseNext(s *sequencer) phase
-	// listDemand returns what the phase asks of the next batch. Any batch also decides undecided pairs.
-	listDemand(s *sequencer) demand
-}
+// maxRejectionCount limits the instants that a sweep gives up for a better map.
+const maxRejectionCount = 2
 
-// demand is what a phase asks of a batch.
+// demand is what a stage asks of a batch. Any batch on a channel of no pair also decides undecided pairs.
 type demand struct {
 	requests []request
 	// optional holds requests that may use only the sink roles that all other work leaves free.
 	optional []request
 	// idleTime is batchSlot.idleTime.
 	idleTime time.Duration
+	// isPaused is true if the stage needs no batch at all, and canIdle if it needs none without a probe.
+	isPaused, canIdle bool
 	// awaitsHorizon asks for a batch even if it has no probe.
 	awaitsHorizon bool
-	// awaitsAbsences is true if the phase ends only once its absences are confirmed.
+	// awaitsAbsences is true if the stage ends only once its absences are confirmed.
 	awaitsAbsences bool
 	// isPerturbed asks for a plan that differs from the earlier ones.
 	isPerturbed bool
-	// hasFixedOrigins is Plan.HasFixedOrigins, and isDiscovery is plan.Request.IsDiscovery.
+	// hasFixedOrigins and originRule are those of the plan, and isDiscovery is plan.Request.IsDiscovery.
 	hasFixedOrigins, isDiscovery bool
+	originRule                   measurement.OriginRule
 }
 
-// objective determines which proofs the links need. The phases restart when it changes.
+// objective determines which proofs the links need. The stages restart when it changes.
 type objective struct {
 	// instant is zero before the second proofs.
 	instant                               time.Time
 	isRelayDetected, needsExclusiveProofs bool
 }
 
-// sequencer follows the remaining work and runs the phases.
+// sequencer follows the remaining work and runs the stages.
 type sequencer struct {
 	*Engine
 	surveyor surveyor
@@ -51,17 +49,26 @@ type sequencer struct {
 	rejectionCount  int
 	// knownClosureRate is the estimate at that time. The exclusive passes alone would not show it yet.
 	knownClosureRate float64
-	// areOpenProofsOver is true once the phases before the instant have run in open batches. They then run in exclusive ones.
+	// areOpenProofsOver is true once the stages before the instant have run in open batches. They then run in exclusive ones.
 	areOpenProofsOver bool
-	// The next four fields are up to date while work is not nil.
+
+	// The next four fields are up to date while work is not nil. stage is empty before the first survey.
 	objective objective
-	phase     phase
+	stage     measurement.Stage
 	stall     stallDetector
 	forecast  riskForecast
-	// rediscovery is nil until that phase has started for the objective.
-	rediscovery *rediscoveryPhase
-	// samplingTime is the probing time of the sampling phases that have ended.
-	samplingTime time.Duration
+	// needsFullSurvey makes the next survey read the finished links too.
+	// needsProofOrder makes it order the proofs by their risk.
+	needsFullSurvey, needsProofOrder bool
+
+	// The next fields belong to single stages. rediscovery is nil until that work has started for the objective.
+	refresh       refreshState
+	earlyReceipts earlyReceiptState
+	rediscovery   *rediscoveryState
+	sampling      samplingState
+	// starLoadLimit is the number of outstanding requests above which a peer gets stars, or 0 for none.
+	starLoadLimit float64
+
 	// fraction is the latest Progress.Fraction.
 	fraction float64
 }
@@ -71,7 +78,7 @@ func (s *sequencer) applyEvent(event measurement.Event) {
 	case event.Roster != nil:
 		s.surveyor.applyWarmStart(&s.state)
 		if !s.hasInstant() && s.surveyor.extendCore(s.state.GetRoster(), s.pace.hasProbed()) {
-			s.phase = nil
+			s.stage = ""
 		}
 	case event.Result != nil:
 		s.pace.addBatch(event.Result.Batch, s.needsExclusiveProofs())
@@ -84,87 +91,86 @@ func (s *sequencer) applyEvent(event measurement.Event) {
 }
 
 func (s *sequencer) getObjective() objective {
-	current := objective{isRelayDetected: s.state.IsRelayDetected(), needsExclusiveProofs: s.needsExclusiveProofs()}
+	// With channel pairs, a detection changes no proof that a link needs.
+	current := objective{isRelayDetected: s.state.IsRelayDetected() && s.pairs == nil, needsExclusiveProofs: s.needsExclusiveProofs()}
 	if s.hasInstant() {
 		current.instant = s.state.GetInstant()
 	}
 	return current
 }
 
-// updatePhase surveys the events since its last call, and makes all transitions that are due.
-func (s *sequencer) updatePhase() phase {
+// updateStage surveys the events since its last call, and makes all transitions that are due.
+func (s *sequencer) updateStage() measurement.Stage {
 	for s.work == nil {
 		s.updateWork()
-		s.advancePhase()
+		s.advanceStage()
 	}
-	return s.phase
+	return s.stage
 }
 
 func (s *sequencer) updateWork() {
-	isRestart := s.phase == nil || s.getObjective() != s.objective
+	isRestart := s.stage == "" || s.getObjective() != s.objective
 	if isRestart {
-		s.objective, s.phase, s.rediscovery = s.getObjective(), &discoveryPhase{}, nil
+		s.objective, s.rediscovery = s.getObjective(), nil
 		s.forecast = riskForecast{exclusiveOnly: s.record.Settings.ExclusiveChannels && !s.rejectedInstant.IsZero()}
-		s.stall = newStallDetector(s.pace.batchCount + len(s.inFlight))
-		if s.hasInstant() {
-			s.phase = newStarPhase(s)
-		}
+		s.needsProofOrder = s.hasInstant()
+		s.state.StopRediscovery()
+		restartSurvey(s)
+		s.enterStage(s.chooseFirstStage())
 	}
-	s.work = s.surveyor.surveyWork(s, isRestart)
+	s.work = s.surveyor.surveyWork(s, s.needsFullSurvey)
 	s.work.falseCandidateCount = s.estimateFalseCandidates()
-	s.pace.recordWork(s.work, isRestart)
+	s.pace.recordWork(s.work, s.needsFullSurvey)
 	s.stall.recordWork(&s.pace, s.work, s.receipts.GetProgress())
+	s.needsFullSurvey, s.needsProofOrder = false, false
 }
 
-// advancePhase applies the exit rules. One of them can reject the instant, which discards work.
-func (s *sequencer) advancePhase() {
-	if s.checkAssumptions() != nil { // no further event can prevent the refusal
-		s.phase = publishPhase{}
-	}
+// restartSurvey discards the work and its trend, because the links now need other probes.
+func restartSurvey(s *sequencer) {
+	s.stall, s.work, s.needsFullSurvey = newStallDetector(s.pace.batchCount+len(s.inFlight)), nil, true
+}
+
+// advanceStage makes transitions until none is due, or one has discarded the work.
+func (s *sequencer) advanceStage() {
 	for s.work != nil {
-		next := s.phase.chooseNext(s)
-		if next == nil {
+		next := s.chooseNextStage()
+		if next == s.stage {
 			return
 		}
-		if next == (instantPhase{}) && s.record.Settings.ExclusiveChannels && !s.needsExclusiveProofs() {
-			s.areOpenProofsOver, s.work = true, nil
-		}
-		s.phase = next
+		s.enterStage(next)
 	}
 }
 
-// setChannelWait takes the latest Constraints.ExclusiveIn, on which the instant depends.
-func (s *sequencer) setChannelWait(wait time.Duration) {
+func (s *sequencer) listDemand() demand {
+	if listDemand := s.getStageRule().listDemand; listDemand != nil {
+		return listDemand(s)
+	}
+	return demand{}
+}
+
+// applyConstraints takes the waits for channels, on which the stages depend.
+func (s *sequencer) applyConstraints(constraints *measurement.Constraints) {
 	if s.record.Settings.ExclusiveChannels {
-		s.channelWait = wait
+		s.channelWait = constraints.ExclusiveIn
 	}
-	if s.work != nil && !s.hasInstant() {
-		s.advancePhase()
+	if isFirst := s.pairs != nil && s.pairs.GetSupply() == nil; s.pairs != nil && (s.pairs.SetSupply(constraints.Supply) || isFirst) {
+		s.work, s.needsFullSurvey = nil, true
+	}
+	if !s.hasInstant() || s.pairs != nil {
+		s.advanceStage()
 	}
 }
 
-// rejectInstant returns to the first proofs and reports true, unless it has done so twice.
-// The second proofs so far then count as first proofs.
-func (s *sequencer) rejectInstant() bool {
-	if s.rejectionCount == 2 {
-		return false
-	}
+// canRejectInstant reports whether a later instant is affordable. With channel pairs, it would cost another wait.
+func (s *sequencer) canRejectInstant() bool {
+	return s.pairs == nil && s.rejectionCount < maxRejectionCount
+}
+
+// rejectInstant returns to the first proofs. The second proofs so far then count as first proofs.
+func (s *sequencer) rejectInstant() {
 	if s.knownClosureRate = s.forecast.rates.closureRate; s.proved != nil {
 		s.knownClosureRate = s.proved.churn.closureRate
 	}
 	s.areOpenProofsOver = true
 	s.rejectedInstant, s.rejectionCount, s.work = s.state.GetInstant(), s.rejectionCount+1, nil
-	return true
 }
-
-// instantPhase waits for the driver to commit the instant, which changes the objective.
-type instantPhase struct{ finalPhase }
-
-// publishPhase waits for the driver to build the snapshot.
-type publishPhase struct{ finalPhase }
-
-// finalPhase is the last phase of an objective.
-type finalPhase struct{}
-
-func (finalPhase) chooseNext(*sequencer) phase  { return nil }
-func (finalPhase) listDemand(*sequencer) demand { return demand{} }

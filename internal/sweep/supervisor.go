@@ -16,7 +16,7 @@ import (
 const leakTimeout = 45 * time.Second
 
 // Supervisor is an Engine that also watches for peers that keep channels. After a
-// measurement.Alarm it measures the network again, with a new Engine.
+// measurement.Alarm it measures the network again, with a new Engine and channel pairs.
 type Supervisor struct {
 	*Engine
 	// previous has no links.
@@ -25,13 +25,6 @@ type Supervisor struct {
 	peerEvents []measurement.Event
 	// canaries is nil if the sweep has none.
 	canaries *canaryTask
-	// baseline is nil until a sweep that reuses channels may fill them.
-	baseline         *baseline
-	baselineProgress baselineProgress
-	// control holds the control batches since the latest result or instant of the engine.
-	control controlTest
-	// needsControl caches NeedsControlBatches, and is nil after each event.
-	needsControl *bool
 }
 
 // NewSupervisor is New for a Supervisor.
@@ -55,58 +48,21 @@ func NewSupervisor(record measurement.Sweep, previous *snapshot.Snapshot, seed u
 // GetSupervisor returns s, also through the types that embed it.
 func (s *Supervisor) GetSupervisor() *Supervisor { return s }
 
-// Apply is Engine.Apply, and also takes an alarm and the result of a fill or a control batch.
+// Apply is Engine.Apply, and also takes an alarm.
 func (s *Supervisor) Apply(event measurement.Event) {
-	if event.Result != nil && event.Result.Batch != nil && event.Result.Batch.IsFill {
-		return
-	}
-	s.needsControl = nil
-	if event.Result != nil && s.state.ValidateResult(event.Result) == nil && event.Result.Batch.IsControl {
-		s.control.applyResult(s.state.GetTable(), event.Result)
-		return
-	}
-	if event.Roster == nil && event.Calibration == nil { // a control probe must follow the proofs of its link
-		s.control = controlTest{inFlight: s.control.inFlight}
-	}
 	if event.Alarm == nil {
-		if s.Engine.Apply(event); event.Roster != nil || event.Calibration != nil {
+		if s.Engine.Apply(event); s.canaries != nil && (event.Roster != nil || event.Calibration != nil) {
 			s.peerEvents = append(s.peerEvents, event)
-		} else if s.needsBaseline() {
-			s.baselineProgress.recordResult(s.Engine)
 		}
 		return
-	}
-	if s.record.Settings.ReusedChannels || s.isBaselineComplete(s.countOpenPairs()) {
-		previous := s.baseline
-		if s.baseline = newBaseline(s.Engine, previous); previous != nil && s.control.outcomes != nil {
-			s.control.selectPairs(s.Engine, previous)
-			s.baseline.keeperShare = s.control.estimateKeeperShare()
-		}
 	}
 	record := s.record
 	record.Settings.ReusedChannels, record.AlarmAt = true, event.Alarm.At
-	earlierLinks := s.listObservedLinks()
 	s.Engine, _ = New(record, s.previous, s.random.Uint64()) // NewSupervisor has validated the settings
-	s.earlierLinks = earlierLinks
 	for _, peerEvent := range s.peerEvents {
 		s.Engine.Apply(peerEvent)
 	}
-	s.canaries, s.control = nil, controlTest{}
-}
-
-func (s *Supervisor) needsBaseline() bool {
-	return s.record.Settings.ReusedChannels && s.baseline == nil
-}
-
-// GetBaselineCount returns the number of baselines. Only fills after the latest may be used.
-func (s *Supervisor) GetBaselineCount() int { return s.baseline.getCount() }
-
-// IsBaselineDue reports whether the driver must make the results so far a baseline, with an alarm before any other step.
-func (s *Supervisor) IsBaselineDue() bool {
-	if s.GetBaselineCount() >= measurement.MinFillRoundCount {
-		return s.GetStep() == StepPublish && s.baseline.needsSuccessor(s.Engine, &s.control)
-	}
-	return s.needsBaseline() && s.baselineProgress.isComplete || s.record.Settings.ReusedChannels && s.GetStep() == StepCommitInstant
+	s.canaries = nil
 }
 
 // GetSecondProofStart returns the earliest release of a second proof, or zero if the sweep has no instant.
@@ -115,34 +71,6 @@ func (s *Supervisor) GetSecondProofStart() time.Time {
 		return time.Time{}
 	}
 	return s.state.GetInstant().Add(infer.InstantGuard)
-}
-
-// BuildSnapshot is Engine.BuildSnapshot, without the links that a baseline or the control batches do not allow.
-func (s *Supervisor) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
-	if s.baseline == nil {
-		return s.Engine.BuildSnapshot(end)
-	}
-	proved, err := s.collectProvedMap()
-	if err != nil {
-		return nil, err
-	}
-	s.control.selectPairs(s.Engine, s.baseline)
-	if s.checkAssumptions() == nil && s.control.isMostlyUnconfirmed(s.Engine) {
-		return nil, measurement.NewRefusal(measurement.RefusalWindow,
-			"most links have no probe on a control channel, and max_window (%s) has no time for another wait", s.record.Settings.MaxWindow)
-	}
-	restricted := s.baseline.restrictMap(s.Engine, &s.control, *proved)
-	s.proved = restricted
-	result, err := s.Engine.BuildSnapshot(end)
-	if s.proved = proved; err == nil && len(restricted.links) == 0 && len(proved.links) > 0 {
-		return nil, measurement.NewRefusal(measurement.RefusalEvidence, "all %d proved links are newer than the fills of the reused channels, or have passed no control probe", len(proved.links))
-	}
-	if err == nil && float64(len(restricted.links)) < minAllowedShare*float64(len(proved.links)) {
-		result.Quality.AddReason(missingLinks, "%d of %d proved links are undecided, because they or their peers are newer than the fills of the reused channels, "+
-			"or they have passed no control probe",
-			len(proved.links)-len(restricted.links), len(proved.links))
-	}
-	return result, err
 }
 
 // GetAlarmReason returns the reason of the alarm that the driver must apply before any other step, or "".
@@ -158,10 +86,18 @@ func (s *Supervisor) GetAlarmReason() string {
 		return err.Error()
 	case s.canaries.keeper != nil:
 		return fmt.Sprintf("peer %q keeps idle channels for longer than the others, and hidden peers may do the same", peers[*s.canaries.keeper].ID)
-	case s.GetStep() == StepPublish && s.proved != nil && s.isExclusionDoubtful(s.proved):
+	case s.sequencer.updateStage() == measurement.StagePublish && s.proved != nil && s.isExclusionDoubtful(s.proved):
 		return "more refuted pairs have passed again in exclusive batches than churn explains"
 	}
 	return ""
+}
+
+// selectDecidedPeers returns the members of peers whose pairs with the others are mostly decided.
+func (e *Engine) selectDecidedPeers(peers pairs.Set) pairs.Set {
+	count := peers.Count()
+	return e.state.SelectPeers(func(peer measurement.PeerIndex) bool {
+		return peers.Contains(peer) && 2*e.state.GetTable().CountUndecidedAmong(peer, peers) < count
+	})
 }
 
 // ChooseCanaryRoles leaves out the peers with mostly undecided pairs, whose unknown links would leak.
@@ -186,11 +122,11 @@ func (s *Supervisor) AddCanaryReport(report measurement.CanaryReport) {
 	if s.canaries == nil {
 		return
 	}
-	if s.canaries.review.AddReport(report); report.IsRestarted && s.sequencer.phase == (publishPhase{}) {
-		s.sequencer.phase = &finishPhase{}
+	if s.canaries.review.AddReport(report); report.IsRestarted && s.sequencer.stage == measurement.StagePublish {
+		s.sequencer.enterStage(measurement.StageFinish)
 	}
 	if s.canaries.updateReview(s.Engine); s.work != nil {
-		s.sequencer.advancePhase()
+		s.sequencer.advanceStage()
 	}
 }
 
@@ -245,7 +181,7 @@ func (t *canaryTask) planBatch(e *Engine, slot batchSlot) (measurement.Plan, boo
 	if slot.Shape.LayerCount--; slot.Shape.LayerCount > 0 {
 		slot.usable = slices.Clone(slot.usable)
 		slot.usable.Subtract(pairs.NewSet(e.state.GetPeerCount(), retests.Sinks...))
-		needed := e.sequencer.phase.listDemand(e.sequencer)
+		needed := e.sequencer.listDemand()
 		planned, _ = e.planner.planBatch(e, slot, needed, e.planner.buildRequest(e, slot, needed))
 	}
 	planned.Layers = append(planned.Layers, retests)
@@ -257,3 +193,5 @@ func (t *canaryTask) isFinished(e *Engine) bool {
 	t.updateReview(e)
 	return t.review.HasPassed()
 }
+
+func (*canaryTask) canUseIdleTime(*Engine) bool { return false }

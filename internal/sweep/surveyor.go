@@ -103,7 +103,7 @@ func (v *surveyor) surveyWork(s *sequencer, isNewObjective bool) *work {
 	if state.GetBatchCount() <= v.lastStarBatchCount {
 		v.lastStarReleasedAt = s.pace.lastReleasedAt
 	}
-	if isNewObjective && s.hasInstant() {
+	if s.needsProofOrder {
 		v.weighSecondProof = s.forecast.orderSecondProofs(s)
 		v.lastStarReleasedAt = s.pace.lastReleasedAt // an earlier leader may have planned stars
 	}
@@ -123,9 +123,11 @@ func (v *surveyor) surveyWork(s *sequencer, isNewObjective bool) *work {
 		missingEndCount += len(table.GetNeighbors(peer))
 		survey.isRequired = survey.isRequired || table.CountUndecidedAmong(peer, survey.awaited) > 0
 	}
-	if _, areRechecksDeferred := s.phase.(*starPhase); !areRechecksDeferred {
+	if s.stage != measurement.StageStars && (s.pairs == nil || s.rediscovery != nil) { // otherwise more stars follow
 		for _, link := range survey.recheckLinks {
-			if s.hasInstant() {
+			if s.pairs != nil {
+				state.RequestProofRechecks(link, survey.usable)
+			} else if s.hasInstant() {
 				state.RequestRechecks(link, survey.usable)
 			} else {
 				state.RequestFirstRechecks(link, survey.usable)

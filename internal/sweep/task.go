@@ -34,6 +34,8 @@ type task interface {
 	applyEvent(e *Engine, event measurement.Event)
 	// planBatch is offered each slot before the phase. It returns false to decline it.
 	planBatch(e *Engine, slot batchSlot) (measurement.Plan, bool)
+	// canUseIdleTime reports whether planBatch may accept a slot that the stage does not need. It is fast.
+	canUseIdleTime(e *Engine) bool
 	// isFinished reports whether the sweep may publish. It is called only after the proofs are
 	// complete, and must become true within a bounded time.
 	isFinished(e *Engine) bool
@@ -57,4 +59,8 @@ func (l taskList) planBatch(e *Engine, slot batchSlot) (measurement.Plan, bool) 
 
 func (l taskList) isFinished(e *Engine) bool {
 	return !slices.ContainsFunc(l, func(t task) bool { return !t.isFinished(e) })
+}
+
+func (l taskList) isIdle(e *Engine) bool {
+	return !slices.ContainsFunc(l, func(t task) bool { return t.canUseIdleTime(e) })
 }

@@ -97,6 +97,10 @@ func (t *timingTask) planBatch(e *Engine, slot batchSlot) (measurement.Plan, boo
 	return t.extendPhasePlan(e, slot)
 }
 
+func (t *timingTask) canUseIdleTime(e *Engine) bool {
+	return canDeferMarkers(e) && t.getMeanSampleCount(e) < t.lag.GetIdleSampleCount()
+}
+
 func hasManyUndecidedPairs(e *Engine) bool {
 	return 2*absenceWeight*float64(e.work.undecidedPairCount) > leftoverShare*float64(e.work.linkCount)
 }

@@ -48,7 +48,7 @@ func (t *triangleTask) planBatch(e *Engine, slot batchSlot) (measurement.Plan, b
 	if len(requests) == 0 || !slot.IsExclusive {
 		return measurement.Plan{}, false
 	}
-	needed := e.sequencer.phase.listDemand(e.sequencer)
+	needed := e.sequencer.listDemand()
 	needed.requests = slices.Concat(requests, needed.requests)
 	planned, isPlanned := e.planner.planBatch(e, slot, needed, e.planner.buildRequest(e, slot, needed))
 	if isPlanned {
@@ -58,3 +58,5 @@ func (t *triangleTask) planBatch(e *Engine, slot batchSlot) (measurement.Plan, b
 }
 
 func (t *triangleTask) isFinished(e *Engine) bool { return len(t.listRequests(e)) == 0 }
+
+func (*triangleTask) canUseIdleTime(*Engine) bool { return false }

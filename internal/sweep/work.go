@@ -29,6 +29,8 @@ type request struct {
 	probeCount uint8
 	// needsExclusiveBatch is true if a probe in an open batch would add nothing.
 	needsExclusiveBatch bool
+	// needsControlChannel is true if only a probe on a control channel serves the request. No other request gets one.
+	needsControlChannel bool
 	// isVoided is true if the pair has passed, and only an unaccounted peer keeps that from being a proof.
 	isVoided bool
 	// isFirstProof is true if discovery waits for the request. isIndirect is then the result of State.IsProbablyIndirect.
@@ -72,6 +74,8 @@ type linkWork struct {
 	isRequired bool
 	// recheckLinks holds the links whose second proof awaits rechecks.
 	recheckLinks []*infer.History
+	// neededPairs holds the pairs whose replay some link awaits.
+	neededPairs map[measurement.PairID]bool
 	// followUps holds the refuted pairs that the phase may have to wait for.
 	followUps []measurement.Probe
 }
@@ -80,6 +84,9 @@ func (w *linkWork) addWork(other *linkWork) {
 	w.requests = append(w.requests, other.requests...)
 	w.recheckLinks = append(w.recheckLinks, other.recheckLinks...)
 	w.followUps = append(w.followUps, other.followUps...)
+	for id := range other.neededPairs {
+		w.addNeededPair(id)
+	}
 	w.unfinishedCount += other.unfinishedCount
 	w.expectedCount += other.expectedCount
 	w.unconfirmedCount += other.unconfirmedCount

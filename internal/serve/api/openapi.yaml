@@ -549,7 +549,11 @@ components:
     Progress:
       type: object
       properties:
-        phase: {type: string}
+        phase: {type: string, description: A coarser form of stage.}
+        stage: {type: string}
+        stages: {type: array, description: 'The changes of the stage, oldest first.', items: {type: object, properties: {stage: {type: string}, at: {type: string, format: date-time}}}}
+        waiting_for: {type: string, description: It is absent unless the sweep has no batch to run.}
+        waiting_until: {type: string, format: date-time, description: The estimated end of that wait.}
         directory:
           type: object
           properties:

@@ -4,6 +4,7 @@
 package carrier
 
 import (
+	"sort"
 	"time"
 
 	"gossipmap/internal/measurement"
@@ -72,6 +73,11 @@ func (p *Peers) GetRoster() *measurement.Roster { return &p.roster }
 
 // GetPeerCount returns the length of the roster.
 func (p *Peers) GetPeerCount() int { return len(p.peers) }
+
+// CountPeersListedBy returns the length of the roster at the given time.
+func (p *Peers) CountPeersListedBy(at time.Time) int {
+	return sort.Search(len(p.peers), func(peer int) bool { return p.peers[peer].joinedAt.After(at) })
+}
 
 // GetCalibration returns what the latest Calibration that names peer states, or nil.
 func (p *Peers) GetCalibration(peer measurement.PeerIndex) *measurement.PeerCalibration {

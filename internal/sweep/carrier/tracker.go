@@ -88,7 +88,7 @@ func (t *Tracker) ApplyResponses(record *measurement.Batch, responses []Response
 			t.peers[peer].lastAnswerAt = record.ReleasedAt
 		}
 		if t.IsPeer(peer) {
-			t.peers[peer].addResponse(record, &responses[peer], t.roster.Listed[peer])
+			t.peers[peer].addResponse(record, &responses[peer], t.roster.Listed[peer], record.Members.Contains(peer))
 		}
 	}
 	for peer := range measurement.PeerIndex(record.PeerCount) {
@@ -112,12 +112,12 @@ func (t *Tracker) FindRelayingNonMember(record *measurement.Batch, responses []R
 }
 
 // isUnexpectedRelay is false for an entry without a calibration, which can be an alias of a member,
-// and for a peer that has joined since the fill, because the baseline allows for such keepers.
+// and for a peer that has joined since the fill, because it can be a non-expiring relay that lacks the fill.
 func (t *Tracker) isUnexpectedRelay(peer measurement.PeerIndex, record *measurement.Batch, responses []Response) bool {
 	if !responses[peer].HasEchoed || t.peers[peer].calibration == nil || !t.IsPeer(peer) || record.Members.Contains(peer) {
 		return false
 	}
-	return record.Channel == nil || record.Channel.Fill == nil || !t.peers[peer].joinedAt.After(record.Channel.Fill.ReleasedAt)
+	return record.Channel == nil || record.Channel.Pair == nil || !t.peers[peer].joinedAt.After(record.Channel.Pair.FilledAt)
 }
 
 // listFormerIDs returns the members of record that have shown nothing in it, nor since the first answer of peer.
@@ -143,9 +143,9 @@ func (t *Tracker) recordAnswer(peer measurement.PeerIndex, at time.Time) {
 	}
 }
 
-func (p *peerState) addResponse(record *measurement.Batch, response *Response, isListed bool) {
-	// A healthy peer ignores an exclusive batch if the channel has expired there.
-	hasIgnored := record.Members != nil && response.AnswerCount > 0 && response.Held == 0
+func (p *peerState) addResponse(record *measurement.Batch, response *Response, isListed, isMember bool) {
+	// A healthy peer ignores an exclusive batch if the channel has expired there, and only stages it if it has a gap.
+	hasIgnored := record.Members != nil && response.AnswerCount > 0 && (response.Held == 0 || !isMember)
 	switch {
 	case response.HasEchoed:
 		p.hasEchoed, p.echolessCount = true, 0

@@ -33,9 +33,9 @@ func (s *State) selectIndependent(proofs []Proof, layerCount int) (citations [2]
 }
 
 // selectFirstProof pairs second with the latest of earlier that is independent of it. It
-// fails unless second follows the instant and, with exclusive channels, is exclusive.
+// fails unless second follows the instant and excludes relays.
 func (s *State) selectFirstProof(earlier []Proof, second Proof, layerCount int) (citations [2]Citation, found bool) {
-	if !s.HasInstant() || !second.IsAfter(s.instant) || !s.hasRequiredChannel(second) {
+	if !s.HasInstant() || !second.IsAfter(s.instant) || !s.excludesRelays(earlier, second) {
 		return citations, false
 	}
 	for _, first := range slices.Backward(earlier) {

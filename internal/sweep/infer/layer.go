@@ -21,6 +21,9 @@ type batch struct {
 	firstLayerNumber int
 	// members is nil for an open batch.
 	members *measurement.Membership
+	// pairUse is zero unless the batch is on a channel of a pair.
+	pairUse          measurement.PairUse
+	hasVariedOrigins bool
 }
 
 func (b *batch) isExclusive() bool { return b.members != nil }

@@ -64,6 +64,38 @@ func (s *State) RequestFirstRechecks(link *History, usable pairs.Set) {
 	s.requestRechecks(s.findFirstStar(link, usable))
 }
 
+// CanRecheckProofs reports whether absences among usable peers can make citable both an exclusive
+// proof of link before the instant and one after it that excludes relays.
+func (s *State) CanRecheckProofs(link *History, usable pairs.Set) bool {
+	_, isPossible := s.findMissingStars(link, usable)
+	return isPossible
+}
+
+// RequestProofRechecks is RequestRechecks for the absences of CanRecheckProofs.
+func (s *State) RequestProofRechecks(link *History, usable pairs.Set) {
+	stars, _ := s.findMissingStars(link, usable)
+	for _, star := range stars {
+		s.requestRechecks(star)
+	}
+}
+
+// findMissingStars returns the star that each side of the instant needs, or nil for a side that has a citable proof.
+func (s *State) findMissingStars(link *History, usable pairs.Set) (stars [2]*trial, isPossible bool) {
+	proofs := s.AppendExpectedProofs(make([]Proof, 0, usualProofCount), link, usable)
+	if !s.HasFirstProof(proofs) {
+		if stars[0] = s.findStar(link, usable, func(_ []Proof, star Proof) bool { return star.isExclusive() && star.IsBefore(s.instant) }); stars[0] == nil {
+			return stars, false
+		}
+	}
+	if second, exists := s.FindFilledProof(proofs); exists && s.isCitable(second, len(s.layers)) {
+		return stars, stars[0] != nil
+	}
+	stars[1] = s.findStar(link, usable, func(earlier []Proof, star Proof) bool {
+		return star.IsAfter(s.instant) && s.excludesRelays(earlier, star)
+	})
+	return stars, stars[1] != nil
+}
+
 func (s *State) requestRechecks(star *trial) bool {
 	if star == nil {
 		return false
@@ -76,6 +108,9 @@ func (s *State) requestRechecks(star *trial) bool {
 
 // requestAbsence makes the pair a-b undecided in the table if it is absent.
 func (s *State) requestAbsence(a, b measurement.PeerIndex) {
+	if !s.rediscoverySince.IsZero() && s.rediscovery.GetState(a, b) == pairs.Absent {
+		s.rediscovery.SetState(a, b, pairs.Undecided)
+	}
 	if s.table.GetState(a, b) == pairs.Absent {
 		s.table.SetState(a, b, pairs.Undecided)
 		s.peers[a].requested.add(b)

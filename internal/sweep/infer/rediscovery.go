@@ -1,8 +1,11 @@
 package infer
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 	"sync/atomic"
+	"time"
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/pairs"
@@ -10,10 +13,30 @@ import (
 
 // StartRediscovery returns a table for the planner, in which a pair is undecided if it has an absence before the
 // instant and none after it. Events update it until the instant changes. It affects no conclusion.
-func (s *State) StartRediscovery() *pairs.Table {
-	s.rediscovery = s.table.CopyCandidates()
+func (s *State) StartRediscovery() *pairs.Table { return s.StartRediscoverySince(time.Time{}) }
+
+// StartRediscoverySince is StartRediscovery for a table in which a pair is undecided unless it has an absence after since.
+// That table also gets the requests for rechecks.
+func (s *State) StartRediscoverySince(since time.Time) *pairs.Table {
+	s.rediscovery, s.rediscoverySince = s.table.CopyCandidates(), since
 	s.requestSecondAbsences(s.SelectPeers(s.HasEchoed))
 	return s.rediscovery
+}
+
+// StopRediscovery ends the updates of the table that StartRediscovery has returned.
+func (s *State) StopRediscovery() { s.rediscovery, s.rediscoverySince = nil, time.Time{} }
+
+// selectRediscovered returns the layers whose absences count for the running rediscovery.
+func (s *State) selectRediscovered(layers []*layer) []*layer {
+	since := cmp.Or(s.rediscoverySince, s.instant)
+	return layers[sort.Search(len(layers), func(index int) bool { return layers[index].batch.releasedAt.Sub(since) >= InstantGuard }):]
+}
+
+// keepRediscoverable removes from partners the peers whose pairs with peer the running rediscovery omits. layers precede the instant.
+func (s *State) keepRediscoverable(layers []*layer, peer measurement.PeerIndex, partners pairs.Set) {
+	if s.rediscoverySince.IsZero() {
+		keepAbsent(layers, peer, partners)
+	}
 }
 
 // requestSecondAbsences adds the pairs of peers that lack their second absence to a running rediscovery.
@@ -23,12 +46,12 @@ func (s *State) requestSecondAbsences(peers pairs.Set) {
 		return
 	}
 	echoed := s.SelectPeers(s.HasEchoed)
-	before, after := s.splitAtInstant(s.layers)
-	_, confirmedAfter := s.splitAtInstant(s.getConfirmedLayers())
+	before, _ := s.splitAtInstant(s.layers)
+	after, confirmedAfter := s.selectRediscovered(s.layers), s.selectRediscovered(s.getConfirmedLayers())
 	s.rediscovery.MarkUndecided(pairs.NewSet(len(s.peers), slices.Collect(peers.Common(echoed))...), func(peer measurement.PeerIndex, partners pairs.Set) {
 		copy(partners, echoed)
 		s.subtractDecided(confirmedAfter, peer, partners)
-		keepAbsent(before, peer, partners)
+		s.keepRediscoverable(before, peer, partners)
 		for _, pending := range s.pending {
 			if count := partners.Count(); count > 0 && pending.firstLayerNumber >= len(s.layers)-len(after) {
 				subtractAbsent(pending.layers, peer, partners)

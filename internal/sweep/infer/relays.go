@@ -79,7 +79,7 @@ func (s *State) detectRelays() {
 	settledCount := sort.Search(len(s.batches)-len(s.pending), func(number int) bool { return s.now.Sub(s.batches[number].releasedAt) < carrier.JoinLag })
 	s.isRelayDetected = s.hasRelaySigns(settledCount) || s.haveMostPairsFailed() || s.SelectPeers(s.WasUnreachable).Count() > 0
 	s.isRelaySuspected = !s.isRelayDetected && s.hasRelaySigns(len(s.batches))
-	if s.GetRequiredFirstStatus() == ProvedExclusively {
+	if s.GetRequiredFirstStatus() == ProvedExclusively && !s.usesPairs() {
 		s.setInstant(time.Time{})
 	}
 }
@@ -143,7 +143,7 @@ func (s *State) hasImprobableFailures(peer measurement.PeerIndex, failedPairCoun
 }
 
 // hasImprobableChanges compares the pairs of peer that have opened and closed with those of all other peers.
-// On reused channels such pairs are expected, because a keeper can have joined since the fills.
+// With channel pairs they are expected, because non-expiring relays carry the other exclusive batches.
 func (s *State) hasImprobableChanges(peer measurement.PeerIndex, pairCount, totalCount int) bool {
 	share := float64(s.peers[peer].openPairCount+pairCount) / float64(s.openPairCount+totalCount)
 	return !s.settings.ReusedChannels && s.exceedsChurn(peer, pairCount) && s.isImprobable(pairCount, share*float64(totalCount-pairCount))

@@ -53,6 +53,7 @@ func (s *State) applyResult(result *measurement.Result) error {
 	if reopenedSinks.Count() > 0 {
 		s.invalidateDependents(reopenedSinks)
 	}
+	s.addStagedPasses(result, outcomes)
 	s.discardCaches()
 	s.detectRelays()
 	s.checkFailedPairs()
@@ -120,6 +121,8 @@ func (s *State) addBatch(result *measurement.Result) *batch {
 		id: record.ID, number: len(s.batches), firstLayerNumber: len(s.layers),
 		releasedAt: record.ReleasedAt, checkedAt: record.CheckedAt, members: record.Members,
 	}
+	applied.pairUse, _ = record.GetPairUse()
+	applied.hasVariedOrigins = record.OriginRule == measurement.OriginsVaried
 	if applied.isExclusive() {
 		s.exclusiveBatchCount++
 	}

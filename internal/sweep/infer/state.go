@@ -24,8 +24,11 @@ type State struct {
 	tracker  *carrier.Tracker
 	peers    []peerPairs
 	table    pairs.Table
-	// rediscovery is nil until StartRediscovery, and again once the instant changes.
-	rediscovery *pairs.Table
+	// rediscovery is nil until StartRediscovery, and again once the instant changes. rediscoverySince is zero unless StartRediscoverySince made it.
+	rediscovery      *pairs.Table
+	rediscoverySince time.Time
+	// stagedPasses holds the passes on control channels that no echo has shown.
+	stagedPasses map[*History][]trial
 	// failedPairs holds the histories with a failed run. openPairCount counts the open ones.
 	failedPairs   map[*History]struct{}
 	openPairCount int
@@ -70,7 +73,7 @@ type peerPairs struct {
 // NewState returns the state of a sweep before its first event.
 func NewState(settings measurement.Settings) *State {
 	tracker := &carrier.Tracker{}
-	return &State{Peers: &tracker.Peers, tracker: tracker, settings: settings, failedPairs: make(map[*History]struct{})}
+	return &State{Peers: &tracker.Peers, tracker: tracker, settings: settings, failedPairs: map[*History]struct{}{}, stagedPasses: map[*History][]trial{}}
 }
 
 // Apply adds the next event. It rejects a malformed event and then changes nothing. A
@@ -128,7 +131,8 @@ func (s *State) applyCalibration(calibration *measurement.Calibration) error {
 }
 
 func (s *State) setInstant(instant time.Time) {
-	s.instant, s.rediscovery = instant, nil
+	s.instant = instant
+	s.StopRediscovery()
 	s.generation++
 	s.advanceTime(instant)
 }

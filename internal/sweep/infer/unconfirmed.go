@@ -14,7 +14,8 @@ func (s *State) HasLostHorizon() bool { return s.hasLostHorizon }
 // absence is confirmed. During a rediscovery, that is the absence after the instant.
 func (s *State) BuildUnconfirmedTable() *pairs.Table {
 	confirmed, table, echoed := s.getConfirmedLayers(), s.table.CopyCandidates(), s.SelectPeers(s.HasEchoed)
-	before, after := s.splitAtInstant(confirmed)
+	before, _ := s.splitAtInstant(confirmed)
+	after := s.selectRediscovered(confirmed)
 	table.MarkUndecided(echoed, func(peer measurement.PeerIndex, partners pairs.Set) {
 		copy(partners, echoed)
 		if s.rediscovery == nil {
@@ -22,7 +23,7 @@ func (s *State) BuildUnconfirmedTable() *pairs.Table {
 			return
 		}
 		s.subtractDecided(after, peer, partners)
-		keepAbsent(before, peer, partners)
+		s.keepRediscoverable(before, peer, partners)
 	})
 	return table
 }

@@ -125,6 +125,9 @@ func (d *demand) listOptions(b *batch, proofs []Proof) {
 		d.meanValue, maxWeight = d.meanValue+value/float32(len(proofs)), max(maxWeight, proof.Weight)
 		value *= cmp.Or(proof.Weight, 1)
 		d.options[proof.Sink] = append(d.options[proof.Sink], option{source: proof.Source, value: value, strict: proof.Strict, hasFailed: proof.HasFailed})
+		if proof.Direction == DirectionRequired {
+			continue
+		}
 		if proof.Direction == DirectionPreferred {
 			value *= float32(reversedProofShare)
 		}

@@ -26,10 +26,11 @@ type Proof struct {
 // Direction states whether a proof loses value if its source and sink are exchanged.
 type Direction uint8
 
-// The values of Direction. The planner may reverse a probe with either.
+// The values of Direction. The planner may reverse a probe unless its direction is required.
 const (
 	DirectionAny Direction = iota
 	DirectionPreferred
+	DirectionRequired
 )
 
 // Request is the input for planning one batch. The planner modifies none of it.

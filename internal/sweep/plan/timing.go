@@ -58,7 +58,9 @@ func (t *Timing) AddResult(result *measurement.Result) {
 	}
 	t.peers = append(t.peers, make([]peerTiming, max(0, result.Batch.PeerCount-len(t.peers)))...)
 	relayTimes, hits := readTimes(result)
-	t.addRelayTimes(relayTimes)
+	if result.Batch.OriginRule == measurement.OriginsFixed {
+		t.addRelayTimes(relayTimes)
+	}
 	for _, layer := range result.Batch.Layers[:result.Batch.CountOrdinaryLayers()] {
 		for _, target := range layer.Targets {
 			if link, found := t.findLink(target); found {

@@ -1,0 +1,100 @@
+package infer
+
+import (
+	"iter"
+	"slices"
+
+	"gossipmap/internal/measurement"
+)
+
+// This file has the rule of channel pairs: a second proof is on a filled channel, and the link has passed
+// on the control channel of the same pair. No hidden relay can carry both.
+
+// usesPairs reports whether second proofs need a channel pair.
+func (s *State) usesPairs() bool { return s.settings.ExclusiveChannels && s.settings.ReusedChannels }
+
+// GetPairUse returns the channel of the proof's batch. Its Pair is 0 for a channel of no pair.
+func (p Proof) GetPairUse() measurement.PairUse { return p.getBatch().pairUse }
+
+// addStagedPasses records the markers that sinks with a gap in a control channel have held. Such a sink
+// relays nothing, so it is no holder for any other probe. A marker that another sink has echoed may have come through that one.
+func (s *State) addStagedPasses(result *measurement.Result, outcomes []*layerOutcome) {
+	for _, observation := range result.Observations {
+		for _, held := range observation.StagedHits {
+			if int(held.Layer) >= len(outcomes) || checkPeerIndexes(len(s.peers), []measurement.PeerIndex{held.Source, held.Peer}) != nil {
+				continue
+			}
+			outcome, link := outcomes[held.Layer], s.GetHistory(held.Source, held.Peer)
+			isEchoed := slices.ContainsFunc(outcome.markers, func(echoed *marker) bool { return echoed.source == held.Source })
+			if link == nil || !link.IsOpen() || isEchoed || !outcome.layer.batch.pairUse.IsControl || !outcome.sources.Contains(held.Source) || !outcome.sinks.Contains(held.Peer) {
+				continue
+			}
+			s.stagedPasses[link] = append(s.stagedPasses[link], trial{layer: outcome.layer, source: held.Source, sink: held.Peer, isSoleHolder: true})
+			s.changes.addHistory(link)
+		}
+	}
+}
+
+// ControlPasses iterates over the pairs on whose control channel link has passed. proofs holds its proofs.
+func (s *State) ControlPasses(link *History, proofs []Proof) iter.Seq[measurement.PairID] {
+	return func(yield func(measurement.PairID) bool) {
+		for _, proof := range proofs {
+			if use := proof.GetPairUse(); use.IsControl && !yield(use.Pair) {
+				return
+			}
+		}
+		for index := range s.stagedPasses[link] {
+			pass := &s.stagedPasses[link][index]
+			isInRun := link.IsOpen() && pass.layer.batch.number >= link.current.getFirstBatch().number
+			if isInRun && !s.hasCarrierPath(pass, absenceRule{confirmedOnly: true}) && !yield(pass.layer.batch.pairUse.Pair) {
+				return
+			}
+		}
+	}
+}
+
+// excludesRelays reports whether no single hidden relay can have carried second and the probes that it needs
+// among earlier, which holds the link's earlier proofs.
+func (s *State) excludesRelays(earlier []Proof, second Proof) bool {
+	if !s.usesPairs() {
+		return s.hasRequiredChannel(second)
+	}
+	use := second.GetPairUse()
+	if use.Pair == 0 || use.IsControl {
+		return false
+	}
+	for id := range s.ControlPasses(s.GetHistory(second.Source, second.Sink), earlier) {
+		if id == use.Pair {
+			return true
+		}
+	}
+	return false
+}
+
+// FindExclusiveProof reports whether one of proofs is exclusive, and precedes the instant if there is one.
+func (s *State) FindExclusiveProof(proofs []Proof) bool {
+	return slices.ContainsFunc(proofs, func(proof Proof) bool { return proof.isExclusive() && (!s.HasInstant() || proof.IsBefore(s.instant)) })
+}
+
+// FindFilledProof returns the latest of proofs that follows the instant and excludes relays, a strict one if possible.
+func (s *State) FindFilledProof(proofs []Proof) (found Proof, exists bool) {
+	for index, proof := range proofs {
+		if proof.IsAfter(s.instant) && s.excludesRelays(proofs[:index], proof) && (!exists || !found.IsStrict()) {
+			found, exists = proof, true
+		}
+	}
+	return found, exists
+}
+
+// CountVariedPasses returns the number of passes with varied origins since the pair's latest absence verdict.
+func (h *History) CountVariedPasses() (count int) {
+	for index := range h.current.trials {
+		if tested := &h.current.trials[index]; tested.isDirect && tested.layer.batch.hasVariedOrigins {
+			count++
+		}
+	}
+	return count
+}
+
+// HasFailed reports whether an absence verdict has ever followed a pass of the pair.
+func (h *History) HasFailed() bool { return len(h.failedRuns) > 0 }

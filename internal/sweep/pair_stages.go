@@ -1,0 +1,304 @@
+package sweep
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"gossipmap/gossip"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/pairing"
+	"gossipmap/internal/sweep/pairs"
+)
+
+// This file has the stages of a sweep with channel pairs. journal/channel-pairs.md has the measurements behind its constants.
+const (
+	// The supply has spareFactor times the pairs that a pass is expected to take, plus spareCount for the retries.
+	spareFactor, spareCount = 1.4, 8
+	// initialPassLayerCount is the assumed length of a pass until the degrees are known.
+	initialPassLayerCount = 90
+	// usualPeriod is the time between two batches on a network without slow links.
+	usualPeriod = 1250 * time.Millisecond
+	// refreshedAge is the age from which a refresh repeats an absence.
+	refreshedAge = time.Minute
+	// A joiner is a member of an exclusive channel joinerAge after its listing.
+	joinerAge = gossip.ChannelExpiry + 20*time.Second
+	// A refresh takes refreshPassFactor times as long as a pass, and the screening of its new links lateScreeningTime.
+	refreshPassFactor = 1.3
+	lateScreeningTime = 12 * time.Second
+	// The share of the links that may lack a screening pass, or may leave their control probe to the retries.
+	unscreenedShare, deferredControlShare = 0.002, 0.003
+	// A pair that is usable later than maxPairDelay is worth another wait, with its refresh.
+	maxPairDelay = 3 * time.Minute
+	// earlyInstantRiskFactor is the growth of the risk of reopened links if the rediscovery precedes the second proofs.
+	earlyInstantRiskFactor = 4
+)
+
+// pairProofs is the engine's state of the channel pairs.
+type pairProofs struct {
+	pairing.Ledger
+	// isRefreshed is true from a refresh until another wait, and hasControlBatch from the first control batch after it.
+	isRefreshed, hasControlBatch bool
+	// unavailable and gapPeers are those of the latest offer of a control channel.
+	unavailable, gapPeers pairs.Set
+	// isOfferDeclined is true if that offer got no plan, until the next event.
+	isOfferDeclined bool
+	// peerCount is the roster length at the start of the control stage, or 0 before. Later joiners get no role.
+	peerCount int
+}
+
+func (p *pairProofs) applyEvent(event measurement.Event) {
+	p.isOfferDeclined = false
+	if event.Result == nil {
+		return
+	}
+	p.AddResult(event.Result.Batch)
+	if use, _ := event.Result.Batch.GetPairUse(); use.IsControl { // a new leader continues the pass
+		p.isRefreshed, p.hasControlBatch = true, true
+	}
+}
+
+// estimatePassBatchCount returns the number of pairs that one proof of every link takes.
+func estimatePassBatchCount(s *sequencer) int {
+	layerCount := 1.5 * estimatePassLayerCount(s.state.GetTable())
+	if s.stage == measurement.StageDiscover && !s.work.isInTail() {
+		layerCount = max(layerCount, initialPassLayerCount)
+	}
+	layersPerBatch := max(1, s.planner.budget-4)
+	if supply := s.pairs.GetSupply(); supply != nil && supply.LayerCount > 0 {
+		layersPerBatch = supply.LayerCount
+	}
+	return 1 + int(layerCount)/layersPerBatch
+}
+
+func estimatePairPassTime(s *sequencer) time.Duration {
+	period := usualPeriod
+	if count := len(s.pace.periods); count > 0 {
+		period = max(period, slices.Sorted(slices.Values(s.pace.periods))[(count-1)/4])
+	}
+	return time.Duration(estimatePassBatchCount(s)) * period
+}
+
+// getControlDelay returns the time until the control pass should start. If hardly any link reopens, that is as soon as possible,
+// and the rediscovery fills the wait for the filled channels. Otherwise the two passes are adjacent.
+func getControlDelay(s *sequencer) time.Duration {
+	unused := s.pairs.ListUnusedPairs()
+	if len(unused) == 0 {
+		return math.MaxInt64 / 2
+	}
+	last, passTime := unused[min(len(unused), estimatePassBatchCount(s))-1], estimatePairPassTime(s)
+	workTime := 2*passTime + resultDelay
+	if earlyInstantRiskFactor*s.forecast.estimateRefreshedRisk(s) < s.getHighRisk() {
+		workTime += 2 * passTime
+	}
+	return max(unused[0].ControlIn, last.FilledIn-workTime)
+}
+
+func estimateRefreshTime(s *sequencer) time.Duration {
+	return time.Duration(refreshPassFactor*float64(estimatePairPassTime(s))) + resultDelay + lateScreeningTime
+}
+
+func getRefreshDelay(s *sequencer) time.Duration { return getControlDelay(s) - estimateRefreshTime(s) }
+
+// isScreeningOver leaves the gossip that the refresh needs. The last few links do not delay the control pass.
+func isScreeningOver(s *sequencer) bool {
+	if supply := s.pairs.GetSupply(); supply != nil && !s.pairs.isRefreshed && supply.GossipLeft < 2*estimatePassBatchCount(s)*s.planner.budget {
+		return true
+	}
+	allowedCount := unscreenedShare * float64(s.work.linkCount)
+	if s.work.isSmallNetwork {
+		allowedCount = 0
+	} else if s.pairs.isRefreshed && getControlDelay(s) <= 0 {
+		allowedCount *= requiredVariedPassCount
+	}
+	return float64(s.work.unfinishedCount) <= allowedCount || s.stall.isStagnant()
+}
+
+func listScreeningDemand(s *sequencer) demand {
+	return demand{requests: s.work.requests, originRule: measurement.OriginsVaried, isPerturbed: s.stall.needsPerturbation()}
+}
+
+func enterPairWait(s *sequencer) {
+	s.pairs.isRefreshed, s.pairs.hasControlBatch, s.pairs.peerCount = false, false, 0
+	s.pairs.ResetAttempts()
+}
+
+func listPairWaitDemand(s *sequencer) demand {
+	return demand{isPaused: true, idleTime: getRefreshDelay(s)}
+}
+
+// enterPairRefresh starts the search for the links and the peers that are new since the discovery.
+func enterPairRefresh(s *sequencer) {
+	now := s.state.GetTime()
+	s.surveyor.corePeerCount = max(s.surveyor.corePeerCount, s.state.CountPeersListedBy(now.Add(-joinerAge)))
+	s.rediscovery = &rediscoveryState{table: s.state.StartRediscoverySince(now.Add(-refreshedAge)), startedAt: s.pace.probingTime}
+	restartSurvey(s)
+}
+
+func isPairRefreshOver(s *sequencer) bool {
+	return s.work.canLeaveOver(s.work.weighUndecidedPairs(s.stall.isSlow()), s.stall.isBlocked()) || s.stall.isStagnant() ||
+		s.stall.isSlow() && s.work.isInTail() && !s.work.isSmallNetwork
+}
+
+func leavePairRefresh(s *sequencer) {
+	s.state.StopRediscovery()
+	s.rediscovery, s.pairs.isRefreshed = nil, true
+}
+
+func listPairRefreshDemand(s *sequencer) demand {
+	return demand{requests: s.work.requests, isPerturbed: s.stall.needsPerturbation()}
+}
+
+func enterControl(s *sequencer) {
+	s.starLoadLimit, s.pairs.peerCount = chooseStarLoadLimit(s), s.state.GetPeerCount()
+	restartSurvey(s)
+	s.needsProofOrder = true
+}
+
+// countDueControlProbes returns the number of requests that no batch in flight serves.
+func countDueControlProbes(s *sequencer) (count int) {
+	if len(s.work.requests) == 0 {
+		return 0
+	}
+	pending := s.indexPendingProbes()
+	for index := range s.work.requests {
+		if r := &s.work.requests[index]; r.needsControlChannel {
+			if pendingCount, _ := pending.countProbes(r.Probe); pendingCount == 0 {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// needsControlBatch reports whether enough probes are due for another pair. Each pair costs a window after the wait.
+func needsControlBatch(s *sequencer) bool {
+	share := deferredControlShare
+	if s.hasInstant() && len(s.pairs.ListDueReplays(s.work.neededPairs)) == 0 {
+		share = leftoverShare / 2
+	}
+	if s.work.isSmallNetwork {
+		share = 0
+	}
+	return float64(countDueControlProbes(s)) > share*float64(s.work.linkCount)
+}
+
+// canUsePair reports whether an unused pair is worth waiting for.
+func canUsePair(s *sequencer) bool {
+	unused := s.pairs.ListUnusedPairs()
+	return s.pairs.GetSupply() == nil || len(unused) > 0 && unused[0].FilledIn < maxPairDelay
+}
+
+// isControlOver waits for the results, because a batch that the instant divides gives no first proof.
+func isControlOver(s *sequencer) bool {
+	return !s.pairs.HasBatchInFlight() && !needsAnotherWait(s) && (!needsControlBatch(s) || !canUsePair(s) || s.stall.isStalled())
+}
+
+// needsAnotherWait reports whether the pairs are used up or lost, and the map would lack too many links without new ones.
+func needsAnotherWait(s *sequencer) bool {
+	if canUsePair(s) || s.pairs.HasBatchInFlight() || s.hasInstant() && len(s.pairs.ListDueReplays(s.work.neededPairs)) > 0 {
+		return false
+	}
+	dueShare := float64(countDueControlProbes(s)) / float64(max(1, s.work.linkCount))
+	return dueShare > 0.5 || dueShare > maxLostShare && s.rejectionCount < maxRejectionCount && hasSpareTime(s) // the former would be refused
+}
+
+func listControlDemand(*sequencer) demand { return demand{isPaused: true} }
+
+// enterPairProofs starts the rediscovery at once, unless it must follow stars to be their rechecks.
+func enterPairProofs(s *sequencer) {
+	if s.rediscovery == nil {
+		s.starLoadLimit = chooseStarLoadLimit(s)
+	}
+}
+
+// updatePairRediscovery starts the rediscovery once it is due. It runs whenever no pair is ready.
+func updatePairRediscovery(s *sequencer) {
+	if s.rediscovery != nil || s.starLoadLimit > 0 && (len(s.work.neededPairs) > 0 || s.pairs.GetSupply() == nil) {
+		return
+	}
+	since := s.state.GetInstant()
+	if s.starLoadLimit > 0 {
+		since = s.state.GetTime()
+	}
+	s.rediscovery = &rediscoveryState{table: s.state.StartRediscoverySince(since), startedAt: s.pace.probingTime}
+	s.stall, s.work = newStallDetector(s.pace.batchCount+len(s.inFlight)), nil
+}
+
+// hasPairWork reports whether a batch on a pair is in flight or due.
+func hasPairWork(s *sequencer) bool {
+	return s.pairs.HasBatchInFlight() || len(s.pairs.ListDueReplays(s.work.neededPairs)) > 0 || canUsePair(s) && needsControlBatch(s) && !s.pairs.isOfferDeclined
+}
+
+// arePairProofsOver does not take the wait for a filled channel for a stall, nor the lack of pairs for progress to come.
+func arePairProofsOver(s *sequencer) bool {
+	if s.rediscovery == nil {
+		return false
+	}
+	missingCount := s.work.weighUnpublishable(s.stall.isSlow())
+	if !canUsePair(s) && !hasPairWork(s) {
+		missingCount -= float64(countDueControlProbes(s))
+	}
+	return s.work.canLeaveOver(missingCount, s.stall.isBlocked()) || s.stall.isStalled() && !hasPairWork(s)
+}
+
+func listPairProofDemand(s *sequencer) demand {
+	return demand{
+		requests: s.work.requests, isPerturbed: s.stall.needsPerturbation(), canIdle: hasPairWork(s), awaitsAbsences: true,
+		awaitsHorizon: s.work.unconfirmedPairCount > 0 || s.work.unconfirmedCount > 0,
+	}
+}
+
+// addPairDemand adds the pairs that the next batch can use, and the size of the supply.
+func addPairDemand(s *sequencer, channels *measurement.ChannelDemand) {
+	if !s.pairs.isRefreshed && !s.hasInstant() {
+		channels.PairCount = int(spareFactor*float64(estimatePassBatchCount(s))) + spareCount
+	}
+	if s.stage == measurement.StageProve {
+		for _, status := range s.pairs.ListDueReplays(s.work.neededPairs) {
+			channels.Uses = append(channels.Uses, measurement.PairUse{Pair: status.ID})
+		}
+	} else if s.stage != measurement.StageControl || !s.pairs.hasControlBatch && getControlDelay(s) > 0 {
+		return
+	}
+	if !s.pairs.isOfferDeclined && canUsePair(s) && needsControlBatch(s) {
+		for _, status := range s.pairs.ListUnusedPairs() {
+			channels.Uses = append(channels.Uses, measurement.PairUse{Pair: status.ID, IsControl: true})
+		}
+	}
+}
+
+// planPairBatch plans the batch of slot, which is on a channel of a pair.
+func (e *Engine) planPairBatch(slot batchSlot) (planned plannedBatch, isUseful bool) {
+	s, p, use := e.sequencer, e.pairs, *slot.PairUse
+	planned = plannedBatch{id: slot.Batch, isExclusive: true}
+	switch {
+	case !use.IsControl && s.stage == measurement.StageProve:
+		planned.plan, isUseful = p.BuildReplay(use.Pair, slot.usable)
+	case use.IsControl && (s.stage == measurement.StageControl || s.stage == measurement.StageProve):
+		planned.plan = e.planControlBatch(slot)
+		isUseful = len(planned.plan.Layers) > 0
+		p.isOfferDeclined, p.hasControlBatch = !isUseful, p.hasControlBatch || isUseful
+		for _, layer := range planned.plan.Layers { // only the result shows a staged marker, so no early hit is missing
+			planned.earlyHits = append(planned.earlyHits, slices.DeleteFunc(slices.Clone(layer.Targets), func(target measurement.Probe) bool {
+				return !p.gapPeers.Contains(target.Sink)
+			})...)
+		}
+	}
+	if isUseful {
+		p.AddPlan(slot.Batch, use, planned.plan)
+	}
+	return planned, isUseful
+}
+
+func (e *Engine) planControlBatch(slot batchSlot) measurement.Plan {
+	s, p, peerCount := e.sequencer, e.pairs, e.state.GetPeerCount()
+	unavailable, gapPeers := pairs.NewSet(peerCount, slot.Unavailable...), pairs.NewSet(peerCount, slot.GapPeers...)
+	if !slices.Equal(unavailable, p.unavailable) || !slices.Equal(gapPeers, p.gapPeers) {
+		p.unavailable, p.gapPeers, s.work = unavailable, gapPeers, nil
+		s.updateStage()
+	}
+	built := e.planner.buildRequest(e, slot, demand{requests: s.work.requests})
+	built.Discover, built.Doubtful, built.Table = false, nil, e.state.GetTable()
+	return measurement.Plan{Layers: e.planner.PlanLayers(built)}
+}

@@ -1,0 +1,131 @@
+package sweep
+
+import (
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/infer"
+	"gossipmap/internal/sweep/plan"
+)
+
+// This file finds what each candidate link needs in a sweep with channel pairs.
+const (
+	// A link must pass requiredVariedPassCount probes with varied origins, or requiredRetestCount if it has
+	// failed before. A hidden relay with more than two neighbors rarely copies the same one each time.
+	requiredVariedPassCount, requiredRetestCount = 5, 12
+	// maxControlAttemptCount limits the pairs that one link can use.
+	maxControlAttemptCount = 6
+	// gapProofWeight lets the links of a joiner start first, because it must be the sink of each.
+	gapProofWeight = 4
+)
+
+// surveyPairedLink is surveyLink for an open pair, once the proofs must be exclusive.
+func (s *linkSurvey) surveyPairedLink(link *infer.History) (isFinished bool) {
+	status := s.predictStatus(link)
+	if status == infer.Unproved {
+		s.unprovedCount++
+	}
+	hasFirstProof := s.state.FindExclusiveProof(s.proofs)
+	switch stage := s.sequencer.stage; {
+	case s.hasInstant():
+		return s.surveyFilledProof(link, hasFirstProof)
+	case stage == measurement.StageControl:
+		return s.surveyControlPass(link, hasFirstProof)
+	case !hasFirstProof:
+		s.addRequest(s.newFirstProofRequest(link))
+		return false
+	case stage == measurement.StageScreen:
+		return s.surveyScreening(link)
+	default:
+		return true
+	}
+}
+
+func (s *linkSurvey) surveyScreening(link *infer.History) (isFinished bool) {
+	missingCount := requiredVariedPassCount - link.CountVariedPasses()
+	if link.HasFailed() {
+		missingCount += requiredRetestCount - requiredVariedPassCount
+	}
+	if missingCount <= 0 {
+		return true
+	}
+	needed := request{Proof: newReversedProof(link, false), probeCount: uint8(missingCount), needsExclusiveBatch: true}
+	needed.Weight = float32(missingCount)
+	s.requests = append(s.requests, needed)
+	if s.isAwaited(needed.Probe) {
+		s.unfinishedCount += missingCount
+	}
+	return false
+}
+
+// surveyControlPass requests a probe on a control channel, unless link has passed on one whose replay is still to come.
+// A probe at a sink with a gap has no echo, so such a link needs its first proof from another channel.
+func (s *linkSurvey) surveyControlPass(link *infer.History, hasFirstProof bool) (isFinished bool) {
+	p, probe := s.pairs, getProbe(link)
+	for id := range s.state.ControlPasses(link, s.proofs) {
+		if p.AwaitsReplay(id) {
+			if s.hasInstant() {
+				s.addNeededPair(id)
+				s.countUnfinished(probe)
+			}
+			return !s.hasInstant()
+		}
+	}
+	attemptCount, hasGapSource, hasGapSink := p.CountAttempts(probe), p.gapPeers.Contains(link.A), p.gapPeers.Contains(link.B)
+	switch {
+	case attemptCount >= maxControlAttemptCount, hasGapSource && hasGapSink, (hasGapSource || hasGapSink) && !hasFirstProof:
+		return false
+	case s.missing.Contains(link.A) || s.missing.Contains(link.B):
+		s.countUnfinished(probe)
+		return false
+	case !s.canTakeRole(link.A) || !s.canTakeRole(link.B) || p.unavailable.Contains(link.A) || p.unavailable.Contains(link.B):
+		return false
+	}
+	table, loadLimit := s.state.GetTable(), s.sequencer.starLoadLimit
+	isStrict := loadLimit == 0 || float64(max(len(table.GetNeighbors(link.A)), len(table.GetNeighbors(link.B)))) <= loadLimit
+	proof := newReversedProof(link, isStrict)
+	proof.Weight, proof.HasFailed = s.surveyor.weighSecondProof(link), attemptCount > 0
+	if hasGapSource || hasGapSink {
+		if proof.Probe, proof.Direction, proof.Strict = probe, plan.DirectionRequired, true; hasGapSource {
+			proof.Source, proof.Sink = link.B, link.A
+		}
+		proof.Weight *= gapProofWeight
+	}
+	s.addRequest(request{Proof: proof, probeCount: 1, needsExclusiveBatch: true, needsControlChannel: true})
+	return false
+}
+
+// surveyFilledProof leaves out a link without a first proof, which cannot be published.
+func (s *linkSurvey) surveyFilledProof(link *infer.History, hasFirstProof bool) (isFinished bool) {
+	probe := getProbe(link)
+	if s.state.GetProofStatus(link) == infer.ProvedTwice {
+		if isFinished = s.state.IsConfirmed(link); !isFinished && s.isAwaited(probe) {
+			s.unconfirmedCount++
+		}
+		return isFinished
+	}
+	s.notProvedTwiceCount++
+	if !hasFirstProof {
+		if needed := s.newFirstProofRequest(link); s.isDoubtful(&needed) { // it is left to be refuted
+			s.addRequest(needed)
+		}
+		return false
+	}
+	// A strict probe that has met a second sink is repeated, because its rechecks would need another horizon.
+	if second, exists := s.state.FindFilledProof(s.proofs); exists && (second.IsStrict() || s.sequencer.starLoadLimit > 0) {
+		if s.state.SummarizeProofs(s.proofs) == infer.ProvedTwice || s.state.CanRecheckProofs(link, s.usable) {
+			s.countUnfinished(probe)
+			s.recheckLinks = append(s.recheckLinks, link)
+			return false
+		}
+		if !s.state.HasFirstProof(s.proofs) { // no further pair can help
+			return false
+		}
+	}
+	return s.surveyControlPass(link, true)
+}
+
+func (w *linkWork) addNeededPair(id measurement.PairID) {
+	if w.neededPairs == nil {
+		w.neededPairs = map[measurement.PairID]bool{}
+	}
+	w.neededPairs[id] = true
+}
