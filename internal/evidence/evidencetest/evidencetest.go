@@ -12,7 +12,6 @@ import (
 	"gossipmap/internal/leader"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/codec"
-	"gossipmap/internal/sweep"
 	"gossipmap/snapshot"
 )
 
@@ -58,9 +57,9 @@ func RunSweep(t testing.TB, id measurement.SweepID, peerIDs ...string) *Sweep {
 	}
 	applyEvent(measurement.Event{Calibration: calibration})
 	previous := &measurement.Result{}
-	for batchID := measurement.BatchID(1); engine.GetStep() != sweep.StepPublish; batchID++ {
+	for batchID := measurement.BatchID(1); engine.GetReady().Stage != measurement.StagePublish; batchID++ {
 		require.Less(t, int(batchID), maxBatchCount, "the sweep does not end")
-		if engine.GetStep() == sweep.StepCommitInstant {
+		if engine.GetReady().Stage == measurement.StageInstant {
 			applyEvent(measurement.Event{Instant: new(now)})
 		} else if plan, exists := engine.PlanBatch(measurement.Constraints{Batch: batchID, Shape: measurement.Shape{LayerCount: 5, SinkRoleLimit: 1}}); exists {
 			batch := &measurement.Batch{Plan: plan, ID: batchID, Sweep: id, PeerCount: len(peerIDs), ReleasedAt: now, CheckedAt: now.Add(batchPeriod / 2)}

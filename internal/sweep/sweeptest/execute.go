@@ -39,9 +39,10 @@ func (r *Run) executeBatch(batch *measurement.Batch) *measurement.Result {
 		r.assignRole(pools, layerIndex, layer.Sinks, measurement.RoleSink, levels)
 	}
 	if batch.Members != nil && !r.network.KeepsChannels {
+		use, isPaired := batch.GetPairUse()
 		for position := range pools {
 			isMember := r.positions[indexes[position]] == position && batch.Members.Contains(indexes[position])
-			pools[position].isSilent = pools[position].isSilent || !isMember && (!r.network.Peers[position].KeepsChannels || r.record.ReusesChannels() && !batch.IsControl)
+			pools[position].isSilent = pools[position].isSilent || !isMember && (!r.network.Peers[position].KeepsChannels || isPaired && !use.IsControl)
 		}
 	}
 	if batch.Receipts != nil {

@@ -60,8 +60,9 @@ type Run struct {
 	// horizons holds the answers that the sinks of released batches will give at the horizon.
 	horizons    []horizonAnswer
 	canaryRoles *measurement.CanaryRoles
-	// controlChannel is that of the latest baseline.
-	controlChannel uint64
+	// pairs holds the channel pairs whose filled channel has had no batch, and pairCount counts all so far.
+	pairs     []measurement.PairStatus
+	pairCount uint64
 }
 
 // NewRun prepares a sweep of network. previous may be nil.
@@ -102,14 +103,15 @@ func (r *Run) AdvanceUntil(elapsed time.Duration) bool {
 			r.inFlight = r.inFlight[1:]
 		}
 		r.runCanaries()
-		r.Progress = append(r.Progress, r.engine.GetProgress())
-		switch r.engine.GetStep() {
-		case sweep.StepPublish:
+		ready := r.engine.GetReady()
+		r.Progress = append(r.Progress, ready.Progress)
+		switch ready.Stage {
+		case measurement.StagePublish:
 			return true
-		case sweep.StepProbe:
-			r.startBatch()
-		default:
+		case measurement.StageInstant:
 			r.applyEvent(measurement.Event{Instant: new(r.engine.ChooseInstant(r.getTime()))})
+		default:
+			r.startBatch(ready.Channels)
 		}
 	}
 	return false
@@ -174,17 +176,17 @@ func (r *Run) listUnavailable(times ...time.Duration) []measurement.PeerIndex {
 	return unavailable
 }
 
-func (r *Run) startBatch() {
+func (r *Run) startBatch(demand measurement.ChannelDemand) {
 	r.lastBatch++
 	batch := &measurement.Batch{
 		ID: r.lastBatch, Sweep: r.record.ID, PeerCount: len(r.positions), Unconfirmed: r.listUnavailable(r.Elapsed),
 		ReleasedAt: r.getTime(), CheckedAt: r.getTime().Add(checkDelay),
 	}
-	isControl := r.engine.NeedsControlBatches()
-	if openedAt := r.Elapsed - gossip.ChannelExpiry; openedAt >= 0 && r.engine.NeedsExclusiveBatches() {
+	use := r.choosePair(demand)
+	if openedAt := r.Elapsed - gossip.ChannelExpiry; openedAt >= 0 && (demand.PrefersExclusive || use != nil) {
 		batch.Members = &measurement.Membership{PeerCount: batch.PeerCount, Excluded: r.listUnavailable(openedAt, r.Elapsed-renewalAge)}
 		batch.Unconfirmed = r.listUnavailable(openedAt, r.Elapsed-renewalAge, r.Elapsed)
-		if !r.hasRunControl && !slices.Contains(batch.Unconfirmed, controlPeer) {
+		if !r.hasRunControl && use == nil && !slices.Contains(batch.Unconfirmed, controlPeer) {
 			batch.Members.Excluded, batch.Unconfirmed = slices.Insert(batch.Members.Excluded, 0, controlPeer), slices.Insert(batch.Unconfirmed, 0, controlPeer)
 		}
 		renewedAt := r.getTime().Add(-renewalAge)
@@ -192,19 +194,18 @@ func (r *Run) startBatch() {
 			Slot: measurement.Slot{Channel: uint64(batch.ID), ReleaseSequence: 1}, RelayedUntil: r.getTime().Add(-gossip.ChannelExpiry),
 			Renewals: []measurement.Renewal{{StartedAt: renewedAt, EndedAt: renewedAt, Peers: *batch.Members}},
 		}
-		if isControl {
-			batch.Channel.Slot.Channel = r.controlChannel
-		} else {
-			batch.Channel.Fill = r.newFill(batch)
+		if use != nil {
+			r.assignPair(batch, *use)
 		}
 	}
 	var isUseful bool
 	batch.Plan, isUseful = r.engine.PlanBatch(measurement.Constraints{
-		Batch: batch.ID, Shape: measurement.Shape{LayerCount: 5, SinkRoleLimit: 1}, IsExclusive: batch.Members != nil, Unavailable: batch.Unconfirmed,
-		ExclusiveIn: max(0, gossip.ChannelExpiry-r.Elapsed), IsControl: isControl,
+		Batch: batch.ID, Shape: measurement.Shape{LayerCount: layerCount, SinkRoleLimit: 1}, IsExclusive: batch.Members != nil, Unavailable: batch.Unconfirmed,
+		ExclusiveIn: max(0, gossip.ChannelExpiry-r.Elapsed), PairUse: use, Supply: r.describeSupply(),
 	})
 	if isUseful {
 		r.hasRunControl = r.hasRunControl || !batch.Members.Contains(controlPeer)
+		r.recordPairUse(use)
 		r.inFlight = append(r.inFlight, r.executeBatch(batch))
 	}
 }
