@@ -17,6 +17,9 @@ func (v *Verifier) applyAlarm() error {
 	}
 	v.batches, v.instant, v.channels.hasAlarm = nil, time.Time{}, true
 	v.channels.fills, v.channels.controlStarts, v.controlBatches = map[uint64]observedFill{}, map[uint64]measurement.BatchID{}, nil
+	for _, pair := range v.channels.pairs {
+		pair.controlBatches = nil
+	}
 	for peer := range v.peers {
 		state := &v.peers[peer]
 		state.passes, state.missingSince, state.hasAnswered = nil, time.Time{}, state.calibration != nil
@@ -30,6 +33,8 @@ func (v *Verifier) applyAlarm() error {
 func (v *Verifier) getExpiry(record *measurement.Batch) time.Duration {
 	history := record.Channel
 	switch {
+	case v.rules.usesPairs:
+		return v.getPairExpiry(record)
 	case !v.channels.hasAlarm && !v.settings.ReusedChannels:
 		return v.channels.expiry
 	case history == nil || history.Fill == nil || !coversSequences(history.Fill, record):

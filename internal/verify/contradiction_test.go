@@ -74,7 +74,7 @@ func TestBaselineRules(t *testing.T) {
 	moveAlarmToStart := func(f *linkFixture) { f.events[0], f.events[1], f.events[2] = f.events[2], f.events[0], f.events[1] }
 	startWith := func(before ...modification) []modification { return []modification{rebuildFixture(before)} }
 	const absent = "a baseline shows it absent"
-	runVersionTests(t, ruleTests{
+	runVersionTestsAt(t, 6, ruleTests{
 		"no absence":                {startWith(addAlarm), ""},
 		"absence":                   {startWith(separateEnds, addAlarm), absent},
 		"absence in the first":      {startWith(reuseChannels, separateEnds, addAlarm, addAlarm), absent},

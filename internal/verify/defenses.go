@@ -2,6 +2,7 @@ package verify
 
 import (
 	"errors"
+	"fmt"
 
 	"gossipmap/internal/measurement"
 )
@@ -14,6 +15,10 @@ func (v *Verifier) checkDefenses(record *measurement.Batch) error {
 		return errors.New("it has a receipt layer, but receipts is false")
 	case record.Members != nil && record.Channel != nil && !v.settings.ExclusiveChannels:
 		return errors.New("it is exclusive, but exclusive_channels is false")
+	case getStatedPair(record) != nil && !v.requiresPairs():
+		return fmt.Errorf("it is on a channel pair, but the settings, the alarms and proof_rules_version %d require none", v.version)
+	case v.rules.usesPairs && (record.IsFill || record.IsControl || record.Channel != nil && record.Channel.Fill != nil):
+		return fmt.Errorf("it belongs to a fill round, but proof_rules_version is %d", v.version)
 	default:
 		return nil
 	}

@@ -23,6 +23,8 @@ type batch struct {
 	filledPeers pairs.Set
 	// fillID is the batch that filled its channel, or 0.
 	fillID measurement.BatchID
+	// filledPair is nil unless the batch is on the filled channel of a pair.
+	filledPair *channelPair
 	// observations and probers are parallel to Result.Observations.
 	observations []measurement.ObservationID
 	probers      []string
@@ -42,6 +44,8 @@ type layer struct {
 	markers, holders []peerIndex
 	// echoes holds the hits that causally precede the check, sorted by sink.
 	echoes []echo
+	// stagedPasses holds the markers that sinks with a gap in the channel held, and so did not relay.
+	stagedPasses []measurement.Probe
 	// unaccounted holds the peers that may have held any marker.
 	unaccounted []peerIndex
 	// roles is indexed by peer. unsteadySources had lost their markers at the check.
@@ -117,6 +121,7 @@ func (v *Verifier) readBatch(result *measurement.Result) *batch {
 		}),
 	}
 	v.recordResponses(record, reader.responses)
+	pair := v.channels.recordPairUse(record)
 	members := v.findMembers(record, reader.responses)
 	b := &batch{
 		id: record.ID, number: len(v.batches), releasedAt: record.ReleasedAt, checkedAt: record.CheckedAt, isExclusive: members != nil,
@@ -127,6 +132,11 @@ func (v *Verifier) readBatch(result *measurement.Result) *batch {
 	}
 	if b.filledPeers, b.needsFill = v.findFilledPeers(record); b.needsFill {
 		b.fillID = v.channels.fills[record.Channel.Slot.Channel].id
+	}
+	if isOnFilledChannel(record) {
+		b.filledPair = pair
+	} else if pair != nil {
+		pair.controlBatches = append(pair.controlBatches, b)
 	}
 	reader.required, b.departed = v.selectRequiredPeers(record, members)
 	b.requiredCount = reader.required.Count()
@@ -168,6 +178,7 @@ func (r *layerReader) readLayer(index int) *layer {
 			l.unaccounted = append(l.unaccounted, peer)
 		}
 	}
+	r.readStagedHits(l, index, sources)
 	slices.SortFunc(l.holders, func(a, b peerIndex) int { return int(cmp.Or(markers[a]-markers[b], a-b)) })
 	l.holders, l.markers = slices.Clone(l.holders), make([]peerIndex, len(l.holders))
 	for position, holder := range l.holders {
@@ -202,6 +213,17 @@ func (r *layerReader) readHits(l *layer, index int, sources pairs.Set) []peerInd
 	slices.SortFunc(l.echoes, func(a, b echo) int { return int(a.sink - b.sink) })
 	l.echoes = slices.Clone(l.echoes)
 	return markers
+}
+
+// readStagedHits fills l.stagedPasses. Their sinks show no absence.
+func (r *layerReader) readStagedHits(l *layer, index int, sources pairs.Set) {
+	for _, observation := range r.Observations {
+		for _, hit := range observation.StagedHits {
+			if int(hit.Layer) == index && sources.Contains(hit.Source) && l.sinks.Contains(hit.Peer) {
+				l.stagedPasses, l.roles[hit.Peer] = append(l.stagedPasses, measurement.Probe{Source: hit.Source, Sink: hit.Peer}), 0
+			}
+		}
+	}
 }
 
 func (v *Verifier) recordPasses(l *layer, batchNumber int) {

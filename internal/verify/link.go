@@ -47,6 +47,9 @@ func (c *proofChecker) checkLink(link claimedLink, refutation *batch) error {
 	if c.settings.Receipts {
 		return c.receipts.checkLinkAt(link.a, link.b, c.rules, c.instant)
 	}
+	if c.requiresPairs() {
+		return c.checkPairPasses(link)
+	}
 	return c.checkKeepers(link)
 }
 

@@ -21,6 +21,12 @@ type channelTable struct {
 	fills    map[uint64]observedFill
 	// controlStarts holds, by control channel, the batch that has started it since the latest alarm.
 	controlStarts map[uint64]measurement.BatchID
+	// pairs holds each channel pair under both of its channels.
+	pairs map[uint64]*channelPair
+}
+
+func newChannelTable() channelTable {
+	return channelTable{latest: map[uint64]channelState{}, pairs: map[uint64]*channelPair{}}
 }
 
 // channelState describes a channel at its latest batch.
@@ -54,7 +60,7 @@ func (v *Verifier) isRelayExplained(peer peerIndex, record *measurement.Batch, m
 	if !v.rules.explainsNewPeers || members == nil {
 		return false
 	}
-	if fill := record.Channel.Fill; fill != nil && v.peers[peer].joinedAt.After(fill.ReleasedAt) {
+	if fill := record.Channel.Fill; fill != nil && v.peers[peer].joinedAt.After(fill.ReleasedAt) || v.canRelayAsNonMember(peer, record) {
 		return true
 	}
 	for member := range members.All() {
@@ -71,17 +77,18 @@ func (t *channelTable) deriveMembers(record *measurement.Batch, expiry time.Dura
 		return nil
 	}
 	previous := t.latest[history.Slot.Channel]
+	idleSince := clock.GetLater(history.RelayedUntil, previous.releasedAt)
+	if isOnFilledChannel(record) {
+		idleSince = clock.GetLater(idleSince, history.Pair.SeededUntil)
+	}
 	canRelay := func(peer peerIndex) bool {
 		_, isLacking := slices.BinarySearch(history.Lacking, peer)
-		idleTime := findLongestIdleTime(peer, history.Renewals, clock.GetLater(history.RelayedUntil, previous.releasedAt), record.ReleasedAt)
+		idleTime := findLongestIdleTime(peer, history.Renewals, idleSince, record.ReleasedAt)
 		hasExpired := !history.RelayedUntil.IsZero() && idleTime > expiry
 		return (previous.members == nil || previous.members.Contains(peer)) && !isLacking && !hasExpired
 	}
 	if hiddenPeer := peerIndex(peerCount); expiry > 0 && history.Slot.ReleaseSequence > 0 && !canRelay(hiddenPeer) {
 		members = selectPeers(peerCount, canRelay)
-	}
-	if t.latest == nil {
-		t.latest = map[uint64]channelState{}
 	}
 	t.latest[history.Slot.Channel] = channelState{members, record.ReleasedAt}
 	return members

@@ -217,20 +217,20 @@ func TestLinkOfPeerThatJoinedAfterBaselineIsRejected(t *testing.T) {
 }
 
 func TestTamperedControlChannelsAreRejected(t *testing.T) {
-	const noControlPass = "no probe on a control channel"
+	const noControlProbe = "no probe on a control channel"
 	isStart := func(event measurement.Event) bool { return isControl(event) && event.Result.Batch.IsFill }
 	deleteControl := func(a *archive) { a.events = slices.DeleteFunc(a.events, isControl) }
 	runTamperingTests(t, map[string]tampering{
-		"deleted":             {deleteControl, 5, noControlPass},
-		"no echo of a marker": {editResults(isControl, deleteHits), 5, noControlPass},
-		"unknown channel":     {editResults(isStart, moveChannel), 5, noControlPass},
+		"deleted":             {deleteControl, 5, noControlProbe},
+		"no echo of a marker": {editResults(isControl, deleteHits), 5, noControlProbe},
+		"unknown channel":     {editResults(isStart, moveChannel), 5, noControlProbe},
 		"start after the fills": {editResults(isStart, func(result *measurement.Result) {
 			result.Batch.ID += 1 << 32
 			for index, observation := range result.Observations {
 				observation.Batch = result.Batch.ID
 				result.Batch.Observations[index] = observation.ID()
 			}
-		}), 5, noControlPass},
+		}), 5, noControlProbe},
 		"start without a fill": {editResults(isStart, func(result *measurement.Result) { result.Batch.IsFill = false }), 3, "neither starts a channel"},
 	})
 }

@@ -11,7 +11,7 @@ const (
 	// firstRulesVersion applies to maps that state none.
 	firstRulesVersion = 1
 	// RulesVersion is the version under which the leader publishes.
-	RulesVersion = 6
+	RulesVersion = 7
 )
 
 // These values are part of the released rules. They must not follow the mapper's constants, or
@@ -50,6 +50,8 @@ type rules struct {
 	keepsBaselines bool
 	// replacesUnfilledBaselines lets a baseline with fills replace those without.
 	replacesUnfilledBaselines bool
+	// usesPairs excludes non-expiring relays by channel pairs, instead of fill rounds, baselines and control results.
+	usesPairs bool
 	// checkRelayPasses, unless nil, requires the probes that no single non-expiring relay can have carried.
 	checkRelayPasses func(*proofChecker, claimedLink) error
 }
@@ -66,6 +68,9 @@ var ruleChanges = [RulesVersion + 1]func(*rules){
 	4: func(r *rules) { r.needsEqualProofs, r.checkRelayPasses = true, (*proofChecker).checkAnyPass },
 	5: func(r *rules) { r.replacesUnfilledBaselines, r.checkRelayPasses = true, (*proofChecker).checkTwoPasses },
 	6: func(r *rules) { r.checkRelayPasses = (*proofChecker).checkRoundAndControlPass },
+	7: func(r *rules) {
+		r.usesPairs, r.observesFills, r.keepsBaselines, r.checkRelayPasses = true, false, false, nil
+	},
 }
 
 // getRules requires that version is at most RulesVersion.

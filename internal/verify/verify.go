@@ -5,19 +5,19 @@
 //
 //	peers.go       which peers a batch must account for
 //	membership.go  which peers can have relayed on a batch's channel
-//	fill.go        which peers have relayed the fill of a reused channel
+//	pair.go        whether a channel pair was filled, seeded and used in the right order
 //	layer.go       who held each marker, and which pairs a layer shows absent
 //
 // Check compares a snapshot with that:
 //
 //	link.go        a link has two independent proofs
 //	proof.go       a marker had no other path than the link
-//	baseline.go    a link is no newer than the fills of reused channels
-//	control.go     no keeper that has lost a fill can have carried a link
+//	pair.go        no single non-expiring relay can have carried a link
 //	receipts.go    a link passed the receipt test, if the sweep has one
 //	statements.go  absences, peers, statuses and the window
 //
-// rules.go has the table that selects the checks of each version.
+// rules.go has the table that selects the checks of each version. Only versions 3 to 6 use
+// fill.go, baseline.go and control.go.
 //
 // It ignores what heuristics decide: delays, the estimates, and which proved links were
 // withheld. The evidence digest protects those.
@@ -66,7 +66,11 @@ type Verifier struct {
 
 // New returns a verifier of the current rules, before the first event of record.
 func New(record measurement.Sweep) *Verifier {
-	return &Verifier{version: RulesVersion, rules: getRules(RulesVersion), sweep: record.ID, settings: record.Settings}
+	return newVerifier(RulesVersion, record.ID, record.Settings)
+}
+
+func newVerifier(version int, sweep measurement.SweepID, settings measurement.Settings) *Verifier {
+	return &Verifier{version: version, rules: getRules(version), sweep: sweep, settings: settings, channels: newChannelTable()}
 }
 
 // CheckSnapshot returns nil if events, the whole log of the snapshot's sweep, contain
@@ -76,7 +80,7 @@ func CheckSnapshot(published *snapshot.Snapshot, events iter.Seq2[measurement.Ev
 	if version > RulesVersion {
 		return fmt.Errorf("proof_rules_version is %d, but this program knows the versions up to %d", version, RulesVersion)
 	}
-	v := &Verifier{version: version, rules: getRules(version), sweep: published.Sweep, settings: published.Settings}
+	v := newVerifier(version, published.Sweep, published.Settings)
 	for event, err := range events {
 		if err != nil {
 			return fmt.Errorf("read event %d of sweep %d: %w", v.eventCount, published.Sweep, err)
@@ -124,6 +128,8 @@ func (v *Verifier) applyEvent(event measurement.Event) error {
 		return v.applyAlarm()
 	case measurement.Event{Instant: event.Instant}:
 		v.instant = *event.Instant
+		return nil
+	case measurement.Event{Stage: event.Stage}: // no evidence
 		return nil
 	default:
 		return errors.New("it has more than one of roster change, result, calibration and instant")

@@ -45,7 +45,12 @@ func stateCurrentRules(f *linkFixture) { f.ProofRulesVersion = verify.RulesVersi
 // runVersionTests expects the first rules to accept every test, and the current ones to give its result.
 func runVersionTests(t *testing.T, tests ruleTests, common ...modification) {
 	t.Helper()
-	runRuleTests(t, tests, append(slices.Clone(common), stateCurrentRules)...)
+	runVersionTestsAt(t, verify.RulesVersion, tests, common...)
+}
+
+func runVersionTestsAt(t *testing.T, version int, tests ruleTests, common ...modification) {
+	t.Helper()
+	runRuleTests(t, tests, append(slices.Clone(common), func(f *linkFixture) { f.ProofRulesVersion = version })...)
 	for name, test := range tests {
 		runRuleTests(t, ruleTests{name + ", first rules": {test.modifications, ""}}, common...)
 	}
@@ -143,7 +148,6 @@ func TestMembershipIsDerivedFromTheChannel(t *testing.T) {
 		}
 	}
 	findXLacking := func(f *linkFixture) { f.last.Batch.Channel.Lacking = []measurement.PeerIndex{peerX} }
-	const notExclusive = "the batch is not exclusive"
 	runVersionTests(t, ruleTests{
 		"expired at x and hidden peers": {},
 		"renewed at x":                  {[]modification{renewAtX(15)}, `through peer "x"`},
