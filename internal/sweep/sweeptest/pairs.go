@@ -42,12 +42,12 @@ func (r *Run) assignPair(batch *measurement.Batch, use measurement.PairUse) {
 		ControlChannel: control, FilledChannel: filled,
 		FilledAt: r.record.StartedAt.Add(-fillAge), SeededUntil: r.record.StartedAt, IgnoreDuration: measurement.UsualIgnoreDuration,
 	}
-	pair.Frames[1] = []measurement.Key{{Channel: control, Sequence: 1}}
 	for index := range uint32(layerCount) {
 		pair.Frames[0] = append(pair.Frames[0], measurement.Key{Channel: filler, Sequence: index})
 		pair.Frames[1] = append(pair.Frames[1], measurement.Key{Channel: filled, Sequence: 2 + index})
 	}
 	pair.Frames[0] = append(pair.Frames[0], measurement.Key{Channel: filled}, measurement.Key{Channel: filled, Sequence: 1}, measurement.Key{Channel: control})
+	pair.Frames[1] = append(pair.Frames[1], measurement.Key{Channel: control, Sequence: 1}, measurement.Key{Channel: filled, Sequence: 2 + layerCount})
 	batch.Channel.Pair, batch.Channel.Slot = pair, measurement.Slot{Channel: filled, ReleaseSequence: 1}
 	if use.IsControl {
 		batch.Channel.Slot = measurement.Slot{Channel: control, ReleaseSequence: 2}
