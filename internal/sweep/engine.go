@@ -16,6 +16,7 @@ import (
 	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/sweep/delay"
 	"gossipmap/internal/sweep/infer"
+	"gossipmap/internal/sweep/pairing"
 	"gossipmap/internal/sweep/plan"
 	"gossipmap/internal/sweep/receipt"
 	"gossipmap/snapshot"
@@ -87,7 +88,7 @@ func New(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (*E
 		e.sequencer.channelWait = gossip.ChannelExpiry
 	}
 	if record.Settings.ExclusiveChannels && record.Settings.ReusedChannels {
-		e.pairs = &pairProofs{}
+		e.pairs = &pairProofs{transits: pairing.Transits{}}
 	}
 	return e, nil
 }
@@ -104,6 +105,9 @@ func (e *Engine) Apply(event measurement.Event) {
 		estimation.Go(func() { e.estimator.AddResult(event.Result) })
 		estimation.Go(func() { e.timing.AddResult(event.Result) })
 		e.planner.suspects.recordTargets(&e.state, event.Result.Batch)
+		if e.pairs != nil {
+			e.pairs.addResult(event.Result, e.state.GetTable())
+		}
 	}
 	err := e.state.Apply(event)
 	if estimation.Wait(); err != nil {

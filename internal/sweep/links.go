@@ -22,7 +22,7 @@ type provedLink struct {
 	// transits holds all proofs of the link.
 	transits []delay.Transit
 	delay    snapshot.Delay
-	// risk is the chance that the link was closed at the instant.
+	// risk is the chance that the pair had no link at the instant.
 	risk float64
 }
 
@@ -50,13 +50,16 @@ func (e *Engine) collectProvedMap() (*provedMap, error) {
 	links, candidateCount := e.collectProvedLinks()
 	churn := make(chan churnRates, 1)
 	var bounded churnRates
-	var likelyRisk float64
+	var likelyRisk, twoPathRisk float64
 	go func() { // the estimator reads neither the state nor the risks
 		rates := estimateChurnRates(e, e.state.HasExclusiveFirstPasses())
 		rates.assignRisks(links, e.state.GetInstant())
 		bounded, likelyRisk = rates, sumRisks(links)
 		bounded.closureRate = e.computeClosureRateBound(rates)
 		bounded.assignRisks(links, e.state.GetInstant())
+		if e.pairs != nil {
+			twoPathRisk = e.addTwoPathRisks(links)
+		}
 		churn <- rates
 	}()
 	transits := make([][]delay.Transit, len(links))
@@ -69,7 +72,7 @@ func (e *Engine) collectProvedMap() (*provedMap, error) {
 		return nil, measurement.NewRefusal(RefusalDelays, "estimate the delays of %d links: %v", len(links), err)
 	}
 	proved := &provedMap{links: links[:0], candidateCount: candidateCount, delayReasons: estimates.DegradedReasons, delays: estimates, churn: rates}
-	proved.closureRateBound, proved.likelyRisk = bounded.closureRate, likelyRisk
+	proved.closureRateBound, proved.likelyRisk = bounded.closureRate, likelyRisk+twoPathRisk
 	acceptsSuspects := likelyRisk <= negligibleRisk
 	for index, estimate := range estimates.Links {
 		link := links[index]

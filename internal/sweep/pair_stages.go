@@ -7,6 +7,7 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/infer"
 	"gossipmap/internal/sweep/pairing"
 	"gossipmap/internal/sweep/pairs"
 )
@@ -37,6 +38,10 @@ const (
 // pairProofs is the engine's state of the channel pairs.
 type pairProofs struct {
 	pairing.Ledger
+	transits pairing.Transits
+	// hasCensus is true if census has a result after the instant.
+	census    pairing.Census
+	hasCensus bool
 	// isRefreshed is true from a refresh until another wait, and hasControlBatch from the first control batch after it.
 	isRefreshed, hasControlBatch bool
 	// unavailable and gapPeers are those of the latest offer of a control channel.
@@ -47,15 +52,20 @@ type pairProofs struct {
 	peerCount int
 }
 
-func (p *pairProofs) applyEvent(event measurement.Event) {
-	p.isOfferDeclined = false
-	if event.Result == nil {
-		return
-	}
-	p.AddResult(event.Result.Batch)
-	if use, _ := event.Result.Batch.GetPairUse(); use.IsControl { // a new leader continues the pass
+// addResult takes a valid result, before table has it.
+func (p *pairProofs) addResult(result *measurement.Result, table *pairs.Table) {
+	p.AddResult(result.Batch)
+	p.transits.AddResult(result)
+	if use, _ := result.Batch.GetPairUse(); use.IsControl { // a new leader continues the pass
 		p.isRefreshed, p.hasControlBatch = true, true
+	} else if pairing.IsCensus(result.Batch) {
+		p.census.AddResult(result, table)
+		p.hasCensus = true
 	}
+}
+
+func (p *pairProofs) applyEvent(event measurement.Event) {
+	p.isOfferDeclined, p.hasCensus = false, p.hasCensus && event.Instant == nil
 }
 
 // estimatePassBatchCount returns the number of pairs that one proof of every link takes.
@@ -109,7 +119,7 @@ func isScreeningOver(s *sequencer) bool {
 	if s.work.isSmallNetwork {
 		allowedCount = 0
 	} else if s.pairs.isRefreshed && getControlDelay(s) <= 0 {
-		allowedCount *= requiredVariedPassCount
+		allowedCount *= infer.ScreenedPassCount
 	}
 	return float64(s.work.unfinishedCount) <= allowedCount || s.stall.isStagnant()
 }
@@ -227,12 +237,13 @@ func updatePairRediscovery(s *sequencer) {
 
 // hasPairWork reports whether a batch on a pair is in flight or due.
 func hasPairWork(s *sequencer) bool {
-	return s.pairs.HasBatchInFlight() || len(s.pairs.ListDueReplays(s.work.neededPairs)) > 0 || canUsePair(s) && needsControlBatch(s) && !s.pairs.isOfferDeclined
+	return s.pairs.HasBatchInFlight() || len(s.pairs.ListDueReplays(s.work.neededPairs)) > 0 || needsCensus(s) ||
+		canUsePair(s) && needsControlBatch(s) && !s.pairs.isOfferDeclined
 }
 
 // arePairProofsOver does not take the wait for a filled channel for a stall, nor the lack of pairs for progress to come.
 func arePairProofsOver(s *sequencer) bool {
-	if s.rediscovery == nil {
+	if s.rediscovery == nil || s.pairs.GetSupply() == nil || needsCensus(s) || s.pairs.HasCensusInFlight() {
 		return false
 	}
 	missingCount := s.work.weighUnpublishable(s.stall.isSlow())
@@ -258,14 +269,26 @@ func addPairDemand(s *sequencer, channels *measurement.ChannelDemand) {
 		for _, status := range s.pairs.ListDueReplays(s.work.neededPairs) {
 			channels.Uses = append(channels.Uses, measurement.PairUse{Pair: status.ID})
 		}
+		if needsCensus(s) {
+			channels.Uses = append(channels.Uses, measurement.PairUse{Pair: s.pairs.ListUnusedPairs()[0].ID})
+		}
 	} else if s.stage != measurement.StageControl || !s.pairs.hasControlBatch && getControlDelay(s) > 0 {
 		return
 	}
 	if !s.pairs.isOfferDeclined && canUsePair(s) && needsControlBatch(s) {
-		for _, status := range s.pairs.ListUnusedPairs() {
+		for _, status := range listControlPairs(s) {
 			channels.Uses = append(channels.Uses, measurement.PairUse{Pair: status.ID, IsControl: true})
 		}
 	}
+}
+
+// listControlPairs returns the unused pairs, less the one that the census needs.
+func listControlPairs(s *sequencer) []measurement.PairStatus {
+	unused := s.pairs.ListUnusedPairs()
+	if len(unused) > 0 && s.stage == measurement.StageProve && needsCensus(s) {
+		return unused[1:]
+	}
+	return unused
 }
 
 // planPairBatch plans the batch of slot, which is on a channel of a pair.
@@ -273,8 +296,10 @@ func (e *Engine) planPairBatch(slot batchSlot) (planned plannedBatch, isUseful b
 	s, p, use := e.sequencer, e.pairs, *slot.PairUse
 	planned = plannedBatch{id: slot.Batch, isExclusive: true}
 	switch {
-	case !use.IsControl && s.stage == measurement.StageProve:
-		planned.plan, isUseful = p.BuildReplay(use.Pair, slot.usable)
+	case !use.IsControl && s.stage == measurement.StageProve && p.AwaitsReplay(use.Pair):
+		planned.plan, isUseful = p.BuildReplay(use.Pair, slot.usable), true
+	case !use.IsControl && s.stage == measurement.StageProve && needsCensus(s):
+		planned.plan, isUseful = e.planCensus(slot), true
 	case use.IsControl && (s.stage == measurement.StageControl || s.stage == measurement.StageProve):
 		planned.plan = e.planControlBatch(slot)
 		isUseful = len(planned.plan.Layers) > 0

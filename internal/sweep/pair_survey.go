@@ -8,9 +8,8 @@ import (
 
 // This file finds what each candidate link needs in a sweep with channel pairs.
 const (
-	// A link must pass requiredVariedPassCount probes with varied origins, or requiredRetestCount if it has
-	// failed before. A hidden relay with more than two neighbors rarely copies the same one each time.
-	requiredVariedPassCount, requiredRetestCount = 5, 12
+	// retestPassCount replaces infer.ScreenedPassCount for a pair that has failed before.
+	retestPassCount = 12
 	// maxControlAttemptCount limits the pairs that one link can use.
 	maxControlAttemptCount = 6
 	// gapProofWeight lets the links of a joiner start first, because it must be the sink of each.
@@ -40,9 +39,9 @@ func (s *linkSurvey) surveyPairedLink(link *infer.History) (isFinished bool) {
 }
 
 func (s *linkSurvey) surveyScreening(link *infer.History) (isFinished bool) {
-	missingCount := requiredVariedPassCount - link.CountVariedPasses()
+	missingCount := infer.ScreenedPassCount - link.CountVariedPasses()
 	if link.HasFailed() {
-		missingCount += requiredRetestCount - requiredVariedPassCount
+		missingCount += retestPassCount - infer.ScreenedPassCount
 	}
 	if missingCount <= 0 {
 		return true
@@ -104,9 +103,6 @@ func (s *linkSurvey) surveyFilledProof(link *infer.History, hasFirstProof bool) 
 	}
 	s.notProvedTwiceCount++
 	if !hasFirstProof {
-		if needed := s.newFirstProofRequest(link); s.isDoubtful(&needed) { // it is left to be refuted
-			s.addRequest(needed)
-		}
 		return false
 	}
 	// A strict probe that has met a second sink is repeated, because its rechecks would need another horizon.

@@ -37,7 +37,7 @@ func (e *Engine) estimateRisk(proved *provedMap) (snapshot.Coverage, error) {
 	coverage := snapshot.Coverage{EstimatedHiddenRelays: relayCount, ExpectedFalseLinks: relayedCount + reopenedCount}
 	if limit := e.record.Settings.MaxFalseLinks; coverage.ExpectedFalseLinks > limit {
 		return coverage, measurement.NewRefusal(RefusalFalseLinks, "the map is expected to have %.3g false links, which exceeds max_false_links (%g): "+
-			"%.3g through hidden relays, of which about %.0f were detected, and %.3g that closed and reopened around the instant",
+			"%.3g through hidden relays, of which about %.0f were detected, and %.3g that closed and reopened around the instant, or that two paths have carried",
 			coverage.ExpectedFalseLinks, limit, relayedCount, relayCount, reopenedCount)
 	}
 	return coverage, nil

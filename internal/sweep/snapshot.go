@@ -58,7 +58,7 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 	if len(uncertain) > 0 {
 		result.UncertainLinks = e.buildLinks(uncertain, result.Peers)
 		result.Quality.AddReason(missingLinks,
-			"%d proved links may have closed and reopened around the instant, and are in uncertain_links to keep within max_false_links (%g)",
+			"%d proved links may have closed and reopened around the instant or be two hidden paths, and are in uncertain_links to keep within max_false_links (%g)",
 			len(uncertain), e.record.Settings.MaxFalseLinks)
 	}
 	return result, nil

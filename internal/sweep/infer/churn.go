@@ -87,10 +87,13 @@ func (s *State) addClosedPair(churn *Churn, history *History, exclusiveOnly bool
 	}
 }
 
-// findFirstPass returns the batch of the first proof of passes, or nil.
+// findFirstPass returns the batch of the first proof of passes, or nil. With channel pairs, non-expiring
+// relays carry exclusive batches too, so exclusiveOnly also skips the proofs before the end of the screening.
 func (s *State) findFirstPass(passes *run, exclusiveOnly bool) *batch {
 	for index := range passes.trials {
-		if tested := &passes.trials[index]; (!exclusiveOnly || tested.layer.batch.isExclusive()) && s.isProof(tested, nil) {
+		tested := &passes.trials[index]
+		isTrusted := tested.layer.batch.isExclusive() && (!s.usesPairs() || countVariedPasses(passes.trials[:index+1]) >= ScreenedPassCount)
+		if (!exclusiveOnly || isTrusted) && s.isProof(tested, nil) {
 			return tested.layer.batch
 		}
 	}

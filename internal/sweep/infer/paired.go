@@ -10,6 +10,10 @@ import (
 // This file has the rule of channel pairs: a second proof is on a filled channel, and the link has passed
 // on the control channel of the same pair. No hidden relay can carry both.
 
+// ScreenedPassCount is the number of passes with varied origins after which a pair counts as screened. A hidden
+// relay with more than two neighbors rarely copies the same one each time.
+const ScreenedPassCount = 5
+
 // usesPairs reports whether second proofs need a channel pair.
 func (s *State) usesPairs() bool { return s.settings.ExclusiveChannels && s.settings.ReusedChannels }
 
@@ -87,13 +91,32 @@ func (s *State) FindFilledProof(proofs []Proof) (found Proof, exists bool) {
 }
 
 // CountVariedPasses returns the number of passes with varied origins since the pair's latest absence verdict.
-func (h *History) CountVariedPasses() (count int) {
-	for index := range h.current.trials {
-		if tested := &h.current.trials[index]; tested.isDirect && tested.layer.batch.hasVariedOrigins {
+func (h *History) CountVariedPasses() int { return countVariedPasses(h.current.trials) }
+
+func countVariedPasses(trials []trial) (count int) {
+	for index := range trials {
+		if trials[index].isDirect && trials[index].layer.batch.hasVariedOrigins {
 			count++
 		}
 	}
 	return count
+}
+
+// ControlFailures iterates, in a fixed order, over the pairs that have passed on a control channel and were then
+// shown absent, with whether they had been screened.
+func (s *State) ControlFailures() iter.Seq2[measurement.Probe, bool] {
+	return func(yield func(measurement.Probe, bool) bool) {
+		for history := range s.Histories() {
+			for _, failed := range history.failedRuns {
+				hasPassed := slices.ContainsFunc(slices.Concat(failed.trials, s.stagedPasses[history]), func(pass trial) bool {
+					return pass.layer.batch.pairUse.IsControl && failed.hasStartedBy(pass.layer.batch) && pass.layer.batch.number < failed.refutedBy.number
+				})
+				if hasPassed && !yield(measurement.Probe{Source: history.A, Sink: history.B}, countVariedPasses(failed.trials) >= ScreenedPassCount) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // HasFailed reports whether an absence verdict has ever followed a pass of the pair.

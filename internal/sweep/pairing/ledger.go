@@ -4,16 +4,18 @@
 package pairing
 
 import (
+	"maps"
 	"slices"
 
 	"gossipmap/internal/measurement"
 )
 
-// usedPair is a pair that has a control batch, and no result on its filled channel.
+// usedPair is a pair that has a batch, and no result on its filled channel.
 type usedPair struct {
 	plan measurement.Plan
 	// controlBatch and filledBatch are the planned batches without a result, or 0.
 	controlBatch, filledBatch measurement.BatchID
+	isCensus                  bool
 }
 
 // Ledger holds the pairs in use. The zero value has none. Concurrent reads are safe.
@@ -42,14 +44,17 @@ func (l *Ledger) GetSupply() *measurement.PairSupply { return l.supply }
 
 // AddPlan records the plan of a batch on a pair.
 func (l *Ledger) AddPlan(batch measurement.BatchID, use measurement.PairUse, plan measurement.Plan) {
-	if !use.IsControl {
-		l.used[use.Pair].filledBatch = batch
-		return
-	}
 	if l.used == nil {
 		l.used = map[measurement.PairID]*usedPair{}
 	}
-	l.used[use.Pair] = &usedPair{plan: measurement.Plan{Layers: plan.Layers, OriginRule: plan.OriginRule}, controlBatch: batch}
+	switch pair := l.used[use.Pair]; {
+	case use.IsControl:
+		l.used[use.Pair] = &usedPair{plan: measurement.Plan{Layers: plan.Layers, OriginRule: plan.OriginRule}, controlBatch: batch}
+	case pair == nil:
+		l.used[use.Pair] = &usedPair{filledBatch: batch, isCensus: true}
+	default:
+		pair.filledBatch = batch
+	}
 }
 
 // AddResult records a saved batch, which an earlier leader may have planned.
@@ -118,7 +123,12 @@ func (l *Ledger) HasBatchInFlight() bool {
 	return false
 }
 
-// ListUnusedPairs returns the pairs without a control batch, oldest first.
+// HasCensusInFlight reports whether a planned census lacks its result.
+func (l *Ledger) HasCensusInFlight() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(l.used)), func(pair *usedPair) bool { return pair.isCensus })
+}
+
+// ListUnusedPairs returns the pairs without a batch, oldest first.
 func (l *Ledger) ListUnusedPairs() []measurement.PairStatus {
 	return l.listPairs(func(status measurement.PairStatus) bool { return !status.HasControlBatch && l.used[status.ID] == nil })
 }

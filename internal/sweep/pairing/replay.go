@@ -8,14 +8,11 @@ import (
 )
 
 // BuildReplay returns the plan of a pair's control batch, in which only the members of usable keep
-// their roles. It returns false unless the pair awaits its replay.
+// their roles. The pair must await its replay.
 //
 // The same roles and origins give the same order of arrivals, so nearly every probe that has passed on
 // the control channel passes again, and the two transits of a link can be compared without any offset.
-func (l *Ledger) BuildReplay(id measurement.PairID, usable pairs.Set) (measurement.Plan, bool) {
-	if !l.AwaitsReplay(id) {
-		return measurement.Plan{}, false
-	}
+func (l *Ledger) BuildReplay(id measurement.PairID, usable pairs.Set) measurement.Plan {
 	plan := l.used[id].plan
 	plan.Layers = slices.Clone(plan.Layers)
 	for index := range plan.Layers {
@@ -26,7 +23,7 @@ func (l *Ledger) BuildReplay(id measurement.PairID, usable pairs.Set) (measureme
 			return !usable.Contains(target.Source) || !usable.Contains(target.Sink)
 		})
 	}
-	return plan, true
+	return plan
 }
 
 // selectRoles returns the members of usable among peers, with their levels. levels is parallel to peers, or nil.

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 
@@ -112,6 +113,18 @@ type timedHit struct {
 	measurement.Probe
 	at    milliseconds
 	layer uint8
+}
+
+// ReadTransits iterates over the hits of a valid result, with the milliseconds from the source's relay to the sink's.
+func ReadTransits(result *measurement.Result) iter.Seq2[measurement.Probe, float32] {
+	return func(yield func(measurement.Probe, float32) bool) {
+		relayTimes, hits := readTimes(result)
+		for _, hit := range hits {
+			if relayTimes[hit.Source] != never && !yield(hit.Probe, hit.at-relayTimes[hit.Source]) {
+				return
+			}
+		}
+	}
 }
 
 // readTimes returns when each peer relayed the release, and each distinct hit. Noise only

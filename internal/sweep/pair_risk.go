@@ -1,0 +1,43 @@
+package sweep
+
+import (
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/infer"
+	"gossipmap/internal/sweep/pairing"
+	"gossipmap/internal/sweep/pairs"
+)
+
+// addTwoPathRisks adds to the risk of each link the chance that two paths have carried its probes, and returns their sum.
+func (e *Engine) addTwoPathRisks(links []provedLink) (sum float64) {
+	// groups and indexes are indexed by whether a pair has passed the screening.
+	groups, indexes := map[bool]*pairing.Group{false: {}, true: {}}, map[bool][]int{}
+	for index, link := range links {
+		isScreened := link.CountVariedPasses() >= infer.ScreenedPassCount
+		groups[isScreened].Links, indexes[isScreened] = append(groups[isScreened].Links, getProbe(link.History)), append(indexes[isScreened], index)
+	}
+	for pair, isScreened := range e.state.ControlFailures() {
+		groups[isScreened].Failures = append(groups[isScreened].Failures, pair)
+	}
+	for _, isScreened := range [...]bool{false, true} {
+		for index, risk := range pairing.EstimateRisks(*groups[isScreened], e.state.GetTable(), e.pairs.census.GetPassRate(), e.pairs.transits) {
+			links[indexes[isScreened][index]].risk += risk
+			sum += risk
+		}
+	}
+	return sum
+}
+
+// needsCensus reports whether a census is due. It follows the replays, while their results are awaited.
+func needsCensus(s *sequencer) bool {
+	return s.hasInstant() && !s.pairs.hasCensus && !s.pairs.HasCensusInFlight() && canUsePair(s) && s.pairs.GetSupply() != nil
+}
+
+func (e *Engine) planCensus(slot batchSlot) measurement.Plan {
+	table, usable := e.state.GetTable(), e.selectDecidedPeers(slot.usable)
+	nonSinks := pairs.NewSet(table.GetPeerCount(), slot.NonSinks...)
+	layers := pairing.PlanCensus(table, usable, nonSinks, slot.Shape.LayerCount, e.random)
+	if len(layers) == 0 { // its result still ends the census
+		layers = make([]measurement.Layer, 1)
+	}
+	return measurement.Plan{Layers: layers}
+}

@@ -1,0 +1,96 @@
+package pairing
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"gonum.org/v1/gonum/floats"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/pairs"
+)
+
+// priorHitCount allows for a census that is too small to show a fresh relay.
+const priorHitCount = 0.5
+
+// Census is a batch on a filled channel whose markers can cross no known link. Only a new link, or a
+// hidden relay that lacks the fill, can cause a hit. It relates their number to that of the mapped peers.
+type Census struct {
+	// hitCount counts the markers that have reached a sink, and pathCount the paths from a source to a sink through one mapped peer.
+	hitCount, pathCount float64
+}
+
+// PlanCensus returns up to layerCount layers with random sinks, each of which is a sink once. A source is adjacent to no sink
+// of its layer. The roles go to members of usable, whose pairs must be decided.
+func PlanCensus(table *pairs.Table, usable, nonSinks pairs.Set, layerCount int, random *rand.Rand) (layers []measurement.Layer) {
+	peers := slices.Collect(usable.All())
+	random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	unused := slices.DeleteFunc(slices.Clone(peers), nonSinks.Contains)
+	for range layerCount {
+		var layer measurement.Layer
+		closed := pairs.NewSet(table.GetPeerCount())
+		for closedCount := 0; len(unused) > 0 && 2*closedCount < len(peers); unused = unused[1:] { // sinks times sources is then about highest
+			if sink := unused[0]; !closed.Contains(sink) {
+				layer.Sinks = append(layer.Sinks, sink)
+				closedCount += addNew(closed, append(slices.Clone(table.GetNeighbors(sink)), sink))
+			}
+		}
+		layer.Sources = slices.DeleteFunc(slices.Clone(peers), closed.Contains)
+		if len(layer.Sinks) > 0 && len(layer.Sources) > 0 {
+			slices.Sort(layer.Sources)
+			layers = append(layers, layer)
+		}
+	}
+	return layers
+}
+
+// addNew adds peers to set, and returns the number that it lacked.
+func addNew(set pairs.Set, peers []measurement.PeerIndex) (count int) {
+	for _, peer := range peers {
+		if !set.Contains(peer) {
+			set.Add(peer)
+			count++
+		}
+	}
+	return count
+}
+
+// IsCensus reports whether batch is on a filled channel, and has no target.
+func IsCensus(batch *measurement.Batch) bool {
+	use, isPaired := batch.GetPairUse()
+	return isPaired && !use.IsControl && !slices.ContainsFunc(batch.Layers, func(layer measurement.Layer) bool { return len(layer.Targets) > 0 })
+}
+
+// AddResult takes a valid result for which IsCensus is true, before table has it.
+func (c *Census) AddResult(result *measurement.Result, table *pairs.Table) {
+	type layerHit struct {
+		sink  measurement.PeerIndex
+		layer uint8
+	}
+	hits := map[layerHit]bool{}
+	for _, observation := range result.Observations {
+		for _, hit := range observation.Hits {
+			hits[layerHit{hit.Peer, hit.Layer}] = true
+		}
+	}
+	c.hitCount += float64(len(hits))
+	unconfirmed := pairs.NewSet(table.GetPeerCount(), result.Batch.Unconfirmed...)
+	countNeighbors := func(peers []measurement.PeerIndex) []float64 {
+		counts := make([]float64, table.GetPeerCount())
+		for _, peer := range slices.DeleteFunc(slices.Clone(peers), unconfirmed.Contains) {
+			for _, neighbor := range table.GetNeighbors(peer) {
+				counts[neighbor]++
+			}
+		}
+		return counts
+	}
+	for _, layer := range result.Batch.Layers {
+		c.pathCount += floats.Dot(countNeighbors(layer.Sources), countNeighbors(layer.Sinks))
+	}
+}
+
+// GetPassRate returns the chance that a pair without a link passes on a filled channel, for each mapped common neighbor that
+// it has. If the census has tested no such pair, that is 1.
+func (c *Census) GetPassRate() float64 {
+	return (c.hitCount + priorHitCount) / (c.pathCount + priorHitCount)
+}
