@@ -28,24 +28,25 @@ func (s *linkSurvey) surveyPairedLink(link *infer.History) (isFinished bool) {
 		return s.surveyFilledProof(link, hasFirstProof)
 	case stage == measurement.StageControl:
 		return s.surveyControlPass(link, hasFirstProof)
-	case !hasFirstProof:
+	case !link.HasExclusiveTrial():
 		s.addRequest(s.newFirstProofRequest(link))
 		return false
 	case stage == measurement.StageScreen:
-		return s.surveyScreening(link)
-	default:
-		return true
+		return s.surveyScreening(link, hasFirstProof)
+	default: // a vanished peer with undecided pairs voids most proofs, so they are left to the screening
+		return status != infer.Unproved
 	}
 }
 
-func (s *linkSurvey) surveyScreening(link *infer.History) (isFinished bool) {
+func (s *linkSurvey) surveyScreening(link *infer.History, hasFirstProof bool) (isFinished bool) {
 	missingCount := infer.ScreenedPassCount - link.CountVariedPasses()
 	if link.HasFailed() {
 		missingCount += retestPassCount - infer.ScreenedPassCount
 	}
-	if missingCount <= 0 {
+	if missingCount <= 0 && hasFirstProof {
 		return true
 	}
+	missingCount = max(1, missingCount)
 	needed := request{Proof: newReversedProof(link, false), probeCount: uint8(missingCount), needsExclusiveBatch: true}
 	needed.Weight = float32(missingCount)
 	s.requests = append(s.requests, needed)
