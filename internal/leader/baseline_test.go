@@ -75,11 +75,12 @@ func (e *summaryEngine) Apply(event measurement.Event) {
 	}
 }
 
-func (e *summaryEngine) GetStep() sweep.Step {
+func (e *summaryEngine) GetReady() sweep.Ready {
+	ready := e.Engine.GetReady()
 	if e.isFinished {
-		return measurement.StagePublish
+		ready.Stage = measurement.StagePublish
 	}
-	return e.Engine.GetStep()
+	return ready
 }
 
 func (e *summaryEngine) BuildSnapshot(time.Time) (*snapshot.Snapshot, error) {

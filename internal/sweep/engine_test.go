@@ -40,9 +40,9 @@ func TestProgressRisesThroughThePhases(t *testing.T) {
 	finishRun(t, run)
 
 	first, last := run.Progress[0], run.Progress[len(run.Progress)-1]
-	assert.Equal(t, measurement.Progress{Phase: sweep.PhaseDiscover, PeerCount: 80, UndecidedPairs: 80 * 79 / 2}, first)
+	assert.Equal(t, measurement.Progress{Phase: sweep.PhaseDiscover, Stage: measurement.StageDiscover, PeerCount: 80, UndecidedPairs: 80 * 79 / 2}, first)
 	last.RemainingSeconds, last.ProbingSeconds = 0, 0
-	assert.Equal(t, measurement.Progress{Phase: sweep.PhasePublish, Fraction: 0.98, PeerCount: 80, CandidateLinks: 320, ProvedOnce: 320, ProvedTwice: 320}, last)
+	assert.Equal(t, measurement.Progress{Phase: sweep.PhasePublish, Stage: measurement.StagePublish, Fraction: 0.98, PeerCount: 80, CandidateLinks: 320, ProvedOnce: 320, ProvedTwice: 320}, last)
 	for index, progress := range run.Progress[1:] {
 		assert.GreaterOrEqual(t, progress.ProvedTwice, run.Progress[index].ProvedTwice)
 		assert.LessOrEqual(t, progress.ProvedTwice, run.Progress[index].ProvedTwice+80, "a peer is a sink once a batch")
@@ -55,7 +55,7 @@ func TestProgressIsZeroBeforeTheFirstRoster(t *testing.T) {
 	t.Parallel()
 	engine, err := sweep.New(sweeptest.NewRecord(), nil, 1)
 	require.NoError(t, err)
-	assert.Equal(t, measurement.Progress{Phase: sweep.PhaseDiscover}, engine.GetProgress())
+	assert.Equal(t, measurement.Progress{Phase: sweep.PhaseDiscover, Stage: measurement.StageDiscover}, engine.GetReady().Progress)
 }
 
 func TestSilentPeerIsUnknownAndIsolatedPeerIsMeasured(t *testing.T) {
@@ -190,7 +190,7 @@ func TestMalformedEventEndsTheSweepWithRefusal(t *testing.T) {
 	engine.Apply(measurement.Event{Roster: &measurement.RosterChange{Left: []measurement.PeerIndex{9}}})
 	engine.Apply(measurement.Event{Instant: &record.StartedAt})
 
-	assert.Equal(t, sweep.StepPublish, engine.GetStep())
+	assert.Equal(t, measurement.StagePublish, engine.GetReady().Stage)
 	_, err = engine.BuildSnapshot(record.StartedAt)
 	assert.ErrorContains(t, err, "peer index 9 is outside the roster of 4 peers")
 }

@@ -20,18 +20,6 @@ func TestSweepIsRefusedIfMostLinksAreWithheld(t *testing.T) {
 	require.ErrorContains(t, err, "only 0 of 200 candidate links can be published: 200 are withheld to keep within max_false_links (1e-12)")
 }
 
-func TestSweepIsRefusedIfAllLinksAreNewerThanTheBaseline(t *testing.T) {
-	t.Parallel()
-	network := sweeptest.NewRandomNetwork(40, 160, 1)
-	links := network.Links
-	network.Links = links[:60]
-	run := startRunWithSettings(t, network, func(s *measurement.Settings) { s.Canaries, s.ReusedChannels = true, true })
-	advanceToLastFillRound(t, run)
-	network.Links = links[60:]
-	_, err := run.FinishSweep()
-	require.ErrorContains(t, err, "are newer than the fills")
-}
-
 func TestLinksOfPeersThatLeaveAfterTheInstantCountAsCandidates(t *testing.T) {
 	t.Parallel()
 	startRunWithDepartures := func(departureCount int) *sweeptest.Run {

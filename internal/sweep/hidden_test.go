@@ -135,50 +135,9 @@ func TestHiddenRelaysThatKeepChannelsLeaveNoFalseLink(t *testing.T) {
 	})
 }
 
-// Such a link cannot be told from a path through a keeper that has joined since the fills.
-func TestLinkThatOpensAfterTheBaselineIsUndecided(t *testing.T) {
-	t.Parallel()
-	network := newNetworkWithRelays(40, 160, 1, 1)
-	network.Peers[0].KeepsChannels = true
-	opened := &network.Links[slices.IndexFunc(network.Links, func(link sweeptest.Link) bool { return link.A != 0 && link.B != 0 })]
-	opened.Closed.End = sweeptest.Forever
-	run := startRunWithCanaries(t, network, 1)
-	advanceToLastFillRound(t, run)
-	opened.Closed.End = 0
-	require.NoError(t, run.ReplaceEngine())
-	result := finishRun(t, run)
-	assert.InDelta(t, 1-1/float64(1+len(result.Links)), checkMap(t, network, result), 1e-9)
-	require.NoError(t, verify.CheckSnapshot(withCurrentRules(result), sweeptest.ListEvents(run.Events)))
-}
-
 func withCurrentRules(result *snapshot.Snapshot) *snapshot.Snapshot {
 	result.ProofRulesVersion = verify.RulesVersion
 	return result
-}
-
-func TestAfterAnAlarmOnlyFilledSequencesVerify(t *testing.T) {
-	t.Parallel()
-	network := newNetworkWithRelays(40, 160, 1, 1)
-	network.Peers[0].KeepsChannels = true
-	run := startRunWithCanaries(t, network, 1)
-	result := withCurrentRules(finishRun(t, run))
-	checkFills := func(fill func(measurement.ChannelHistory) *measurement.Fill) error {
-		for _, event := range run.Events {
-			if event.Result != nil && event.Result.Batch.Members != nil {
-				event.Result.Batch.Channel.Fill = fill(*event.Result.Batch.Channel)
-			}
-		}
-		return verify.CheckSnapshot(result, sweeptest.ListEvents(run.Events))
-	}
-	newFill := func(sequenceCount uint32, age time.Duration) func(measurement.ChannelHistory) *measurement.Fill {
-		return func(history measurement.ChannelHistory) *measurement.Fill {
-			return &measurement.Fill{SequenceCount: sequenceCount, ReleasedAt: history.RelayedUntil.Add(-age)}
-		}
-	}
-	require.NoError(t, checkFills(newFill(64, 659*time.Second)))
-	require.ErrorIs(t, checkFills(newFill(64, 661*time.Second)), verify.ErrMismatch, "a peer with an expiry of 61 s accepted the seed")
-	require.ErrorIs(t, checkFills(newFill(2, 659*time.Second)), verify.ErrMismatch)
-	require.ErrorIs(t, checkFills(func(measurement.ChannelHistory) *measurement.Fill { return nil }), verify.ErrMismatch)
 }
 
 func TestLinksThatOpenAroundTheCanariesCauseNoAlarm(t *testing.T) {

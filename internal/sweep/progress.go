@@ -35,7 +35,7 @@ func (e *Engine) describeProgress() measurement.Progress {
 		ProvedOnce:     s.work.linkCount - s.work.unprovedCount,
 	}
 	if s.stage == measurement.StageDiscover && s.work.undecidedPairCount >= int64(s.work.unfinishedCount) || !s.pace.hasProbed() {
-		progress.Phase = PhaseDiscover
+		progress.Phase, progress.Stage = PhaseDiscover, measurement.StageDiscover
 	} else if e.hasInstant() {
 		progress.Phase, progress.ProvedTwice = PhaseProveAgain, s.work.linkCount-s.work.notProvedTwiceCount
 	}

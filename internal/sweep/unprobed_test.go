@@ -49,13 +49,13 @@ func TestLinksThatWereNeverCandidatesCountTowardTheGrade(t *testing.T) {
 }
 
 // At the mean degree, one peer of 501 has under 0.5% of the links.
-func TestGradeUsesTheBaselineDegreeOfAnUnreachablePeer(t *testing.T) {
+func TestGradeCountsTheDiscoveredLinksOfAnUnreachablePeer(t *testing.T) {
 	t.Parallel()
 	network := sweeptest.NewRandomNetwork(500, 1000, 1)
 	hub := network.AddPeer(sweeptest.Peer{}, 20*time.Millisecond, 0, 40, 80, 120, 160, 200, 240, 280, 320, 360, 400, 440)
-	run := startRunWithSettings(t, network, func(s *measurement.Settings) { s.Canaries, s.ReusedChannels = true, true })
-	advanceToLastFillRound(t, run)
+	run := startRunWithPairs(t, network)
+	advanceToStage(t, run, measurement.StageScreen)
 	network.Peers[hub].Disconnected = sweeptest.Interval{Start: run.Elapsed, End: sweeptest.Forever}
 	require.NoError(t, run.ReplaceEngine()) // discards the batch in flight
-	require.Contains(t, strings.Join(finishRun(t, run).Quality.Reasons, "\n"), "about 12 links are among the unprobed pairs")
+	require.Contains(t, strings.Join(finishRun(t, run).Quality.Reasons, "\n"), "12 of the 1012 candidate links are undecided")
 }

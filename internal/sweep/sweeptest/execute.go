@@ -42,7 +42,7 @@ func (r *Run) executeBatch(batch *measurement.Batch) *measurement.Result {
 		use, isPaired := batch.GetPairUse()
 		for position := range pools {
 			isMember := r.positions[indexes[position]] == position && batch.Members.Contains(indexes[position])
-			pools[position].isSilent = pools[position].isSilent || !isMember && (!r.network.Peers[position].KeepsChannels || isPaired && !use.IsControl)
+			pools[position].isSilent = pools[position].isSilent || !isMember && (!r.network.Peers[position].KeepsChannels || isPaired && use.IsControl == r.network.Peers[position].LacksFills)
 		}
 	}
 	if batch.Receipts != nil {

@@ -27,6 +27,8 @@ type Peer struct {
 	Hidden, Silent bool
 	// KeepsChannels makes a hidden peer relay exclusive batches.
 	KeepsChannels bool
+	// LacksFills makes it relay the filled channels of pairs, and not their control channels.
+	LacksFills bool
 	// Offline is when the peer does not exist, and Disconnected when it relays without
 	// any prober connection. During Delisted it is disconnected and not listed either.
 	Offline, Disconnected, Delisted Interval

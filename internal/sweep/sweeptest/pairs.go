@@ -25,14 +25,24 @@ func (r *Run) choosePair(demand measurement.ChannelDemand) *measurement.PairUse 
 		r.pairs = append(r.pairs, measurement.PairStatus{ID: measurement.PairID(firstPairChannel + 3*r.pairCount)})
 		r.pairCount++
 	}
-	if len(demand.Uses) == 0 || r.Elapsed < gossip.ChannelExpiry {
+	if len(demand.Uses) == 0 || r.Elapsed < gossip.ChannelExpiry+r.PairWait {
 		return nil
 	}
 	return &demand.Uses[0]
 }
 
 func (r *Run) describeSupply() measurement.PairSupply {
-	return measurement.PairSupply{Pairs: slices.Clone(r.pairs), LayerCount: layerCount, GossipLeft: math.MaxInt32}
+	supply := measurement.PairSupply{Pairs: slices.Clone(r.pairs), LayerCount: layerCount, GossipLeft: math.MaxInt32}
+	wait := max(0, gossip.ChannelExpiry+r.PairWait-r.Elapsed)
+	for index := range supply.Pairs {
+		supply.Pairs[index].ControlIn, supply.Pairs[index].FilledIn = wait, wait
+	}
+	return supply
+}
+
+// LosePairs imitates an outage that outlasts the channels. New pairs are ready after wait.
+func (r *Run) LosePairs(wait time.Duration) {
+	r.pairs, r.PairWait = nil, r.Elapsed+wait-gossip.ChannelExpiry
 }
 
 // assignPair moves an exclusive batch to a channel of a pair.

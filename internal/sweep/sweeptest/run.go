@@ -44,6 +44,8 @@ type Run struct {
 	Progress []measurement.Progress
 	// Elapsed is the virtual time since the start of the sweep.
 	Elapsed time.Duration
+	// PairWait is the time from the first exclusive channel until the channel pairs are ready.
+	PairWait time.Duration
 
 	network *Network
 	record  measurement.Sweep
