@@ -19,7 +19,7 @@ func (s *State) StartRediscovery() *pairs.Table { return s.StartRediscoverySince
 // That table also gets the requests for rechecks.
 func (s *State) StartRediscoverySince(since time.Time) *pairs.Table {
 	s.rediscovery, s.rediscoverySince = s.table.CopyCandidates(), since
-	s.requestSecondAbsences(s.SelectPeers(s.HasEchoed))
+	s.requestSecondAbsences(s.selectRediscoveredPeers())
 	return s.rediscovery
 }
 
@@ -30,6 +30,11 @@ func (s *State) StopRediscovery() { s.rediscovery, s.rediscoverySince = nil, tim
 func (s *State) selectRediscovered(layers []*layer) []*layer {
 	since := cmp.Or(s.rediscoverySince, s.instant)
 	return layers[sort.Search(len(layers), func(index int) bool { return layers[index].batch.releasedAt.Sub(since) >= InstantGuard }):]
+}
+
+// selectRediscoveredPeers returns the peers of the running rediscovery. A joiner may have been in no batch yet.
+func (s *State) selectRediscoveredPeers() pairs.Set {
+	return s.SelectPeers(func(peer measurement.PeerIndex) bool { return s.HasEchoed(peer) || !s.rediscoverySince.IsZero() && s.IsMeasurable(peer) })
 }
 
 // keepRediscoverable removes from partners the peers whose pairs with peer the running rediscovery omits. layers precede the instant.
@@ -45,7 +50,7 @@ func (s *State) requestSecondAbsences(peers pairs.Set) {
 	if s.rediscovery == nil {
 		return
 	}
-	echoed := s.SelectPeers(s.HasEchoed)
+	echoed := s.selectRediscoveredPeers()
 	before, _ := s.splitAtInstant(s.layers)
 	after, confirmedAfter := s.selectRediscovered(s.layers), s.selectRediscovered(s.getConfirmedLayers())
 	s.rediscovery.MarkUndecided(pairs.NewSet(len(s.peers), slices.Collect(peers.Common(echoed))...), func(peer measurement.PeerIndex, partners pairs.Set) {

@@ -13,7 +13,7 @@ func (s *State) HasLostHorizon() bool { return s.hasLostHorizon }
 // BuildUnconfirmedTable returns a table for the planner, in which a pair stays undecided until its
 // absence is confirmed. During a rediscovery, that is the absence after the instant.
 func (s *State) BuildUnconfirmedTable() *pairs.Table {
-	confirmed, table, echoed := s.getConfirmedLayers(), s.table.CopyCandidates(), s.SelectPeers(s.HasEchoed)
+	confirmed, table, echoed := s.getConfirmedLayers(), s.table.CopyCandidates(), s.selectRediscoveredPeers()
 	before, _ := s.splitAtInstant(confirmed)
 	after := s.selectRediscovered(confirmed)
 	table.MarkUndecided(echoed, func(peer measurement.PeerIndex, partners pairs.Set) {
