@@ -13,6 +13,7 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/control"
+	"gossipmap/internal/leader"
 	"gossipmap/internal/measurement"
 )
 
@@ -51,25 +52,67 @@ func TestBudgetHoldsOnRandomFaultSchedules(t *testing.T) {
 	}
 }
 
-// runSchedule gives the control paths of adjacent probers opposite asymmetries, the worst case for their clock estimates.
+// testCluster is a leader with its probers and their network.
+type testCluster struct {
+	*testLeader
+	network *testNetwork
+	probers [proberCount]testProber
+	random  *rand.Rand
+}
+
+// startTestCluster gives the control paths of adjacent probers opposite asymmetries, the worst case for their clock estimates.
 // peerAsymmetry does the same to their paths to the peers.
-func runSchedule(t *testing.T, seed uint64, exclusiveChannels bool, asymmetry, peerAsymmetry float64) {
+func startTestCluster(t *testing.T, seed uint64, configure func(*measurement.Settings), engine leader.Engine, asymmetry, peerAsymmetry float64) *testCluster {
 	scheduler := &scheduler{}
 	random := rand.New(rand.NewPCG(seed, 0))
-	limit := []int{3, 4, 5, 7, 10, 10, 13, 30}[seed%8]
-	rules := gossip.Rules{FloodLimit: limit, ReplaceBumpPercent: 1 + random.IntN(50)}
-	network := newTestNetwork(scheduler, random, rules)
-	leader := startTestLeader(t, scheduler, seed, rules, exclusiveChannels)
+	rules := gossip.Rules{FloodLimit: []int{3, 4, 5, 7, 10, 10, 13, 30}[seed%8], ReplaceBumpPercent: 1 + random.IntN(50)}
+	c := &testCluster{network: newTestNetwork(scheduler, random, rules), random: random, testLeader: startTestLeader(t, scheduler, seed, rules, configure, engine)}
 	incarnations := rand.New(rand.NewPCG(seed, 3))
-	var probers [proberCount]testProber
-	for index := range probers {
-		p := &probers[index]
+	for index := range c.probers {
+		p := &c.probers[index]
 		p.scheduler, p.incarnations = scheduler, incarnations
 		p.hello = control.Hello{Version: control.ProtocolVersion, Name: strconv.Itoa(index), Region: "europe"}
-		p.leaderDialer = leaderDialer{leader, drawDuration(random, time.Millisecond, 150*time.Millisecond), &p.controlStall, asymmetry * float64(1-index%2*2)}
-		p.peerDialer = peerDialer{network, drawDuration(random, time.Millisecond, 150*time.Millisecond), &p.peerStall, peerAsymmetry * float64(1-index%2*2)}
+		p.leaderDialer = leaderDialer{c.testLeader, drawDuration(random, time.Millisecond, 150*time.Millisecond), &p.controlStall, asymmetry * float64(1-index%2*2)}
+		p.peerDialer = peerDialer{c.network, drawDuration(random, time.Millisecond, 150*time.Millisecond), &p.peerStall, peerAsymmetry * float64(1-index%2*2)}
 		p.restart()
 	}
+	return c
+}
+
+// runRandomFault waits for up to 10 s, and then causes a fault of a prober or of the leader, or calls runOtherFault.
+func (c *testCluster) runRandomFault(runOtherFault func()) {
+	c.runFor(drawDuration(c.random, 0, 10*time.Second))
+	p := &c.probers[c.random.IntN(proberCount)]
+	until := c.scheduler.now + drawDuration(c.random, 0, []time.Duration{time.Second, 5 * time.Second, 40 * time.Second}[c.random.IntN(3)])
+	switch c.random.IntN(12) {
+	case 0, 1, 2:
+		p.peerStall.until = until
+	case 3, 4:
+		p.controlStall.until = until
+	case 5, 6, 7: // to everyone else, this is a pause
+		p.peerStall.until, p.controlStall.until = until, until
+	case 8:
+		p.restart()
+	case 9, 10:
+		c.changeLeader()
+	default:
+		runOtherFault()
+	}
+}
+
+func (c *testCluster) assertBudgetHolds() {
+	counters := c.network.meter.Counters
+	c.t.Logf("limit %d, %d conflict keys, %d messages", c.network.floodLimit, len(c.batchesByKey), counters.MessageCount)
+	assert.Zero(c.t, counters.FloodDrops)
+	assert.LessOrEqual(c.t, counters.PeakConnectionRate, c.network.floodLimit)
+	assert.LessOrEqual(c.t, counters.PeakInjectionRate, c.network.floodLimit)
+}
+
+func runSchedule(t *testing.T, seed uint64, exclusiveChannels bool, asymmetry, peerAsymmetry float64) {
+	leader := startTestCluster(t, seed, func(settings *measurement.Settings) {
+		settings.ExclusiveChannels, settings.ReusedChannels = exclusiveChannels, false
+	}, newRandomEngine(seed), asymmetry, peerAsymmetry)
+	network, random := leader.network, leader.random
 
 	// Faults then hit both the wait for the first exclusive channel and its batches.
 	approachExpiry := func() {
@@ -79,25 +122,10 @@ func runSchedule(t *testing.T, seed uint64, exclusiveChannels bool, asymmetry, p
 	}
 	approachExpiry()
 	for range faultCount {
-		leader.runFor(drawDuration(random, 0, 10*time.Second))
-		p := &probers[random.IntN(proberCount)]
-		duration := drawDuration(random, 0, []time.Duration{time.Second, 5 * time.Second, 40 * time.Second}[random.IntN(3)])
-		switch random.IntN(12) {
-		case 0, 1, 2:
-			p.peerStall.until = scheduler.now + duration
-		case 3, 4:
-			p.controlStall.until = scheduler.now + duration
-		case 5, 6, 7: // to everyone else, this is a pause
-			p.peerStall.until = scheduler.now + duration
-			p.controlStall.until = scheduler.now + duration
-		case 8:
-			p.restart()
-		case 9, 10:
-			leader.changeLeader()
-		default:
+		leader.runRandomFault(func() {
 			leader.startSweep()
 			approachExpiry()
-		}
+		})
 	}
 	leader.runFor(90 * time.Second)
 	if exclusiveChannels { // a channel with all listed peers as members must become exclusive
@@ -110,13 +138,9 @@ func runSchedule(t *testing.T, seed uint64, exclusiveChannels bool, asymmetry, p
 	require.NotEmpty(t, results, "batches must complete after the faults")
 	assert.Empty(t, results[len(results)-1].Batch.Unconfirmed)
 	assert.Equal(t, exclusiveChannels, slices.ContainsFunc(results, func(result *measurement.Result) bool { return result.Batch.Members != nil }))
-	counters := network.meter.Counters
-	t.Logf("limit %d, %d conflict keys, %d messages", limit, len(leader.batchesByKey), counters.MessageCount)
 	assert.Equal(t, exclusiveChannels, len(leader.exclusiveSlots) > 0)
 	for slot := range leader.exclusiveSlots {
 		assert.False(t, network.unlistedRelays[slot], "an unlisted peer relayed the exclusive release %+v", slot)
 	}
-	assert.Zero(t, counters.FloodDrops)
-	assert.LessOrEqual(t, counters.PeakConnectionRate, limit)
-	assert.LessOrEqual(t, counters.PeakInjectionRate, limit)
+	leader.assertBudgetHolds()
 }

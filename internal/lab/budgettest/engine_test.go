@@ -16,6 +16,10 @@ type randomEngine struct {
 	defersMarkers, isMixed bool
 }
 
+func newRandomEngine(seed uint64) randomEngine {
+	return randomEngine{random: rand.New(rand.NewPCG(seed, 1)), defersMarkers: seed >= firstTimingSeed, isMixed: seed >= firstMixedSeed}
+}
+
 func (randomEngine) Apply(measurement.Event)                               {}
 func (randomEngine) AddEarlyHits(measurement.BatchID, []measurement.Probe) {}
 func (randomEngine) AbandonBatch(measurement.BatchID)                      {}
@@ -36,6 +40,9 @@ func (e randomEngine) PlanBatch(constraints measurement.Constraints) (measuremen
 	originFraction := e.random.Float64() * e.random.Float64()
 	for index := range measurement.PeerIndex(listedPeerCount) {
 		shape.SinkRoleLimit = int(constraints.SinkRoleLimits[index]) + tradedCount
+		if constraints.PairUse != nil {
+			shape.SinkRoleLimit = min(shape.SinkRoleLimit, constraints.SinkRoleCap)
+		}
 		if slices.Contains(constraints.NonSinks, index) {
 			shape.SinkRoleLimit = 0
 		}

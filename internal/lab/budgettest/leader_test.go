@@ -61,11 +61,10 @@ func (r slotRecorder) SaveState(ctx context.Context, changes map[string][]byte) 
 	return r.Store.SaveState(ctx, changes)
 }
 
-func startTestLeader(t *testing.T, scheduler *scheduler, seed uint64, rules gossip.Rules, exclusiveChannels bool) *testLeader {
+func startTestLeader(t *testing.T, scheduler *scheduler, seed uint64, rules gossip.Rules, configure func(*measurement.Settings), engine leader.Engine) *testLeader {
 	config := leader.NewConfig(new(pflag.FlagSet), protocol.Capabilities{ExpiresChannels: true})
-	config.Settings.Rules, config.Settings.MaxLinkDelay, config.Settings.ExclusiveChannels = rules, maxLinkDelay, exclusiveChannels
-	config.SweepInterval = 0
-	config.Settings.ReusedChannels = false
+	config.Settings.Rules, config.Settings.MaxLinkDelay, config.SweepInterval = rules, maxLinkDelay, 0
+	configure(&config.Settings)
 	require.NoError(t, config.Resolve())
 	var directory gossip.Directory
 	for index := range listedPeerCount {
@@ -73,7 +72,6 @@ func startTestLeader(t *testing.T, scheduler *scheduler, seed uint64, rules goss
 	}
 	l := &testLeader{t: t, scheduler: scheduler, config: *config, batchesByKey: map[measurement.Slot]measurement.BatchID{}}
 	l.exclusiveSlots = map[measurement.Slot]bool{}
-	engine := randomEngine{random: rand.New(rand.NewPCG(seed, 1)), defersMarkers: seed >= firstTimingSeed, isMixed: seed >= firstMixedSeed}
 	l.runtime = leader.Runtime{
 		Store: slotRecorder{memory.NewStore(), l.exclusiveSlots}, Random: rand.New(rand.NewPCG(seed, 2)), Logger: newLogger(t),
 		OpenDirectory: func() leader.DirectoryReader {
@@ -142,7 +140,7 @@ func (l *testLeader) takeResults() []*measurement.Result {
 	return l.results
 }
 
-// testSession checks that no two batches share a conflict key.
+// testSession checks that no two batches share a conflict key. A frame has no versions, and the seeds of an abandoned one are repeated.
 type testSession struct {
 	*sessionEnd
 	leader *testLeader
@@ -151,7 +149,7 @@ type testSession struct {
 func (s testSession) Send(message any) {
 	l := s.leader
 	for _, watch := range message.(*control.Command).Watches {
-		for key := watch.Slot; key.ReleaseSequence <= watch.ReleaseSequence+uint32(watch.LayerCount); key.ReleaseSequence++ {
+		for key := watch.Slot; watch.FirstKey == nil && key.ReleaseSequence <= watch.ReleaseSequence+uint32(watch.LayerCount); key.ReleaseSequence++ {
 			require.Equal(l.t, watch.Batch, cmp.Or(l.batchesByKey[key], watch.Batch), "two batches use %+v", key)
 			l.batchesByKey[key] = watch.Batch
 		}

@@ -19,6 +19,10 @@ type testPeer struct {
 	injections peer.Injections
 	// connections holds the function that sends a frame, by connection ID.
 	connections []func([]gossip.Message)
+	// The peer receives nothing until offlineUntil.
+	offlineUntil time.Duration
+	// handleRelay, unless nil, replaces testNetwork.unlistedRelays for this peer.
+	handleRelay func([]gossip.Message)
 }
 
 type testNetwork struct {
@@ -62,8 +66,13 @@ func (n *testNetwork) newSender(target *testPeer, delay time.Duration) func([]go
 }
 
 func (n *testNetwork) receiveFrame(target *testPeer, connection int, messages []gossip.Message) {
+	if n.scheduler.now < target.offlineUntil {
+		return
+	}
 	relay := target.pool.Receive(n.scheduler.now, peer.ConnectionID(connection), messages)
-	if slices.Contains(n.peers[listedPeerCount:], target) {
+	if target.handleRelay != nil {
+		target.handleRelay(relay.Messages)
+	} else if slices.Contains(n.peers[listedPeerCount:], target) {
 		for _, message := range relay.Messages {
 			n.unlistedRelays[measurement.Slot{Channel: message.Channel, ReleaseSequence: message.Sequence}] = true
 		}

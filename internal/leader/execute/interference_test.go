@@ -30,11 +30,11 @@ func TestShortOutageOfManyPeersDoesNotTripTheCircuitBreaker(t *testing.T) {
 	for range 2 {
 		s.disconnected.ClearAll()
 		s.advanceTime(time.Minute)
-		require.NotNil(t, s.GetPlanRequest(false, s.now))
+		require.NotNil(t, s.GetPlanRequest(measurement.ChannelDemand{}, s.now))
 		s.disconnected.FlipRange(0, peerCount-2)
 		s.advanceTime(37 * time.Second)
 		require.Nil(t, s.GetRefusal())
-		require.Nil(t, s.GetPlanRequest(false, s.now), "the peers may be refusing the probers")
+		require.Nil(t, s.GetPlanRequest(measurement.ChannelDemand{}, s.now), "the peers may be refusing the probers")
 	}
 	s.advanceTime(10 * time.Second)
 	require.Equal(t, calibrate.RefusalCircuitBreaker, s.GetRefusal().Code)

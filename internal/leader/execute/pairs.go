@@ -90,10 +90,16 @@ func (e *Executor) queuePairFrame(demand measurement.ChannelDemand, queue []*bat
 	return true
 }
 
-// isFilling reports whether a fill frame is queued or spreading.
+// isFilling reports whether a fill frame is about to be released or is spreading, or whether another must follow.
 func (e *Executor) isFilling(now time.Time) bool {
 	return slices.ContainsFunc(e.batches, func(b *batch) bool {
-		return b.Frame != nil && b.Frame.IsFill() && (b.state < batchFinished || b.Frame.Head != nil && now.Sub(b.enteredAt) < timing.StagingTime)
+		switch {
+		case b.Frame == nil || !b.Frame.IsFill():
+			return false
+		case b.state <= batchStaging:
+			return e.guard.CountOverlap(now.Add(timing.StagingTime))+len(b.Frame.Keys) <= e.rules.budget || e.guard.PathReserve <= e.guard.Spacing
+		}
+		return b.state < batchFinished || b.Frame.Head != nil && now.Sub(b.enteredAt) < timing.StagingTime
 	})
 }
 
@@ -111,12 +117,19 @@ func (r *releaser) canReleaseFrame(b *batch, startAt, now time.Time) bool {
 	return !b.Frame.IsFill() || 2*freeCount >= r.placement.Available.Count() || now.Sub(b.stagingStartAt) > timing.StagingTimeout
 }
 
-// endFrameInjections stops waiting for the peers that must not get the frame of b from a prober. A non-expiring
-// relay that has started since the frame spread would learn it from them.
-func (r *releaser) endFrameInjections(b *batch) {
-	b.waiting = slices.DeleteFunc(b.waiting, func(peer measurement.PeerIndex) bool {
-		return !b.spreadEndAt.IsZero() || b.peers[peer].isQueried && (b.isRestored || len(b.Frame.Keys) > r.rules.budget)
-	})
+// canInjectFrame is false once no peer may get the frame of b from a prober. A non-expiring relay that
+// has started since the frame spread would learn it from that peer.
+func (r *releaser) canInjectFrame(b *batch) bool {
+	return b.spreadEndAt.IsZero() && !b.isRestored && len(b.Frame.Keys) <= r.rules.budget
+}
+
+// omitUnreachedPeers stops waiting for the peers that lack the frame of b, once no stalled injection can bring it to them.
+// Until then they could relay it together with a later release.
+func (r *releaser) omitUnreachedPeers(b *batch, now time.Time) {
+	isLate := b.lastWriteEndAt.Sub(b.spreadEndAt) > timing.CreditReturn && now.Sub(b.lastWriteEndAt) < r.sweep.Settings.AbsenceHorizon
+	if len(b.waiting) > 0 && !r.canInjectFrame(b) && !isLate && !b.describeRelay().HasOpenWrites {
+		b.waiting = slices.DeleteFunc(b.waiting, func(peer measurement.PeerIndex) bool { return !b.spreadEndAt.IsZero() || b.peers[peer].isQueried })
+	}
 }
 
 // recordShortFillEcho takes an echo of the frame of b that has the first message and lacks the last.

@@ -22,7 +22,7 @@ func TestCostLimitReservesForDelayableReleases(t *testing.T) {
 	s := newChargedScript(t, protocol.Preparation{KeyCost: 10, DelayableReleaseReserve: 30, CostLimit: 149})
 	addReceiptBatch := func() *measurement.RefusalError {
 		s.advanceTime(time.Minute)
-		request := s.GetPlanRequest(false, s.now)
+		request := s.GetPlanRequest(measurement.ChannelDemand{}, s.now)
 		require.NotNil(t, request)
 		require.NoError(t, request.SetPlan(measurement.Plan{Layers: make([]measurement.Layer, 1), Receipts: &measurement.ReceiptPlan{}}))
 		return s.AddPlan(request, s.now)

@@ -16,7 +16,7 @@ func runRelease(origins *Origins, batch *measurement.Batch, step time.Duration) 
 	delays := make([]time.Duration, peerCount)
 	batch.Origins = nil
 	for peer := range measurement.PeerIndex(peerCount) {
-		if delays[peer] = time.Duration(1+peer) * step; origins.Contains(batch, peer) {
+		if delays[peer] = time.Duration(1+peer) * step; origins.contains(batch, false, peer) {
 			delays[peer], batch.Origins = step, append(batch.Origins, peer)
 		}
 		last = max(last, delays[peer])
