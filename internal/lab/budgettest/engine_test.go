@@ -24,11 +24,11 @@ func (randomEngine) Apply(measurement.Event)                               {}
 func (randomEngine) AddEarlyHits(measurement.BatchID, []measurement.Probe) {}
 func (randomEngine) AbandonBatch(measurement.BatchID)                      {}
 func (randomEngine) GetSupervisor() *sweep.Supervisor                      { return nil }
-func (randomEngine) GetStep() sweep.Step                                   { return sweep.StepProbe }
-func (randomEngine) NeedsExclusiveBatches() bool                           { return true }
 
-func (randomEngine) GetProgress() measurement.Progress {
-	return measurement.Progress{PeerCount: listedPeerCount, Fraction: 1}
+func (randomEngine) GetReady() sweep.Ready {
+	return sweep.Ready{
+		Stage: measurement.StageDiscover, Channels: measurement.ChannelDemand{PrefersExclusive: true}, Progress: measurement.Progress{PeerCount: listedPeerCount, Fraction: 1},
+	}
 }
 
 // PlanBatch uses every permitted sink role, to cause as many relays as possible.

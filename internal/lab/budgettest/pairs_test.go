@@ -13,6 +13,7 @@ import (
 	"gossipmap/internal/lab/peer"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep"
 )
 
 const (
@@ -28,12 +29,13 @@ type pairEngine struct {
 	plans  map[measurement.PairID]measurement.Plan
 }
 
-func (e *pairEngine) GetDemand() measurement.ChannelDemand {
-	demand := measurement.ChannelDemand{PairCount: demandedPairCount, PrefersExclusive: true}
+func (e *pairEngine) GetReady() sweep.Ready {
+	ready := e.randomEngine.GetReady()
+	ready.Channels.PairCount = demandedPairCount
 	for _, pair := range e.supply.Pairs {
-		demand.Uses = append(demand.Uses, measurement.PairUse{Pair: pair.ID, IsControl: !pair.HasControlBatch})
+		ready.Channels.Uses = append(ready.Channels.Uses, measurement.PairUse{Pair: pair.ID, IsControl: !pair.HasControlBatch})
 	}
-	return demand
+	return ready
 }
 
 func (e *pairEngine) PlanBatch(constraints measurement.Constraints) (measurement.Plan, bool) {

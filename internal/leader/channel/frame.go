@@ -1,12 +1,14 @@
 package channel
 
 import (
+	"slices"
+
 	"gossipmap/internal/leader/pacing"
 	"gossipmap/internal/measurement"
 )
 
-// A fill frame has the body [C1, F2, ...] of one pair and the head [F0, F1, C0] of the next. A peer that
-// has C0 has accepted a whole frame, and so accepts a body in one piece. docs/hidden-relays.md has the argument.
+// A fill frame has the body [F2, ..., C1, Fn] of one pair and the head [F0, F1, C0] of the next. Fn carries no layer, so a peer that
+// has both messages of C has the blockers of all layers, and a full pool evicts C first. docs/hidden-relays.md has the argument.
 
 const (
 	headLength = 3
@@ -32,8 +34,19 @@ type Frame struct {
 // Head describes a pair before its first frame.
 type Head struct {
 	ControlChannel, FilledChannel uint64
-	LayerCount                    int
+	// BlockerCount is the number of the body's messages on FilledChannel.
+	BlockerCount int
 }
+
+func (h *Head) listBodyKeys() (keys []measurement.Key) {
+	for index := range uint32(h.BlockerCount) {
+		keys = append(keys, measurement.Key{Channel: h.FilledChannel, Sequence: filledReleaseSequence + 1 + index})
+	}
+	return slices.Insert(keys, h.BlockerCount-1, measurement.Key{Channel: h.ControlChannel, Sequence: 1})
+}
+
+// countLayers returns the layers of a pair whose body has blockerCount blockers.
+func countLayers(blockerCount int) int { return max(1, blockerCount-1) }
 
 // IsFill reports whether the frame has a part of a fill.
 func (f *Frame) IsFill() bool { return f.Body != 0 || f.Head != nil }
@@ -47,8 +60,8 @@ func (f *Frame) addSpare(id uint64) {
 	f.Keys, f.Spares = append(f.Keys, measurement.Key{Channel: id}), append(f.Spares, id)
 }
 
-// countPairLayers returns the layers of a pair that is filled at budget.
-func countPairLayers(budget int) int {
+// countBlockers returns the Head.BlockerCount of a pair that is filled at budget.
+func countBlockers(budget int) int {
 	if budget < minCombinedBudget {
 		return budget - 2
 	}
@@ -58,16 +71,13 @@ func countPairLayers(budget int) int {
 // newFillFrame returns a frame of at most budget messages. It has the body of previous unless that is nil,
 // and a new head if needsHead and the budget leaves room. Spare channels replace what it lacks.
 func newFillFrame(previous *Head, needsHead bool, budget int, allocateChannel func() uint64) *Frame {
-	frame, layerCount := &Frame{}, countPairLayers(budget)
-	length := layerCount + 1 + headLength
+	frame, blockerCount := &Frame{}, countBlockers(budget)
+	length := blockerCount + 1 + headLength
 	if budget < minCombinedBudget {
 		length, needsHead = budget, needsHead && previous == nil
 	}
 	if previous != nil {
-		frame.Body, frame.Keys = measurement.PairID(previous.FilledChannel), []measurement.Key{{Channel: previous.ControlChannel, Sequence: 1}}
-		for layerIndex := range uint32(previous.LayerCount) {
-			frame.Keys = append(frame.Keys, measurement.Key{Channel: previous.FilledChannel, Sequence: filledReleaseSequence + 1 + layerIndex})
-		}
+		frame.Body, frame.Keys = measurement.PairID(previous.FilledChannel), previous.listBodyKeys()
 	}
 	if !needsHead {
 		frame.addSpare(allocateChannel())
@@ -77,7 +87,7 @@ func newFillFrame(previous *Head, needsHead bool, budget int, allocateChannel fu
 		frame.addSpare(allocateChannel())
 	}
 	filled, control := allocateChannel(), allocateChannel()
-	frame.Head = &Head{ControlChannel: control, FilledChannel: filled, LayerCount: layerCount}
+	frame.Head = &Head{ControlChannel: control, FilledChannel: filled, BlockerCount: blockerCount}
 	frame.Keys = append(frame.Keys, measurement.Key{Channel: filled}, measurement.Key{Channel: filled, Sequence: 1}, measurement.Key{Channel: control})
 	return frame
 }

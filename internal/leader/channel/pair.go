@@ -21,6 +21,9 @@ const (
 	pairCreditTime = 3 * time.Second
 	// controlRetention is how long a control channel outlasts the plan of the batch on its filled channel.
 	controlRetention = 30 * time.Second
+	// minPostSeedCount messages follow a pair's seed before the first batch on its control channel. A relay whose
+	// full pool has evicted the fill, and so has accepted the seed, has then evicted the control channel too.
+	minPostSeedCount = 10
 	// lostChannelWait is the PairStatus.ControlIn of a control channel that can have no further batch.
 	lostChannelWait = 24 * time.Hour
 )
@@ -48,6 +51,8 @@ type pair struct {
 	FilledUntil, SeededUntil, UsedAt poolTime
 	// GossipCount is poolRecord.GossipCount before the head.
 	GossipCount int
+	// PostSeedCount counts the messages of the releases after SeededUntil, until it reaches minPostSeedCount.
+	PostSeedCount int
 	// HasControlBatch is true once a batch on the control channel is planned, and HasControlRelease once one is released.
 	HasControlBatch, HasControlRelease bool
 }
@@ -143,11 +148,11 @@ func (s *Pairs) isUseful(r *pair, now time.Time) bool {
 	hasControl, budget := p.findChannel(r.ControlChannel) != nil, p.Issuer.Ledger.Limit
 	switch r.State {
 	case pairStarted:
-		return hasControl && r.LayerCount == countPairLayers(budget) && p.readClock(now)-r.FilledUntil < p.Expiry.Shortest*4/5
+		return hasControl && r.BlockerCount == countBlockers(budget) && p.readClock(now)-r.FilledUntil < p.Expiry.Shortest*4/5
 	case pairFilled:
-		return hasControl && r.LayerCount+2 <= budget && p.record.GossipCount-r.GossipCount <= maxGossipCount
+		return hasControl && r.BlockerCount+2 <= budget && p.record.GossipCount-r.GossipCount <= maxGossipCount
 	case pairSeeding, pairSeeded:
-		return (hasControl || r.HasControlRelease) && r.LayerCount+2 <= budget && p.findChannel(r.FilledChannel) != nil
+		return (hasControl || r.HasControlRelease) && r.BlockerCount+2 <= budget && p.findChannel(r.FilledChannel) != nil
 	default:
 		return hasControl && p.readClock(now)-r.UsedAt < controlRetention
 	}
@@ -179,11 +184,11 @@ func (s *Pairs) getReadyTimes(r *pair, at poolTime) (control, filled poolTime) {
 
 // GetLayerCount returns the most layers that a batch can have on every pair.
 func (s *Pairs) GetLayerCount() int {
-	count := countPairLayers(s.Pool.Issuer.Ledger.Limit)
+	count := countBlockers(s.Pool.Issuer.Ledger.Limit)
 	for _, r := range s.record.Pairs {
-		count = min(count, r.LayerCount)
+		count = min(count, r.BlockerCount)
 	}
-	return count
+	return countLayers(count)
 }
 
 // CountGossipLeft returns the messages that may be released before the oldest unseeded pair is seeded, besides the seeds of the pairs.
@@ -211,8 +216,8 @@ func (s *Pairs) ListStatuses(releaseAt time.Time) (statuses []measurement.PairSt
 	return statuses
 }
 
-// ChooseChannel returns the first of uses that can have a batch at releaseAt, or nil.
-func (s *Pairs) ChooseChannel(uses []measurement.PairUse, releaseAt time.Time) (*Choice, *measurement.PairUse) {
+// ChooseChannel returns the first of uses that can have a batch at releaseAt, or nil. Batches with queuedCount messages precede that one.
+func (s *Pairs) ChooseChannel(uses []measurement.PairUse, queuedCount int, releaseAt, now time.Time) (*Choice, *measurement.PairUse) {
 	at, relaying := s.Pool.readClock(releaseAt), s.Pool.ListRelaying()
 	for _, use := range uses {
 		r := s.findPair(uint64(use.Pair))
@@ -224,7 +229,7 @@ func (s *Pairs) ChooseChannel(uses []measurement.PairUse, releaseAt time.Time) (
 		if use.IsControl {
 			c, readyAt = s.Pool.findChannel(r.ControlChannel), controlAt
 		}
-		if c == nil || readyAt > at {
+		if c == nil || readyAt > at || use.IsControl && s.countMissingGossip(r, queuedCount, now) > 0 {
 			continue
 		}
 		if choice := c.newChoice(c.listHolders(at, s.Pool.getChannelLifetime(c)), relaying); choice != nil {
@@ -233,6 +238,17 @@ func (s *Pairs) ChooseChannel(uses []measurement.PairUse, releaseAt time.Time) (
 	}
 	return nil, nil
 }
+
+// countMissingGossip returns the messages that must precede the first batch on the control channel of r, besides queuedCount.
+func (s *Pairs) countMissingGossip(r *pair, queuedCount int, now time.Time) int {
+	if s.Pool.readClock(now) <= r.SeededUntil {
+		return minPostSeedCount
+	}
+	return max(0, minPostSeedCount-r.PostSeedCount-queuedCount)
+}
+
+// LacksGossip reports whether c is a control channel whose seed too few messages have followed.
+func (c *Channel) LacksGossip() bool { return c.isControl() && c.pair.PostSeedCount < minPostSeedCount }
 
 // ListGapPeers returns measurement.Constraints.GapPeers. It omits a peer that can still hold the channel, because staging would renew it there.
 func (p *Pool) ListGapPeers(choice *Choice, now time.Time) []measurement.PeerIndex {

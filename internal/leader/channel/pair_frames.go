@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/timing"
 )
 
 const (
@@ -76,18 +75,13 @@ func (s *Pairs) IsFrameDue(frame *Frame, startAt time.Time) bool {
 	})
 }
 
-// BuildSpareFrame returns the seed of a channel that the pool or the ignore test needs, or nil. From
+// NeedsSpareChannel reports whether a lone seed should give the pool or the ignore test a channel. From
 // the first due seed until the last filled channel is used, only a pool without an ordinary channel gets one.
-func (s *Pairs) BuildSpareFrame(allocateChannel func() uint64, now time.Time) *Frame {
+func (s *Pairs) NeedsSpareChannel(now time.Time) bool {
 	isProving := len(s.listDuePairs(s.Pool.readClock(now)+maxSeedDelay)) > 0 || slices.ContainsFunc(s.record.Pairs, func(r *pair) bool {
 		return r.State == pairSeeding || r.State == pairSeeded && (r.HasControlBatch || s.Pool.readClock(now)-r.SeededUntil < s.Pool.getLifetime())
 	})
-	if !s.Ignore.NeedsChannel() && (!s.needsOrdinaryChannel(now) || isProving && len(s.Pool.listOrdinaryChannels()) > 0) {
-		return nil
-	}
-	frame := &Frame{}
-	frame.addSpare(allocateChannel())
-	return frame
+	return s.Ignore.NeedsChannel() || s.needsOrdinaryChannel(now) && (!isProving || len(s.Pool.listOrdinaryChannels()) == 0)
 }
 
 func (s *Pairs) needsOrdinaryChannel(now time.Time) bool {
@@ -117,13 +111,13 @@ func (s *Pairs) RecordFrame(frame *Frame, now time.Time) {
 		}
 	}
 	for _, id := range frame.Spares {
-		s.addSpareChannel(id, now)
+		s.AddSpareChannel(id, now)
 	}
 	s.saveRecord(now)
 }
 
-// addSpareChannel gives a channel whose first sequence is being released to the ignore test or to the pool, if either needs it.
-func (s *Pairs) addSpareChannel(id uint64, now time.Time) {
+// AddSpareChannel gives a channel whose first sequence is being released to the ignore test or to the pool, if either needs it.
+func (s *Pairs) AddSpareChannel(id uint64, now time.Time) {
 	switch p := s.Pool; {
 	case s.Ignore.NeedsChannel():
 		s.Ignore.SetChannel(id, now)
@@ -140,14 +134,24 @@ func (s *Pairs) addSpareChannel(id uint64, now time.Time) {
 func (s *Pairs) RecordGossip(messageCount int, now time.Time) {
 	s.Pool.record.GossipCount += messageCount
 	s.Pool.saveClock(now)
+	for _, r := range s.record.Pairs {
+		if r.State >= pairSeeded && r.PostSeedCount < minPostSeedCount && s.Pool.readClock(now) > r.SeededUntil {
+			r.PostSeedCount += messageCount
+			s.saveRecord(now)
+		}
+	}
 }
 
-// getRenewalAge returns the age at which a channel of a pair is renewed. It leaves time for a leader change, unless the renewals
-// would then take over a quarter of the credits, or would delay fill frames, which need all credits of their origins.
-func (s *Pairs) getRenewalAge(channelCount int) time.Duration {
-	p := s.Pool
-	if p.IsFilling {
-		return p.Expiry.Shortest * 3 / 4
+// BuildFillerFrame returns up to maxLength messages that a control channel waits for, or nil. No batch may be unreleased.
+func (s *Pairs) BuildFillerFrame(maxLength int, allocateChannel func() uint64, now time.Time) *Frame {
+	frame := &Frame{}
+	for _, r := range s.listPairs(pairSeeded) {
+		for s.Pool.readClock(now) > r.SeededUntil && len(frame.Keys) < min(maxLength, s.countMissingGossip(r, 0, now)) {
+			frame.addSpare(allocateChannel())
+		}
 	}
-	return max(p.Expiry.Shortest*2/5, 4*time.Duration(channelCount)*timing.CreditReturn/time.Duration(p.Issuer.Ledger.Limit))
+	if len(frame.Keys) == 0 {
+		return nil
+	}
+	return frame
 }

@@ -65,6 +65,9 @@ func (p *Pool) ChooseChannel(leadTime time.Duration, now time.Time) (best *Choic
 			continue
 		}
 		choice.mismatchCount = unobservedWeight*choice.Members.DifferenceCardinality(relaying) + p.countMissingPeers(choice.Usable, relaying)
+		if p.HasPairs { // the joiners need their probes before the instant, and no later channel may follow
+			choice.mismatchCount = choice.Usable.SymmetricDifferenceCardinality(relaying)
+		}
 		// A tie goes to the channel in use, so that the others stay idle.
 		if best == nil {
 			best = choice

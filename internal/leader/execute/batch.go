@@ -45,7 +45,7 @@ type batchRecord struct {
 	IsContinued      bool `cbor:",omitempty"`
 	// Frame, unless nil, replaces the release.
 	Frame *channel.Frame `cbor:",omitempty"`
-	// UnusedLayerCount layers of a filled channel follow those of the plan. A relay that has only the body of the fill releases them.
+	// UnusedLayerCount blockers of a filled channel follow the layers of the plan. A relay that has only the body of the fill releases them.
 	UnusedLayerCount int `cbor:",omitempty"`
 	// Unstaged lists the peers that had not confirmed staging at the release, or the
 	// previous release on the channel. The release is never injected at them.
@@ -124,6 +124,8 @@ func (b *batch) enterState(next batchState, now time.Time) {
 }
 
 func (b *batch) isSeed() bool { return len(b.Batch.Layers) == 0 }
+
+func (b *batch) isLoneSeed() bool { return b.isSeed() && !b.isFrame() }
 
 func (b *batch) getAllLayers() measurement.LayerMask {
 	return measurement.LayerMask(uint64(1)<<len(b.Batch.Layers) - 1)

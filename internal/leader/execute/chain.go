@@ -31,7 +31,8 @@ func (c *openChains) startChain(b *batch, startAt time.Time) {
 // batch before it. The chains prevent that, except after idle time or a release that came later than predicted.
 func (r *releaser) getJoinerWait(b *batch) time.Duration {
 	if previous := r.findLatestReleased(); previous != nil && previous.Slot.ReleaseSequence == 0 &&
-		b.Batch.Members == nil && b.Slot.Channel >= previous.Slot.Channel && !pacing.ShouldShareWindows(&r.guard) {
+		b.Batch.Members == nil && b.Slot.Channel >= previous.Slot.Channel && !pacing.ShouldShareWindows(&r.guard) &&
+		(b.Frame == nil || !previous.isSeed() || b.countMessages()+previous.countMessages() > r.guard.Limit) {
 		return r.guard.Lateness
 	}
 	return 0

@@ -33,7 +33,7 @@ func (e *Executor) stepChannels(now time.Time) {
 		}
 	}
 	e.pool.EchoUncertainty, e.pool.SendWindow = e.fleet.GetEchoUncertainty(), e.findSendWindow(now)
-	e.pool.IsFilling = e.isFilling(now)
+	e.pool.IsFilling, e.pool.HasPairs = e.isFilling(now), e.sweep.ReusesChannels()
 	e.pool.RecordRelays(relays, now)
 	e.pool.Step(now)
 	e.pool.Pairs.Step(relays, now)
@@ -57,8 +57,8 @@ func (r *releaser) recordChannelRelease(b *batch, now time.Time) {
 	if pairs := &r.pool.Pairs; r.sweep.ReusesChannels() {
 		if b.Frame != nil {
 			pairs.RecordFrame(b.Frame, now)
-		} else if b.countMessages() == 1 && pairs.Ignore.NeedsChannel() { // the beacon
-			pairs.Ignore.SetChannel(b.Slot.Channel, now)
+		} else if b.isLoneSeed() {
+			pairs.AddSpareChannel(b.Slot.Channel, now)
 			b.providesChannel = false
 		}
 		pairs.RecordGossip(b.countMessages(), now)

@@ -13,7 +13,8 @@ import (
 
 const (
 	// One release can miss an error: a fault delays writes, and a new connection has no round trip yet.
-	clockTestLength = 2
+	clockTestLength   = 2
+	maxClockSeedCount = 2 * clockTestLength
 	// The owners inject the last release at about ownerOriginCount peers, because they stand in for witnesses.
 	ownerOriginCount = 256
 	// A margin above toleratedClockError is tested again, at doubling intervals and at most
@@ -36,6 +37,8 @@ type clockTest struct {
 	// batch is the latest release of a test, which still needs missingCount releases.
 	batch                    measurement.BatchID
 	missingCount, retryCount int
+	// seedCount counts the lone seeds that were queued for any test.
+	seedCount int
 	// earliness is the most by which an echo has preceded the start of its release. A retry replaces it by recentEarliness.
 	earliness, recentEarliness time.Duration
 }
@@ -50,7 +53,7 @@ func (t *clockTest) getMargin(epoch int) (margin time.Duration, isTested bool) {
 func (t *clockTest) addRelease(batch measurement.BatchID, epoch int) bool {
 	switch {
 	case t.epoch != epoch:
-		*t = clockTest{epoch: epoch, missingCount: clockTestLength, earliness: t.earliness, recentEarliness: t.earliness}
+		*t = clockTest{epoch: epoch, missingCount: clockTestLength, earliness: t.earliness, recentEarliness: t.earliness, seedCount: t.seedCount}
 	case t.missingCount > 0:
 	case t.earliness > toleratedClockError && t.retryCount < maxClockRetryCount && batch > t.batch+4<<t.retryCount:
 		t.missingCount, t.retryCount, t.recentEarliness = clockTestLength, t.retryCount+1, 0
@@ -59,6 +62,19 @@ func (t *clockTest) addRelease(batch measurement.BatchID, epoch int) bool {
 	}
 	t.batch = batch
 	return true
+}
+
+// canTestClocks reports whether every peer can be an origin of b.
+func (r *releaser) canTestClocks(b *batch) bool {
+	return !r.sweep.Settings.Receipts && (!b.isSeed() || b.isLoneSeed() && r.rules.isReady && r.sweep.ReusesChannels())
+}
+
+// needsClockSeed reports whether a lone seed should test the clocks before the next gap frame. The gap frames and the fills
+// then follow each other a quarter sooner. The witnesses have measured their round trips after the first truncation frame.
+func (e *Executor) needsClockSeed() bool {
+	test := &e.releaser.clockTest
+	_, isTested := test.getMargin(e.fleet.PathEpoch)
+	return !isTested && test.seedCount < maxClockSeedCount && e.sweep.ReusesChannels() && e.needsGapFrame() && !e.calibrator.NeedsMinLimitTest() && e.guard.PathReserve == 0
 }
 
 // needsOwner reports whether the owner must inject the release of b at peer.

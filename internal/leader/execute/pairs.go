@@ -52,11 +52,14 @@ func (e *Executor) describePairs(releaseAt time.Time) measurement.PairSupply {
 }
 
 func (e *Executor) countGossipLeft() int {
-	count := e.pool.Pairs.CountGossipLeft()
-	for _, b := range e.listUnreleased() {
-		count -= b.countMessages()
+	return max(0, e.pool.Pairs.CountGossipLeft()-e.countQueuedMessages())
+}
+
+func (q *batchQueue) countQueuedMessages() (count int) {
+	for _, b := range q.listUnreleased() {
+		count += b.countMessages()
 	}
-	return max(0, count)
+	return count
 }
 
 // countMessages returns the number of keys that the release of b adds to the pool of a hidden peer.
@@ -67,20 +70,25 @@ func (e *Executor) queuePairFrame(demand measurement.ChannelDemand, queue []*bat
 	if e.discardBatchesBeforeAlarm(now); !e.sweep.ReusesChannels() {
 		return false
 	}
-	if index := slices.IndexFunc(queue, func(b *batch) bool { return b.Frame != nil }); index >= 0 {
-		return queue[index].Frame.IsFill()
+	if index := slices.IndexFunc(queue, func(b *batch) bool { return b.isSeed() }); index >= 0 {
+		return !e.pool.Pairs.HasFilled() || queue[index].Frame != nil && queue[index].Frame.IsFill()
 	}
 	pairs := &e.pool.Pairs
 	frame := pairs.BuildSeedFrame(releaseAt)
 	if frame == nil {
 		frame = pairs.BuildFillFrame(demand.PairCount, e.countGossipLeft(), e.allocateChannel, now)
 	}
-	hasOpenBatch := slices.ContainsFunc(e.batches, func(b *batch) bool { return !b.isSeed() && b.Batch.Members == nil && b.state <= batchSaving })
-	if frame == nil && e.countGossipLeft() > 0 && (!hasOpenBatch || pairs.Ignore.NeedsChannel()) { // an open batch provides a channel itself
-		frame = pairs.BuildSpareFrame(e.allocateChannel, now)
+	if frame == nil && e.isEngineIdle && len(queue) == 0 {
+		frame = pairs.BuildFillerFrame(e.rules.budget-slices.Max(e.predictBacklog(nil, len(e.rules.bumps), releaseAt)), e.allocateChannel, now)
 	}
+	hasOpenBatch := slices.ContainsFunc(e.batches, func(b *batch) bool { return !b.isSeed() && b.Batch.Members == nil && b.state <= batchSaving })
 	if frame == nil {
-		return false
+		// An open batch provides a channel itself.
+		needsSeed := e.countGossipLeft() > 0 && (!hasOpenBatch || pairs.Ignore.NeedsChannel()) && pairs.NeedsSpareChannel(now)
+		if needsSeed {
+			e.queueLoneSeed(now)
+		}
+		return needsSeed
 	}
 	e.counters.LastBatch++
 	b := &batch{enteredAt: now}
@@ -166,9 +174,10 @@ func (b *batch) listConfirmed() *bitset.BitSet {
 }
 
 // fitPairShape limits the shape of a batch on a pair to what its filled channel can repeat, and reports whether the batch may be planned.
-// A relay that has only the body of the fill releases all of it with that batch, however few layers it has.
+// A relay that has only the body of the fill releases all of it with that batch, however few layers it has. The sink roles leave
+// room for as many of an earlier batch, because the repetition cannot avoid the peers that have those.
 func (e *Executor) fitPairShape(request *PlanRequest, chainLength int, hasShape bool) bool {
-	roleCount := (e.rules.budget - 1 - request.choice.Channel.CountPairLayers()) / chainLength
+	roleCount := max(1, (e.rules.budget-1-request.choice.Channel.CountBlockers())/chainLength/2)
 	if !hasShape && !request.PairUse.IsControl { // the guard holds the release until it fits
 		request.Shape, request.SinkRoleLimits = measurement.Shape{LayerCount: request.Supply.LayerCount, SinkRoleLimit: roleCount}, nil
 		hasShape = true

@@ -100,8 +100,10 @@ func (r *releaser) releaseIfDue(b *batch, now time.Time) {
 		r.abandonBatch(b, now)
 	case !b.IsTruncationTest && (!b.isSeed() || b.isFrame()) && r.calibrator.NeedsMinLimitTest(): // the budget fell while b was queued
 		r.abandonBatch(b, now)
+	case b.channel != nil && b.channel.LacksGossip(): // a batch before it was abandoned
+		r.abandonBatch(b, now)
 	case guard.CanRelease(&load, startAt):
-		if !b.isSeed() && !r.sweep.Settings.Receipts && r.clockTest.addRelease(b.Batch.ID, r.fleet.PathEpoch) { // a grant that arrives late hides an error
+		if r.canTestClocks(b) && r.clockTest.addRelease(b.Batch.ID, r.fleet.PathEpoch) { // a grant that arrives late hides an error
 			startAt = clock.GetLater(startAt, now.Add(r.getLead(maxOriginLeg+r.fleet.MaxRoundTrip/2)))
 		}
 		r.releaseBatch(b, &budget.Release{Load: load, StartAt: startAt, LastEchoAt: startAt}, now)

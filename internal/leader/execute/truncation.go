@@ -56,6 +56,11 @@ func (e *Executor) queueTruncationTest(now time.Time) {
 	}
 	_, haveReleasesSpread := e.guard.GetBurstTime()
 	switch isExtended, startAt := e.releaser.isTestExtended(), e.predictRelease(now); {
+	case e.needsClockSeed():
+		if haveReleasesSpread {
+			e.releaser.clockTest.seedCount++
+			e.queueLoneSeed(now)
+		}
 	case e.calibrator.CountMissingFrames() == 0, (isExtended || e.calibrator.HasTruncatedFrame()) && e.needsGapFrame():
 		e.queueGapFrame(now)
 	case isExtended && !haveReleasesSpread: // the echoes of the previous frame determine the next
@@ -227,6 +232,9 @@ func (r *releaser) injectFrame(b *batch, group *grant.Group, peer measurement.Pe
 		}
 	}
 	write := control.Write{Peer: peer, Release: true, FrameSize: length, Allowance: r.guard.Limit}
+	if b.Frame != nil {
+		write.Allowance = max(length, r.issuer.GetOwnerAllowance(peer, r.placement))
+	}
 	granted := group.AddExchange(senders[0], write, r.frame.payload)
 	if granted != nil {
 		if b.Frame != nil {
