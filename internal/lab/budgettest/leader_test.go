@@ -37,6 +37,8 @@ type testLeader struct {
 	jobs     []*leader.Job
 	sessions []testSession
 	results  []*measurement.Result
+	// budget is that of the latest calibration.
+	budget int
 	// batchesByKey holds the batch of each conflict key so far.
 	batchesByKey   map[measurement.Slot]measurement.BatchID
 	exclusiveSlots map[measurement.Slot]bool
@@ -84,6 +86,9 @@ func startTestLeader(t *testing.T, scheduler *scheduler, seed uint64, rules goss
 		HandleEvent: func(event measurement.Event) {
 			if event.Result != nil {
 				l.results = append(l.results, event.Result)
+			}
+			if event.Calibration != nil {
+				l.budget = event.Calibration.Budget
 			}
 		},
 	}

@@ -1,6 +1,7 @@
 package budgettest
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -19,6 +20,8 @@ type testPeer struct {
 	injections peer.Injections
 	// connections holds the function that sends a frame, by connection ID.
 	connections []func([]gossip.Message)
+	// floodLimit, unless 0, replaces that of the network on the peer's links.
+	floodLimit int
 	// The peer receives nothing until offlineUntil.
 	offlineUntil time.Duration
 	// handleRelay, unless nil, replaces testNetwork.unlistedRelays for this peer.
@@ -32,12 +35,16 @@ type testNetwork struct {
 	peers      []*testPeer
 	// unlistedRelays holds the keys of the messages that unlisted peers relayed.
 	unlistedRelays map[measurement.Slot]bool
+	// injectedAt holds the latest time at which a prober has sent each key.
+	injectedAt map[measurement.Key]time.Time
+	// handleInjection, unless nil, gets each key before injectedAt does.
+	handleInjection func(measurement.Key)
 }
 
 // newTestNetwork returns a random graph in which a third of the links are slow.
 func newTestNetwork(scheduler *scheduler, random *rand.Rand, rules gossip.Rules) *testNetwork {
 	n := &testNetwork{scheduler: scheduler, floodLimit: rules.FloodLimit, meter: peer.NewMeter(rules.FloodLimit)}
-	n.unlistedRelays = map[measurement.Slot]bool{}
+	n.unlistedRelays, n.injectedAt = map[measurement.Slot]bool{}, map[measurement.Key]time.Time{}
 	for range peerCount {
 		n.peers = append(n.peers, &testPeer{pool: peer.New(rules, false)})
 	}
@@ -47,11 +54,14 @@ func newTestNetwork(scheduler *scheduler, random *rand.Rand, rules gossip.Rules)
 			delay = drawDuration(random, delay, maxLinkDelay)
 		}
 		ends := random.Perm(peerCount)
-		a, b := n.peers[ends[0]], n.peers[ends[1]]
-		toB, toA := n.newSender(b, delay), n.newSender(a, delay)
-		a.connections, b.connections = append(a.connections, toB), append(b.connections, toA)
+		n.addLink(n.peers[ends[0]], n.peers[ends[1]], delay)
 	}
 	return n
+}
+
+func (n *testNetwork) addLink(a, b *testPeer, delay time.Duration) {
+	toB, toA := n.newSender(b, delay), n.newSender(a, delay)
+	a.connections, b.connections = append(a.connections, toB), append(b.connections, toA)
 }
 
 // newSender returns the sending end of target's next connection.
@@ -59,7 +69,7 @@ func (n *testNetwork) newSender(target *testPeer, delay time.Duration) func([]go
 	send, id, limiter := n.scheduler.newPath(delay, &stall{}), len(target.connections), &peer.Limiter{}
 	return func(messages []gossip.Message) {
 		send(func() {
-			acceptedCount, _ := n.meter.AdmitLinkMessages(limiter, n.floodLimit, n.scheduler.now, len(messages))
+			acceptedCount, _ := n.meter.AdmitLinkMessages(limiter, cmp.Or(target.floodLimit, n.floodLimit), n.scheduler.now, len(messages))
 			n.receiveFrame(target, id, messages[:acceptedCount])
 		})
 	}
@@ -125,6 +135,13 @@ func (d peerDialer) openConnection(entry gossip.DirectoryEntry, stream *prober.S
 
 func (c *proberConnection) Send(request protocol.Request) error {
 	request.Messages, request.Query = slices.Clone(request.Messages), slices.Clone(request.Query)
+	for _, message := range request.Messages {
+		key := measurement.Key{Channel: message.Channel, Sequence: message.Sequence}
+		if c.network.handleInjection != nil {
+			c.network.handleInjection(key)
+		}
+		c.network.injectedAt[key] = c.network.scheduler.getWallTime()
+	}
 	c.send(func() {
 		n := c.network
 		if c.target.connections[c.id] == nil {

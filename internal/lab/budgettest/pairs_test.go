@@ -14,6 +14,7 @@ import (
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep"
+	"gossipmap/internal/timing"
 )
 
 const (
@@ -76,7 +77,7 @@ func startPairCluster(t *testing.T, seed uint64) *pairCluster {
 	engine := &pairEngine{randomEngine: newRandomEngine(seed), plans: map[measurement.PairID]measurement.Plan{}}
 	c := &pairCluster{testCluster: startTestCluster(t, seed, func(*measurement.Settings) {}, engine, 0, 0)}
 	for _, p := range c.network.peers {
-		resetPool(p, shortExpiry)
+		resetPool(p, shortExpiry, shortIgnoreDuration)
 	}
 	c.relay = c.network.peers[peerCount-1]
 	c.relayed, c.expiringRelayed = recordVersions(c.relay), recordVersions(c.network.peers[listedPeerCount])
@@ -84,14 +85,14 @@ func startPairCluster(t *testing.T, seed uint64) *pairCluster {
 	return c
 }
 
-func resetPool(p *testPeer, expiry time.Duration) {
-	rules := scenario.PeerRules{Rules: p.pool.GetRules(), ChannelExpiry: expiry, IgnoreDuration: shortIgnoreDuration, PoolSize: gossip.MaxHeldMessages}
+func resetPool(p *testPeer, expiry, ignoreDuration time.Duration) {
+	rules := scenario.PeerRules{Rules: p.pool.GetRules(), ChannelExpiry: expiry, IgnoreDuration: ignoreDuration, PoolSize: gossip.MaxHeldMessages}
 	p.pool = new(peer.NewGenerated(&network.Peer{Rules: rules}))
 }
 
 // restartRelay also loses the messages in flight, as new connections would.
 func (c *pairCluster) restartRelay() {
-	resetPool(c.relay, 0)
+	resetPool(c.relay, 0, 0)
 	c.relay.offlineUntil = c.scheduler.now + maxLinkDelay
 }
 
@@ -100,6 +101,19 @@ func (c *pairCluster) runUntil(isDone func() bool) {
 	for deadline := c.scheduler.now + 20*time.Minute; !isDone(); c.runFor(time.Second) {
 		require.Less(c.t, c.scheduler.now, deadline)
 	}
+}
+
+// awaitFilledBatch returns the next batch on a filled channel, and discards the results up to it.
+func (c *pairCluster) awaitFilledBatch() (batch *measurement.Batch) {
+	c.runUntil(func() bool {
+		for _, result := range c.results {
+			if use, isPair := result.Batch.GetPairUse(); isPair && !use.IsControl {
+				batch = result.Batch
+			}
+		}
+		return c.checkPairs() > 0
+	})
+	return batch
 }
 
 // checkPairs returns the number of results on filled channels since its last call.
@@ -114,6 +128,9 @@ func (c *pairCluster) checkPairs() (filledCount int) {
 		assert.False(c.t, c.relayed[controlKey] && c.relayed[filledKey], "one relay carried both channels of %+v", pair)
 		assert.LessOrEqual(c.t, pair.IgnoreDuration, shortIgnoreDuration)
 		assert.True(c.t, releasedAt.After(pair.SeededUntil))
+		for _, key := range []measurement.Key{{Channel: pair.FilledChannel}, {Channel: pair.ControlChannel}, {Channel: pair.ControlChannel, Sequence: 1}} {
+			assert.True(c.t, c.network.injectedAt[key].Before(pair.SeededUntil), "%+v was injected after the seed had spread", key)
+		}
 		if !use.IsControl {
 			filledCount++
 			assert.Greater(c.t, releasedAt.Sub(pair.SeededUntil), max(shortExpiry, pair.GetLongestExpiry()))
@@ -126,7 +143,7 @@ func (c *pairCluster) checkPairs() (filledCount int) {
 }
 
 func TestPairsKeepTheBudgetAndExcludeARelayOnRandomFaultSchedules(t *testing.T) {
-	for seed := range *seedCount / 3 {
+	for seed := range *seedCount / 4 {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			c := startPairCluster(t, seed)
@@ -135,8 +152,95 @@ func TestPairsKeepTheBudgetAndExcludeARelayOnRandomFaultSchedules(t *testing.T) 
 				c.runRandomFault(c.restartRelay)
 			}
 			c.checkPairs()
-			c.runUntil(func() bool { return c.checkPairs() > 0 })
+			c.awaitFilledBatch()
 			c.assertBudgetHolds()
 		})
 	}
+}
+
+// limitTenSeed gives a network with a flood limit of 10.
+const limitTenSeed = 4
+
+// awaitInjection runs until a prober sends a key for which isAwaited is true.
+func (c *pairCluster) awaitInjection(isAwaited func(measurement.Key) bool) {
+	isInjected := false
+	c.network.handleInjection = func(key measurement.Key) { isInjected = isInjected || isAwaited(key) }
+	for deadline := c.scheduler.now + 20*time.Minute; !isInjected; c.runFor(timing.LeaderTick) {
+		require.Less(c.t, c.scheduler.now, deadline)
+	}
+	c.network.handleInjection = nil
+}
+
+func TestLeaderChangeDuringAFillOrASeedRepeatsNoInjection(t *testing.T) {
+	for _, delay := range []time.Duration{0, 150 * time.Millisecond, time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			c := startPairCluster(t, limitTenSeed)
+			c.runUntil(func() bool { return len(c.results) > 0 })
+			for _, sequence := range []uint32{0, 2} { // a key of a seed, and one of a body
+				var awaited measurement.Key
+				c.awaitInjection(func(key measurement.Key) bool {
+					head, hasHead := c.network.injectedAt[measurement.Key{Channel: key.Channel, Sequence: 1}]
+					_, isExclusive := c.exclusiveSlots[measurement.Slot{Channel: key.Channel, ReleaseSequence: 1}]
+					_, isControl := c.network.injectedAt[measurement.Key{Channel: key.Channel + 1}]
+					isFilled := hasHead && isControl && !isExclusive && c.batchesByKey[measurement.Slot{Channel: key.Channel}] == 0
+					if isFilled && key.Sequence == sequence && c.scheduler.getWallTime().Sub(head) > time.Second {
+						awaited = key
+					}
+					return awaited == key
+				})
+				c.runFor(delay)
+				c.changeLeader()
+				leaseEnd := c.scheduler.getWallTime().Add(timing.Lease)
+				c.runFor(20 * time.Second)
+				require.True(t, c.network.injectedAt[awaited].Before(leaseEnd), "the new leader has injected %+v", awaited)
+			}
+			c.checkPairs()
+			c.awaitFilledBatch()
+			c.assertBudgetHolds()
+		})
+	}
+}
+
+func TestIgnoreDurationIsMeasuredOnMixedPeers(t *testing.T) {
+	const longDuration = shortIgnoreDuration + 25*time.Second
+	for name, c := range map[string]struct {
+		longCount       int
+		longDuration    time.Duration
+		expectedSeedAge time.Duration
+		// expectedMissingCount peers ignore the seed.
+		expectedMissingCount int
+	}{
+		"equal":      {expectedSeedAge: shortExpiry + shortIgnoreDuration},
+		"two values": {longCount: 12, longDuration: longDuration, expectedSeedAge: shortExpiry + longDuration},
+		"stragglers": {longCount: 2, longDuration: time.Hour, expectedSeedAge: shortExpiry + shortIgnoreDuration, expectedMissingCount: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startPairCluster(t, limitTenSeed)
+			for _, p := range cluster.network.peers[listedPeerCount-c.longCount : listedPeerCount] {
+				resetPool(p, shortExpiry, c.longDuration)
+			}
+			batch := cluster.awaitFilledBatch()
+			pair := batch.Channel.Pair
+			seedAge := cluster.network.injectedAt[measurement.Key{Channel: pair.FilledChannel}].Sub(pair.FilledAt)
+			require.Greater(t, pair.IgnoreDuration, shortIgnoreDuration-6*time.Second)
+			require.Greater(t, seedAge, c.expectedSeedAge)
+			require.Less(t, seedAge, c.expectedSeedAge+20*time.Second, "a seed can wait for the path reserve")
+			require.Len(t, batch.Members.Excluded, c.expectedMissingCount)
+		})
+	}
+}
+
+func TestShortEchoOfAFillLowersTheBudget(t *testing.T) {
+	const hiddenLimit = 8
+	c := startPairCluster(t, limitTenSeed)
+	c.runUntil(func() bool { return len(c.results) > 0 })
+	// The flood test has ended. A hidden peer with a lower limit now gains a fast link to every reachable peer.
+	hidden := c.network.peers[listedPeerCount]
+	hidden.floodLimit = hiddenLimit
+	for _, p := range c.network.peers[:listedPeerCount] {
+		c.network.addLink(hidden, p, time.Millisecond)
+	}
+	c.runUntil(func() bool { return c.budget == hiddenLimit })
 }

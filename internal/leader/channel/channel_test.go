@@ -14,14 +14,14 @@ func TestHoldersAreThePeersAtWhichTheChannelCanBeAlive(t *testing.T) {
 	const lifetime, peerCount, hiddenPeer = 20, 6, 6
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 500 {
-		c := &Channel{Record: Record{RelayedUntil: poolTime(random.IntN(30)), Lacking: &bitset.BitSet{}}}
-		var now poolTime
+		c := &Channel{Record: Record{RelayedUntil: Time(random.IntN(30)), Lacking: &bitset.BitSet{}}}
+		var now Time
 		for range random.IntN(5) {
-			now += poolTime(random.IntN(25))
+			now += Time(random.IntN(25))
 			peers := bitset.From([]uint64{random.Uint64N(1 << peerCount)})
-			c.Renewals = append(c.Renewals, &renewalRecord{StartedAt: now, EndedAt: now + poolTime(random.IntN(15)), Peers: peers})
+			c.Renewals = append(c.Renewals, &renewalRecord{StartedAt: now, EndedAt: now + Time(random.IntN(15)), Peers: peers})
 		}
-		now += poolTime(1 + random.IntN(40))
+		now += Time(1 + random.IntN(40))
 		holders := c.listHolders(now, lifetime)
 		for peer := range uint(hiddenPeer + 1) {
 			storedAt := c.RelayedUntil

@@ -40,7 +40,7 @@ func (p *Pool) startEarlyRenewals(now time.Time) {
 			servedCount++
 		}
 		peers = slices.DeleteFunc(peers, c.hasLost)
-		if len(peers) > 0 && min(p.getAge(c, now), now.Sub(c.earlyRenewalAt)) > interval && c.RenewalCount < maxRenewalCount {
+		if len(peers) > 0 && min(p.getAge(c, now), now.Sub(c.earlyRenewalAt)) > interval && c.RenewalCount < MaxRenewalCount {
 			p.addRenewal(c, peers, now)
 			c.renewal.isEarly, c.earlyRenewalAt = true, now
 		}

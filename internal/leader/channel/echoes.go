@@ -15,7 +15,7 @@ const silentResultCount = 3
 // ListRelaying returns the peers that should be members. A silent one would add nothing, and
 // void every proof once it left.
 func (p *Pool) ListRelaying() *bitset.BitSet {
-	relaying := p.Placement.Available.Intersection(p.Tested).Difference(&p.Keepers)
+	relaying := p.Placement.Available.Intersection(p.Tested).Difference(&p.NonExpiring)
 	for peer, count := range p.echolessCounts {
 		if count == silentResultCount {
 			relaying.Clear(uint(peer))
@@ -53,7 +53,7 @@ func (p *Pool) RecordResult(id uint64, result *measurement.Result, now time.Time
 	}
 	if echoless.InPlaceDifference(&echoed); result.Batch.Members == nil {
 		p.silent = echoless
-	} else if c := p.findChannel(id); c != nil {
+	} else if c := p.FindChannel(id); c != nil {
 		if c.gapped = *echoless.Difference(&p.silent); c.gapped.Count() > echoed.Count() {
 			p.RemoveChannel(id, now)
 		}

@@ -9,57 +9,41 @@ import (
 // not on the pool's clock. A new leader's cluster time can come from wall clocks, and so can lag
 // that of its predecessor. Only the monotonic clock of a prober that has outlived both shows by how much.
 
-// RetainSavedClocks prepares AccountForOutage if the pool, its canaries and its pairs have started with any channel.
+// ClockUser saves times of the pool's clock, and cluster times, for channels of its own.
+type ClockUser interface {
+	// HasTimes reports whether it has saved any.
+	HasTimes() bool
+	// CorrectTimes takes a lower bound of the time without a leader, and an upper bound of the lag of cluster time.
+	CorrectTimes(shortestOutage, clockLag time.Duration, now time.Time)
+	// DiscardTimes replaces CorrectTimes if those bounds are unknown.
+	DiscardTimes(now time.Time)
+}
+
+// RetainSavedClocks prepares AccountForOutage. The pool and its ClockUsers must have started.
 func (p *Pool) RetainSavedClocks() {
-	if p.hasAnyChannel() {
+	if p.hasTimes() {
 		p.predecessor = new(p.record)
 	}
 }
 
-// AccountForOutage corrects the saved times for the period without a leader, or discards the
-// fills and the canaries if its length is unknown. Only its first call has an effect, and must precede
-// this leader's first release and first save.
+func (p *Pool) hasTimes() bool {
+	return len(p.channels) > 0 || slices.ContainsFunc(p.ClockUsers, ClockUser.HasTimes)
+}
+
+// AccountForOutage lets the ClockUsers correct their times for the period without a leader. Only its
+// first call has an effect, and must precede this leader's first release and first save.
 func (p *Pool) AccountForOutage(now time.Time) {
 	saved := p.predecessor
 	if p.predecessor = nil; saved == nil {
 		return
 	}
-	if savedAt, uncertainty, isKnown := p.Issuer.Fleet.DateReadings(saved.ProberClocks); isKnown {
-		shortestOutage := max(0, saved.SavedAt-p.readClock(savedAt)-uncertainty)
-		for _, r := range p.Pairs.record.Pairs {
-			r.FilledUntil -= shortestOutage
+	savedAt, uncertainty, isKnown := p.Issuer.Fleet.DateReadings(saved.ProberClocks)
+	for _, user := range p.ClockUsers {
+		if isKnown {
+			user.CorrectTimes(max(0, saved.SavedAt-p.ReadClock(savedAt)-uncertainty), max(0, saved.ClusterTime.Sub(p.Anchor.Convert(savedAt))+uncertainty), now)
+		} else {
+			user.DiscardTimes(now)
 		}
-		p.Pairs.Ignore.record.RelayedUntil -= shortestOutage
-		p.subtractClockLag(max(0, saved.ClusterTime.Sub(p.Anchor.Convert(savedAt))+uncertainty))
-	} else {
-		p.discardUndatedChannels(now)
 	}
-	p.Pairs.saveRecord(now)
-	p.Pairs.Ignore.saveRecord(now)
-	p.Canaries.saveRecord()
-}
-
-// SkipSeed keeps the seed of an earlier leader, whose release time is not corrected, from adding canaries.
-func (t *CanaryTest) SkipSeed(seed Relay) {
-	t.record.LastSeed = max(t.record.LastSeed, seed.Slot.Channel)
-}
-
-func (p *Pool) subtractClockLag(lag time.Duration) {
-	for _, r := range p.Pairs.record.Pairs {
-		r.FilledAt = r.FilledAt.Add(-lag)
-	}
-	p.Pairs.Ignore.record.ReleasedAt = p.Pairs.Ignore.record.ReleasedAt.Add(-lag)
-	for index, c := range p.Canaries.record.Channels {
-		p.Canaries.record.Channels[index].RelayedAt = c.RelayedAt.Add(-lag)
-	}
-}
-
-func (p *Pool) discardUndatedChannels(now time.Time) {
-	for _, r := range slices.Clone(p.Pairs.record.Pairs) {
-		p.Pairs.discardPair(r, now)
-	}
-	p.Pairs.Ignore.restart(now)
-	if len(p.Canaries.record.Channels) > 0 && !p.Canaries.HasPassed() {
-		p.Canaries.Restart()
-	}
+	p.SaveClock(now)
 }

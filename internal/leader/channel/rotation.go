@@ -21,6 +21,8 @@ const (
 	maxChannelCount = 24
 	// unobservedWeight makes a member that can void the proofs of others worse than a missing one.
 	unobservedWeight = 16
+	// seedInterval is the least time between two seeds that joiners or vanished peers ask for.
+	seedInterval = 10 * time.Second
 	// minUnknownWait is the least estimate of the wait for a channel while the expiry is not measured.
 	minUnknownWait = 5 * time.Second
 )
@@ -51,7 +53,7 @@ func (c *Channel) newChoice(holders, relaying *bitset.BitSet) *Choice {
 // ChooseChannel returns the ordinary channel that suits a batch in leadTime best. Without one, it
 // returns an estimate of the further wait.
 func (p *Pool) ChooseChannel(leadTime time.Duration, now time.Time) (best *Choice, wait time.Duration) {
-	wait, relaying, releaseAt := p.getLongestExpiry(), p.ListRelaying(), p.readClock(now)+leadTime
+	wait, relaying, releaseAt := p.GetLongestExpiry(), p.ListRelaying(), p.ReadClock(now)+leadTime
 	for _, c := range p.listOrdinaryChannels() {
 		members := c.listHolders(releaseAt, p.getChannelLifetime(c))
 		if idleWait := p.getIdleWait(c, releaseAt); members == nil || p.Expiry.Longest == 0 || idleWait > 0 {
@@ -65,7 +67,7 @@ func (p *Pool) ChooseChannel(leadTime time.Duration, now time.Time) (best *Choic
 			continue
 		}
 		choice.mismatchCount = unobservedWeight*choice.Members.DifferenceCardinality(relaying) + p.countMissingPeers(choice.Usable, relaying)
-		if p.HasPairs { // the joiners need their probes before the instant, and no later channel may follow
+		if p.PrefersJoiners { // no later channel may follow in time for their probes
 			choice.mismatchCount = choice.Usable.SymmetricDifferenceCardinality(relaying)
 		}
 		// A tie goes to the channel in use, so that the others stay idle.
@@ -92,7 +94,7 @@ func (p *Pool) countMissingPeers(usable, relaying *bitset.BitSet) uint {
 // getRotationInterval returns the least time between the starts of two channels. Where expiries
 // differ, a vanished member stays for their difference anyway.
 func (p *Pool) getRotationInterval() time.Duration {
-	return max(p.getLongestExpiry()/maxChannelCount, (p.getLongestExpiry()-p.Expiry.Shortest)/minChannelCount)
+	return max(p.GetLongestExpiry()/maxChannelCount, (p.GetLongestExpiry()-p.Expiry.Shortest)/minChannelCount)
 }
 
 func (p *Pool) hasVanishedPeers() bool { return !p.Placement.Available.IsSuperSet(p.Tested) }
@@ -100,7 +102,7 @@ func (p *Pool) hasVanishedPeers() bool { return !p.Placement.Available.IsSuperSe
 // countFreshChannels counts the ordinary channels that have a third of their renewals and sequences left.
 func (p *Pool) countFreshChannels() (count int) {
 	for _, c := range p.listOrdinaryChannels() {
-		if c.RenewalCount < maxRenewalCount*2/3 && c.NextSlot.ReleaseSequence < maxSequenceCount*2/3 {
+		if c.RenewalCount < MaxRenewalCount*2/3 && c.NextSlot.ReleaseSequence < maxSequenceCount*2/3 {
 			count++
 		}
 	}
@@ -111,32 +113,52 @@ func (p *Pool) countFreshChannels() (count int) {
 // besides pendingCount that it will get.
 func (p *Pool) NeedsChannel(pendingCount int, now time.Time) bool {
 	freshCount := pendingCount + p.countFreshChannels()
-	interval, age := p.getRotationInterval(), p.readClock(now)-p.record.ReservedAt
+	interval, age := p.getRotationInterval(), p.ReadClock(now)-p.record.ReservedAt
 	if freshCount < minChannelCount || freshCount >= maxChannelCount || age < interval {
 		return freshCount < minChannelCount
 	}
 	best, _ := p.ChooseChannel(interval, now)
 	// A renewed channel is used about two intervals later, and for one interval. The turn after that is vacant.
-	hasVacantTurn := p.hasVanishedPeers() && age > 2*interval && p.readClock(now)-p.record.RenewedAt > 4*interval
+	hasVacantTurn := p.hasVanishedPeers() && age > 2*interval && p.ReadClock(now)-p.record.RenewedAt > 4*interval
 	isPeerLost := slices.ContainsFunc(p.record.EarlyPeers, func(peer measurement.PeerIndex) bool {
 		return p.Placement.IsAvailable(peer) && !slices.ContainsFunc(p.listOrdinaryChannels(), func(c *Channel) bool { return !c.hasLost(peer) })
 	})
-	return best == nil || hasVacantTurn || isPeerLost || age > p.getLongestExpiry() && !best.Usable.IsSuperSet(p.ListRelaying())
+	return best == nil || hasVacantTurn || isPeerLost || age > p.GetLongestExpiry() && !best.Usable.IsSuperSet(p.ListRelaying())
 }
 
 // ReserveChannel records that an open batch that will provide a channel has been planned.
-func (p *Pool) ReserveChannel(now time.Time) { p.record.ReservedAt = p.readClock(now) }
+func (p *Pool) ReserveChannel(now time.Time) { p.record.ReservedAt = p.ReadClock(now) }
 
 // isRedundant reports whether a channel that is due is not worth its renewal.
 func (p *Pool) isRedundant(due *Channel, now time.Time) bool {
 	relaying := p.ListRelaying()
 	countMissing := func(c *Channel) uint {
-		return p.countMissingPeers(c.listUsable(cmp.Or(c.listHolders(p.readClock(now), p.getChannelLifetime(c)), relaying.Difference(c.Lacking))), relaying)
+		return p.countMissingPeers(c.listUsable(cmp.Or(c.listHolders(p.ReadClock(now), p.getChannelLifetime(c)), relaying.Difference(c.Lacking))), relaying)
 	}
 	missingCount := countMissing(due)
 	alternatives := slices.DeleteFunc(p.listOrdinaryChannels(), func(c *Channel) bool {
 		return c == due || c.RenewalCount < max(1, due.RenewalCount) || countMissing(c) > missingCount
 	})
-	isTurnNeeded := p.hasVanishedPeers() || p.Tested.Len() > p.record.InitialPeerCount || p.readClock(now)-p.record.RenewedAt > p.Expiry.Shortest/minChannelCount
+	isTurnNeeded := p.hasVanishedPeers() || p.Tested.Len() > p.record.InitialPeerCount || p.ReadClock(now)-p.record.RenewedAt > p.Expiry.Shortest/minChannelCount
 	return len(alternatives) >= minChannelCount && (!isTurnNeeded || int(missingCount) > p.Placement.GetToleratedCount())
+}
+
+// HasOrdinaryChannel reports whether the pool has a channel without an Owner.
+func (p *Pool) HasOrdinaryChannel() bool { return len(p.listOrdinaryChannels()) > 0 }
+
+// NeedsSeed replaces NeedsChannel where a channel costs a release of its own.
+func (p *Pool) NeedsSeed(now time.Time) bool {
+	_, hasJoiner := p.Tested.NextSet(p.record.LatestPeerCount)
+	freshCount := p.countFreshChannels()
+	return freshCount < minChannelCount ||
+		p.ReadClock(now)-p.record.ReservedAt > seedInterval && (hasJoiner || p.hasVanishedPeers() && freshCount < maxChannelCount/2)
+}
+
+// AddSeed adds a channel whose first sequence is being released. It replaces the oldest one in a full pool.
+func (p *Pool) AddSeed(id uint64, now time.Time) {
+	if ordinary := p.listOrdinaryChannels(); len(ordinary) >= maxChannelCount {
+		p.RemoveChannel(ordinary[0].NextSlot.Channel, now)
+	}
+	p.ReserveChannel(now)
+	p.AddChannel(measurement.Slot{Channel: id, ReleaseSequence: 1}, now)
 }

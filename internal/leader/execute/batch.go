@@ -13,46 +13,24 @@ import (
 	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/leader/fleet"
 	"gossipmap/internal/leader/grant"
+	"gossipmap/internal/leader/source"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
 )
 
-// batchState is the stage of a batch. A batch passes through the states in order, except
-// that any state can skip to batchFinished. A seed, which has no layers, does so once it has spread.
-type batchState uint8
-
-const (
-	batchQueued          batchState = iota
-	batchStaging                    // the peers get their versions
-	batchSpreading                  // some peers have not confirmed the release
-	batchAwaitingHits               // markers are in flight
-	batchChecking                   // the probers' observations are due
-	batchSaving                     // the result is being saved
-	batchAwaitingHorizon            // the check of a later batch will confirm its absences
-	batchFinished                   // it is kept until its messages have settled
-)
-
 // batchRecord is the saved part of a batch. The plan is saved apart, because it never changes.
 type batchRecord struct {
-	Batch measurement.Batch
-	Slot  measurement.Slot
-	// SeedCount, unless 0, makes the release one frame with the releases of that many consecutive channels.
-	SeedCount int `cbor:",omitempty"`
-	// GapChannel, unless 0, is that of one more release at the end of the frame.
-	GapChannel uint64 `cbor:",omitempty"`
-	// IsTruncationTest is true if a short echo of the frame lowers the budget, and IsContinued if later releases use its first channel.
-	IsTruncationTest bool `cbor:",omitempty"`
-	IsContinued      bool `cbor:",omitempty"`
-	// Frame, unless nil, replaces the release.
-	Frame *channel.Frame `cbor:",omitempty"`
+	source.Record
+	progressRecord
+}
+
+// progressRecord is the saved part of a batch that only the pipeline sees.
+type progressRecord struct {
 	// UnusedLayerCount blockers of a filled channel follow the layers of the plan. A relay that has only the body of the fill releases them.
 	UnusedLayerCount int `cbor:",omitempty"`
 	// Unstaged lists the peers that had not confirmed staging at the release, or the
 	// previous release on the channel. The release is never injected at them.
-	Unstaged  []measurement.PeerIndex
-	HasSpread bool
-	// IsVoid is true if the batch was released and must have no result.
-	IsVoid bool
+	Unstaged []measurement.PeerIndex
 	// Checks holds the check that each prober was sent, by prober name.
 	Checks map[string]checkRecord
 }
@@ -66,15 +44,18 @@ type checkRecord struct {
 
 // batch is a batch in execution.
 type batch struct {
-	batchRecord
-	roles roleTable
-	state batchState
+	source.Entry
+	progressRecord
+	// source and payload are nil unless the batch is a frame.
+	source  source.Source
+	payload *control.Payload
+	roles   roleTable
 	// expectedLoad is the load if every peer that the plan counts on gets staged.
 	expectedLoad budget.Load
-	// isRestored is true for the batch of an earlier leader, and hadSpread if that leader saved HasSpread.
-	isRestored, hadSpread bool
+	// hadSpread is true if an earlier leader saved HasSpread.
+	hadSpread bool
 	// progressAt is when a peer last confirmed a write or the release.
-	enteredAt, stagingStartAt, progressAt time.Time
+	stagingStartAt, progressAt time.Time
 	// channel is that of an exclusive batch, until its release.
 	channel *channel.Channel
 	// providesChannel is true until the pool has the channel of this open batch.
@@ -115,17 +96,15 @@ type peerProgress struct {
 	isQueried bool
 }
 
-// enterState is the only transition function of batchState.
-func (b *batch) enterState(next batchState, now time.Time) {
-	if next != b.state+1 && next != batchFinished {
-		panic(fmt.Sprintf("batch %d cannot go from state %d to state %d", b.Batch.ID, b.state, next))
+// enterState is the only transition function of source.State.
+func (b *batch) enterState(next source.State, now time.Time) {
+	if next != b.State+1 && next != source.Finished {
+		panic(fmt.Sprintf("batch %d cannot go from state %d to state %d", b.Batch.ID, b.State, next))
 	}
-	b.state, b.enteredAt = next, now
+	b.State, b.EnteredAt = next, now
 }
 
-func (b *batch) isSeed() bool { return len(b.Batch.Layers) == 0 }
-
-func (b *batch) isLoneSeed() bool { return b.isSeed() && !b.isFrame() }
+func (b *batch) isProbe() bool { return b.Kind == source.KindProbe }
 
 func (b *batch) getAllLayers() measurement.LayerMask {
 	return measurement.LayerMask(uint64(1)<<len(b.Batch.Layers) - 1)

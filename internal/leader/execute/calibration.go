@@ -10,6 +10,7 @@ import (
 	"gossipmap/internal/leader/budget"
 	"gossipmap/internal/leader/fleet"
 	"gossipmap/internal/leader/grant"
+	"gossipmap/internal/leader/source"
 	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
@@ -66,7 +67,7 @@ func (h *calibrationHost) stepCalibrator(now time.Time) *measurement.RefusalErro
 	h.now, h.tokens, h.payloads = now, tokens, map[*gossip.Message]*control.Payload{}
 	h.group = h.issuer.NewGroup(0, func(result grant.Result) { h.calibrator.HandleAnswer(h.buildAnswer(result, tokens[result.Peer], now)) }, now)
 	h.hasSentBeacon = !h.needsSeed() && !slices.ContainsFunc(h.batches, func(b *batch) bool {
-		return b.isSeed() && (b.state <= batchStaging || b.release != nil && now.Sub(b.release.StartAt) < beaconTime)
+		return !b.isProbe() && (b.State <= source.Staging || b.release != nil && now.Sub(b.release.StartAt) < beaconTime)
 	})
 	h.startStorageTests()
 	event, refusal := h.calibrator.Step(h.anchor.Convert(now))
@@ -80,7 +81,7 @@ func (h *calibrationHost) stepCalibrator(now time.Time) *measurement.RefusalErro
 // One that stores nothing would stay a member of the exclusive channels without being staged.
 func (h *calibrationHost) startStorageTests() {
 	b := h.findLatestReleased()
-	if b == nil || b.isSeed() || b.Batch.ID == h.reviewedBatch || !h.sweep.Settings.ExclusiveChannels {
+	if b == nil || !b.isProbe() || b.Batch.ID == h.reviewedBatch || !h.sweep.Settings.ExclusiveChannels {
 		return
 	}
 	h.reviewedBatch = b.Batch.ID

@@ -6,6 +6,7 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/leader/pacing"
+	"gossipmap/internal/leader/source"
 	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/timing"
 )
@@ -32,7 +33,7 @@ func (c *openChains) startChain(b *batch, startAt time.Time) {
 func (r *releaser) getJoinerWait(b *batch) time.Duration {
 	if previous := r.findLatestReleased(); previous != nil && previous.Slot.ReleaseSequence == 0 &&
 		b.Batch.Members == nil && b.Slot.Channel >= previous.Slot.Channel && !pacing.ShouldShareWindows(&r.guard) &&
-		(b.Frame == nil || !previous.isSeed() || b.countMessages()+previous.countMessages() > r.guard.Limit) {
+		(!b.Kind.IsAtomic() || previous.isProbe() || b.CountMessages()+previous.CountMessages() > r.guard.Limit) {
 		return r.guard.Lateness
 	}
 	return 0
@@ -47,10 +48,10 @@ func (e *Executor) predictRelease(now time.Time) time.Time {
 func (e *Executor) assignOpenSlot(b *batch, now time.Time) (isLast bool) {
 	c, startAt := &e.chains, e.predictRelease(now)
 	interval := e.getChannelInterval()
-	c.tails = slices.DeleteFunc(c.tails, func(tail *batch) bool { return tail.IsVoid || tail.state == batchFinished && tail.release == nil })
+	c.tails = slices.DeleteFunc(c.tails, func(tail *batch) bool { return tail.IsVoid || tail.State == source.Finished && tail.release == nil })
 	isAlone := startAt.Sub(c.usedAt) > e.rules.expiry.Shortest/6 || len(e.batches) > 0 && e.batches[len(e.batches)-1].Batch.Members != nil
 	switch age := startAt.Sub(c.startedAt); {
-	case b.isSeed() || e.sweep.Settings.Receipts || pacing.ShouldShareWindows(&e.guard) || isAlone:
+	case !b.isProbe() || e.sweep.Settings.Receipts || pacing.ShouldShareWindows(&e.guard) || isAlone:
 		b.Slot.Channel, c.tails, isLast = e.allocateChannel(), nil, true
 	case len(c.tails) == 0 || len(c.tails) == 1 && age >= interval:
 		b.Slot.Channel = e.allocateChannel()

@@ -1,7 +1,6 @@
 package execute
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -12,15 +11,6 @@ import (
 	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/timing"
 )
-
-// restoreChannels takes over the saved channels if areUsable, and otherwise discards them.
-func (e *Executor) restoreChannels(config Config, areUsable bool) error {
-	p := e.pool
-	p.Anchor, p.Canaries, p.Pairs = &e.anchor, channel.CanaryTest{Pool: p, Guard: &e.guard, IsEnabled: e.sweep.Settings.Canaries}, channel.Pairs{Pool: p}
-	defer p.RetainSavedClocks()
-	return errors.Join(p.Start(config.State, areUsable, config.PredecessorStoppedAt),
-		p.Canaries.Start(config.State, areUsable, config.PredecessorStoppedAt), p.Pairs.Start(config.State, areUsable))
-}
 
 func (e *Executor) stepChannels(now time.Time) {
 	e.discardBatchesBeforeAlarm(now)
@@ -33,11 +23,11 @@ func (e *Executor) stepChannels(now time.Time) {
 		}
 	}
 	e.pool.EchoUncertainty, e.pool.SendWindow = e.fleet.GetEchoUncertainty(), e.findSendWindow(now)
-	e.pool.IsFilling, e.pool.HasPairs = e.isFilling(now), e.sweep.ReusesChannels()
+	e.pool.AreCreditsNeeded, e.pool.PrefersJoiners = e.pairs.NeedsCredits(now), e.sweep.ReusesChannels()
 	e.pool.RecordRelays(relays, now)
 	e.pool.Step(now)
-	e.pool.Pairs.Step(relays, now)
-	e.stepCanaries(now)
+	e.pairs.Step(relays, now)
+	e.canaries.Step(!e.backoff.IsActive(now), now)
 	e.delayOpenBatch()
 }
 
@@ -54,14 +44,9 @@ func (b *batch) describeRelay() channel.Relay {
 
 // recordChannelRelease runs once, before the release of b is saved.
 func (r *releaser) recordChannelRelease(b *batch, now time.Time) {
-	if pairs := &r.pool.Pairs; r.sweep.ReusesChannels() {
-		if b.Frame != nil {
-			pairs.RecordFrame(b.Frame, now)
-		} else if b.isLoneSeed() {
-			pairs.AddSpareChannel(b.Slot.Channel, now)
-			b.providesChannel = false
-		}
-		pairs.RecordGossip(b.countMessages(), now)
+	if r.sweep.ReusesChannels() {
+		r.pairs.RecordGossip(&b.Entry, now)
+		b.providesChannel = b.providesChannel && b.isProbe()
 	}
 	if b.Batch.Channel = (&measurement.ChannelHistory{Slot: b.Slot}); b.providesChannel {
 		r.pool.AddChannel(measurement.Slot{Channel: b.Slot.Channel, ReleaseSequence: b.Slot.ReleaseSequence + 1 + uint32(len(b.Batch.Layers))}, now)
@@ -86,4 +71,28 @@ func (r *releaser) recordChannelRelease(b *batch, now time.Time) {
 // getChannelInterval returns the time between the first releases of two channels. See openChains.
 func (e *Executor) getChannelInterval() time.Duration {
 	return min(max(e.sweep.Settings.MaxLinkDelay, e.guard.Lateness+e.guard.Spacing), timing.AbsenceHorizon, e.rules.expiry.Shortest/3)
+}
+
+// listRelays returns one element for each channel that b releases.
+func (b *batch) listRelays() []channel.Relay {
+	relay := b.describeRelay()
+	if !b.Kind.IsAtomic() {
+		return []channel.Relay{relay}
+	}
+	var relays []channel.Relay
+	for index, key := range b.Keys {
+		if index == 0 || key.Channel != b.Keys[index-1].Channel {
+			relay.Slot = newSlot(key)
+			relays = append(relays, relay)
+		}
+	}
+	return relays
+}
+
+func (b *batch) listConfirmed() *bitset.BitSet {
+	confirmed := bitset.New(uint(len(b.peers)))
+	for peer, progress := range b.peers {
+		confirmed.SetTo(uint(peer), progress.isReleased)
+	}
+	return confirmed
 }

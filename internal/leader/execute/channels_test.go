@@ -10,7 +10,9 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/control"
+	"gossipmap/internal/leader/canary"
 	"gossipmap/internal/leader/channel"
+	"gossipmap/internal/leader/source"
 	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/timing"
@@ -21,8 +23,8 @@ func (s *script) runBatches(duration time.Duration) (batches []*batch) {
 	for end := s.now.Add(duration); s.now.Before(end); {
 		batches = append(batches, s.addBatch(4))
 		for _, b := range s.batches {
-			if b.state == batchChecking {
-				b.enterState(batchFinished, s.now)
+			if b.State == source.Checking {
+				b.enterState(source.Finished, s.now)
 			}
 		}
 	}
@@ -113,7 +115,7 @@ func TestLongSweepKeepsExclusiveChannelsWithinThePoolOfAPeer(t *testing.T) {
 }
 
 // startCanaryScript returns a script whose canaries have their roles.
-func startCanaryScript(t *testing.T) (*script, *channel.CanaryTest) {
+func startCanaryScript(t *testing.T) (*script, *canary.Test) {
 	t.Helper()
 	s := newScript(t)
 	s.config.Sweep.Settings.Canaries = true

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"gossipmap/internal/leader/fleet"
+	"gossipmap/internal/leader/source"
 	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
@@ -22,8 +23,8 @@ type checker struct {
 }
 
 func (c checker) startChecks(now time.Time) {
-	index := slices.IndexFunc(c.batches, func(b *batch) bool { return b.state < batchChecking })
-	if index < 0 || c.batches[index].state != batchAwaitingHits || !c.placement.IsStable(now) {
+	index := slices.IndexFunc(c.batches, func(b *batch) bool { return b.State < source.Checking })
+	if index < 0 || c.batches[index].State != source.AwaitingHits || !c.placement.IsStable(now) {
 		return
 	}
 	// A hit is a proof only if the leader has heard of it before it sends the check.
@@ -44,10 +45,10 @@ func (c checker) startChecks(now time.Time) {
 // startCheck sends the check to all probers at one moment, so that every
 // heartbeat received so far causally precedes all of its queries.
 func (c checker) startCheck(b *batch, window fleet.SendWindow, now time.Time) {
-	b.enterState(batchChecking, now)
+	b.enterState(source.Checking, now)
 	b.Batch.CheckedAt, b.Checks = c.anchor.Convert(now), map[string]checkRecord{}
 	for _, earlier := range c.batches {
-		if earlier.Batch.ID <= c.record.LastHorizonBatch || earlier.state == batchFinished {
+		if earlier.Batch.ID <= c.record.LastHorizonBatch || earlier.State == source.Finished {
 			continue
 		}
 		if earlier == b || earlier.spreadEndAt.IsZero() || now.Sub(earlier.spreadEndAt) < c.sweep.Settings.AbsenceHorizon+c.fleet.GetEchoUncertainty() {
@@ -68,7 +69,7 @@ func (c checker) startCheck(b *batch, window fleet.SendWindow, now time.Time) {
 
 func (c checker) recordHorizon(b *batch) {
 	c.record.LastHorizonBatch, c.changes[state.SweepKey] = b.Batch.ID, &c.record
-	if b.isRestored { // its late hits may not have been timed
+	if b.IsRestored { // its late hits may not have been timed
 		return
 	}
 	c.record.Tail.AgedBatchCount++
@@ -83,7 +84,7 @@ func (c checker) recordHorizon(b *batch) {
 // late, repeated, or not a valid answer to the batch's check.
 func (e *Executor) AddObservation(observation *measurement.Observation) {
 	b := e.findBatch(observation.Batch)
-	if b == nil || b.state != batchChecking || b.hasObservation(observation.Prober) {
+	if b == nil || b.State != source.Checking || b.hasObservation(observation.Prober) {
 		return
 	}
 	check, found := b.Checks[observation.Prober]
@@ -95,10 +96,10 @@ func (e *Executor) AddObservation(observation *measurement.Observation) {
 // closeBatches emits the results of the oldest batches that wait for no observation.
 func (c checker) closeBatches(now time.Time) {
 	for _, b := range c.batches {
-		if b.state > batchChecking {
+		if b.State > source.Checking {
 			continue
 		}
-		if b.state < batchChecking || now.Sub(b.enteredAt) < timing.ObservationTimeout && c.expectsObservation(b, now) {
+		if b.State < source.Checking || now.Sub(b.EnteredAt) < timing.ObservationTimeout && c.expectsObservation(b, now) {
 			return
 		}
 		result := &measurement.Result{Batch: new(b.Batch), Observations: b.observations}
@@ -107,7 +108,7 @@ func (c checker) closeBatches(now time.Time) {
 		}
 		c.outcomes, b.observations = append(c.outcomes, Outcome{Batch: b.Batch.ID, Result: result}), nil
 		c.pool.RecordResult(b.Slot.Channel, result, now)
-		b.enterState(batchSaving, now)
+		b.enterState(source.Saving, now)
 	}
 }
 
@@ -124,9 +125,9 @@ func (c checker) expectsObservation(b *batch, now time.Time) bool {
 func (e *Executor) MarkSaved(saved *measurement.Batch, now time.Time) {
 	for _, b := range e.batches {
 		if slices.Contains(saved.HorizonBatches, b.Batch.ID) {
-			b.enterState(batchFinished, now)
-		} else if b.Batch.ID == saved.ID && b.state == batchSaving {
-			b.enterState(batchAwaitingHorizon, now)
+			b.enterState(source.Finished, now)
+		} else if b.Batch.ID == saved.ID && b.State == source.Saving {
+			b.enterState(source.AwaitingHorizon, now)
 		}
 	}
 }

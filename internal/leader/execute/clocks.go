@@ -7,14 +7,14 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/grant"
+	"gossipmap/internal/leader/source"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/timing"
 )
 
 const (
 	// One release can miss an error: a fault delays writes, and a new connection has no round trip yet.
-	clockTestLength   = 2
-	maxClockSeedCount = 2 * clockTestLength
+	clockTestLength = 2
 	// The owners inject the last release at about ownerOriginCount peers, because they stand in for witnesses.
 	ownerOriginCount = 256
 	// A margin above toleratedClockError is tested again, at doubling intervals and at most
@@ -37,8 +37,6 @@ type clockTest struct {
 	// batch is the latest release of a test, which still needs missingCount releases.
 	batch                    measurement.BatchID
 	missingCount, retryCount int
-	// seedCount counts the lone seeds that were queued for any test.
-	seedCount int
 	// earliness is the most by which an echo has preceded the start of its release. A retry replaces it by recentEarliness.
 	earliness, recentEarliness time.Duration
 }
@@ -53,7 +51,7 @@ func (t *clockTest) getMargin(epoch int) (margin time.Duration, isTested bool) {
 func (t *clockTest) addRelease(batch measurement.BatchID, epoch int) bool {
 	switch {
 	case t.epoch != epoch:
-		*t = clockTest{epoch: epoch, missingCount: clockTestLength, earliness: t.earliness, recentEarliness: t.earliness, seedCount: t.seedCount}
+		*t = clockTest{epoch: epoch, missingCount: clockTestLength, earliness: t.earliness, recentEarliness: t.earliness}
 	case t.missingCount > 0:
 	case t.earliness > toleratedClockError && t.retryCount < maxClockRetryCount && batch > t.batch+4<<t.retryCount:
 		t.missingCount, t.retryCount, t.recentEarliness = clockTestLength, t.retryCount+1, 0
@@ -66,15 +64,7 @@ func (t *clockTest) addRelease(batch measurement.BatchID, epoch int) bool {
 
 // canTestClocks reports whether every peer can be an origin of b.
 func (r *releaser) canTestClocks(b *batch) bool {
-	return !r.sweep.Settings.Receipts && (!b.isSeed() || b.isLoneSeed() && r.rules.isReady && r.sweep.ReusesChannels())
-}
-
-// needsClockSeed reports whether a lone seed should test the clocks before the next gap frame. The gap frames and the fills
-// then follow each other a quarter sooner. The witnesses have measured their round trips after the first truncation frame.
-func (e *Executor) needsClockSeed() bool {
-	test := &e.releaser.clockTest
-	_, isTested := test.getMargin(e.fleet.PathEpoch)
-	return !isTested && test.seedCount < maxClockSeedCount && e.sweep.ReusesChannels() && e.needsGapFrame() && !e.calibrator.NeedsMinLimitTest() && e.guard.PathReserve == 0
+	return !r.sweep.Settings.Receipts && (b.isProbe() || b.Kind == source.KindSeed && r.rules.isReady && r.sweep.ReusesChannels())
 }
 
 // needsOwner reports whether the owner must inject the release of b at peer.

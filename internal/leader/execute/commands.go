@@ -6,6 +6,7 @@ import (
 
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/fleet"
+	"gossipmap/internal/leader/source"
 	"gossipmap/internal/measurement"
 )
 
@@ -19,7 +20,7 @@ func (e *Executor) synchronizeProbers() {
 			prober.MarkActive()
 		}
 		for _, b := range e.batches {
-			if b.state != batchQueued && (needsState || len(peers) > 0) {
+			if b.State != source.Queued && (needsState || len(peers) > 0) {
 				b.sendWatch(prober, peers)
 				b.sendCheck(prober, 0, 0)
 			}
@@ -61,14 +62,14 @@ func (b *batch) sendWatch(prober *fleet.Prober, peers []measurement.PeerIndex) {
 	watch := &control.Watch{
 		Slot: b.Slot, Batch: b.Batch.ID, LayerCount: b.roles.layerCount, Peers: peers, Ranks: b.roles.listRanks(peers), Receipts: b.Batch.Receipts,
 	}
-	if b.Frame != nil {
-		watch.FirstKey = &b.Frame.Keys[0]
+	if b.Kind.IsAtomic() {
+		watch.FirstKey = &b.Keys[0]
 	}
 	command.Watches = append(command.Watches, watch)
 }
 
 func (b *batch) sendCheck(prober *fleet.Prober, notBefore, answerBy time.Duration) {
-	if check, found := b.Checks[prober.Name]; found && check.Incarnation == prober.Incarnation && b.state == batchChecking {
+	if check, found := b.Checks[prober.Name]; found && check.Incarnation == prober.Incarnation && b.State == source.Checking {
 		command := prober.GetCommand()
 		command.Checks = append(command.Checks, control.Check{
 			Batch: b.Batch.ID, Cutoff: check.Cutoff, PeerCount: b.Batch.PeerCount, HorizonBatches: b.Batch.HorizonBatches,

@@ -11,7 +11,7 @@ import (
 // Until the canaries have passed, a hidden peer may keep the channel and copy the batch. With a
 // chain of bumps, the cap on sink roles already leaves room for it.
 func (e *Executor) adjustExclusiveCopiers(demand *pacing.Demand, queue []*batch, startAt time.Time) {
-	if e.canKeeperRelay() && demand.ChainLength == 1 {
+	if e.canHiddenPeerRelay() && demand.ChainLength == 1 {
 		if len(demand.Copiers) == 0 { // a keeper whose path changes too is not worth half of the budget
 			demand.Overlap, demand.SharesWindows = 0, false
 		}

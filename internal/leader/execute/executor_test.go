@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/gossip"
+	"gossipmap/internal/leader/source"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/timing"
 )
@@ -15,7 +16,7 @@ import (
 func TestBatchPassesThroughItsStates(t *testing.T) {
 	s := newScript(t)
 	b := s.runBatch()
-	require.Equal(t, batchChecking, b.state)
+	require.Equal(t, source.Checking, b.State)
 	require.LessOrEqual(t, s.checks[1].Cutoff, b.Batch.CheckedAt.Sub(s.origin))
 	for _, observation := range []measurement.Observation{
 		{Prober: "p0", Incarnation: 9}, {Prober: "p0", Incarnation: 1, Hits: []measurement.Hit{{Layer: 5}}},
@@ -35,16 +36,16 @@ func TestBatchPassesThroughItsStates(t *testing.T) {
 	s.advanceTime(timing.AbsenceHorizon)
 	confirming := s.runBatch()
 	require.Equal(t, []measurement.BatchID{1, 2}, confirming.Batch.HorizonBatches)
-	require.Equal(t, batchAwaitingHorizon, b.state)
+	require.Equal(t, source.AwaitingHorizon, b.State)
 	s.MarkSaved(&confirming.Batch, s.now)
-	require.Equal(t, batchFinished, b.state)
+	require.Equal(t, source.Finished, b.State)
 }
 
 func TestUnstagedPeerGetsNoReleaseAndShowsNoAbsence(t *testing.T) {
 	s := newScript(t)
 	s.unanswering.Set(3)
 	b := s.runBatch()
-	require.Equal(t, batchStaging, b.state)
+	require.Equal(t, source.Staging, b.State)
 	s.advanceTime(timing.StagingTimeout)
 	require.True(t, s.hasInjected(b, 2))
 	require.False(t, s.hasInjected(b, 3))
@@ -58,7 +59,7 @@ func TestPlanAboveTheBudgetIsNotReleased(t *testing.T) {
 	s.runBatch()
 	waiting := s.addBatch(8)
 	s.advanceTime(3 * time.Second)
-	require.Equal(t, batchStaging, waiting.state, "the first batch's sink role is unsettled")
+	require.Equal(t, source.Staging, waiting.State, "the first batch's sink role is unsettled")
 	oversized := s.addBatch(9)
 	s.advanceTime(timing.AbsenceHorizon + 3*time.Second)
 	require.NotNil(t, waiting.release)

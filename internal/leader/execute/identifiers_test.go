@@ -9,6 +9,7 @@ import (
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/fleet"
 	"gossipmap/internal/leader/grant"
+	"gossipmap/internal/leader/source"
 	"gossipmap/internal/measurement"
 )
 
@@ -29,7 +30,7 @@ func TestNewLeaderReusesNoIDOfAnUnsavedGrant(t *testing.T) {
 func TestObservationOfALostSweepWithTheSameIDsIsNoEvidence(t *testing.T) {
 	s := newScript(t)
 	b := s.addBatch(1)
-	for b.state < batchAwaitingHits {
+	for b.State < source.AwaitingHits {
 		s.advanceTime(time.Millisecond)
 	}
 	prober := s.fleet.Probers[0]

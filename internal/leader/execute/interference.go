@@ -8,6 +8,7 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/grant"
+	"gossipmap/internal/leader/source"
 	"gossipmap/internal/measurement"
 )
 
@@ -24,9 +25,9 @@ func (e *Executor) GetWaitingStage(now time.Time) measurement.Stage {
 		return measurement.StageBackOff
 	case !e.rules.isReady:
 		return measurement.StageCalibrate
-	case e.needsTruncationTest():
+	case e.floodTest.IsRunning():
 		return measurement.StageFloodTest
-	case e.sweep.ReusesChannels() && !e.pool.Pairs.HasFilled():
+	case e.pairs.IsFillingFirst():
 		return measurement.StageFill
 	}
 	return ""
@@ -94,7 +95,7 @@ func (e *Executor) countClosedPeers(now time.Time) int {
 
 func (e *Executor) handleForeignEcho(hasLayers bool, now time.Time) {
 	isEstablished := e.sweep.BatchCount > 0 || e.record.LastHorizonBatch != 0 ||
-		slices.ContainsFunc(e.batches, func(b *batch) bool { return b.release != nil && !b.isSeed() })
+		slices.ContainsFunc(e.batches, func(b *batch) bool { return b.release != nil && b.isProbe() })
 	if !e.backoff.IsActive(now) {
 		e.logger.Warn("another cluster is probing the network; backing off", "sweep", e.sweep.ID, "established", isEstablished)
 	}
@@ -102,11 +103,11 @@ func (e *Executor) handleForeignEcho(hasLayers bool, now time.Time) {
 	for _, b := range e.batches {
 		// The foreign messages may have pushed a marker over a flood limit. A batch whose check
 		// has started is not affected, because the echoes of its bursts came before this one.
-		if !b.isSeed() && (b.state == batchSpreading || b.state == batchAwaitingHits) {
-			b.enterState(batchFinished, now)
+		if b.isProbe() && (b.State == source.Spreading || b.State == source.AwaitingHits) {
+			b.enterState(source.Finished, now)
 			b.IsVoid, e.outcomes = true, append(e.outcomes, Outcome{Batch: b.Batch.ID})
 			e.saveBatch(b)
-		} else if !isEstablished && b.state <= batchStaging {
+		} else if !isEstablished && b.State <= source.Staging {
 			e.abandonBatch(b, now)
 		}
 		b.providesChannel = b.providesChannel && isEstablished

@@ -9,6 +9,7 @@ import (
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/fleet"
 	"gossipmap/internal/leader/grant"
+	"gossipmap/internal/leader/source"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/sweep/deferred"
@@ -129,7 +130,7 @@ func (r *releaser) injectMarkers(b *batch, now time.Time) {
 		return
 	}
 	q := &b.markers
-	if q.endAt.IsZero() || b.state == batchFinished && len(q.scheduled) > 0 { // restored or stopped
+	if q.endAt.IsZero() || b.State == source.Finished && len(q.scheduled) > 0 { // restored or stopped
 		q.scheduled, q.endAt = nil, now
 	}
 	r.grantScheduledMarkers(b, now)

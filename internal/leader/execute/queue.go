@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"gossipmap/internal/leader/channel"
+	"gossipmap/internal/leader/source"
 	"gossipmap/internal/measurement"
 )
 
@@ -35,7 +36,7 @@ func (q *batchQueue) findLatestReleased() *batch {
 
 // listUnreleased returns the staging queue.
 func (q *batchQueue) listUnreleased() []*batch {
-	return slices.DeleteFunc(slices.Clone(q.batches), func(b *batch) bool { return b.state > batchStaging })
+	return slices.DeleteFunc(slices.Clone(q.batches), func(b *batch) bool { return b.State > source.Staging })
 }
 
 // abandonBatch ends an unreleased batch. Its release leaves a gap, which ends its channel too.
@@ -43,7 +44,7 @@ func (q *batchQueue) abandonBatch(abandoned *batch, now time.Time) {
 	q.pool.RemoveChannel(abandoned.Slot.Channel, now)
 	for _, b := range q.listUnreleased() {
 		if b.Slot.Channel == abandoned.Slot.Channel {
-			b.enterState(batchFinished, now)
+			b.enterState(source.Finished, now)
 			b.providesChannel, q.outcomes = false, append(q.outcomes, Outcome{Batch: b.Batch.ID})
 		}
 	}

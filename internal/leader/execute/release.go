@@ -12,6 +12,8 @@ import (
 	"gossipmap/internal/leader/fleet"
 	"gossipmap/internal/leader/grant"
 	"gossipmap/internal/leader/pacing"
+	"gossipmap/internal/leader/pair"
+	"gossipmap/internal/leader/source"
 	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
@@ -46,6 +48,7 @@ type releaser struct {
 	issuer     *grant.Issuer
 	rules      *peerRules
 	calibrator *calibrate.Calibrator
+	pairs      *pair.Set
 
 	origins     pacing.Origins
 	nextGuardAt time.Time
@@ -72,8 +75,8 @@ func (s *releaseSchedule) getLead(originDelay time.Duration) time.Duration {
 }
 
 func (r *releaser) releaseIfDue(b *batch, now time.Time) {
-	if b.isSeed() && !r.rules.isReady && !r.calibrator.CanBeaconShareWindow() {
-		b.enteredAt = now // the beacon has no staged version that could expire
+	if !b.isProbe() && !r.rules.isReady && !r.calibrator.CanBeaconShareWindow() {
+		b.EnteredAt = now // the beacon has no staged version that could expire
 		return
 	}
 	startAt := now.Add(r.getReleaseLead())
@@ -83,24 +86,20 @@ func (r *releaser) releaseIfDue(b *batch, now time.Time) {
 		return
 	}
 	startAt = clock.GetLater(earliest, startAt.Add(-timing.LeaderTick))
-	if r.fitFrame(b); b.SeedCount > 0 && len(r.chooseFrameOrigins(b, now)) == 0 {
-		r.nextGuardAt = now.Add(backlogInterval)
-		return
-	}
-	if b.Frame != nil && len(b.Frame.Keys) <= r.rules.budget && !r.canReleaseFrame(b, startAt, now) {
+	if b.Kind.IsFrame() && !r.prepareFrame(b, startAt, now) {
 		return
 	}
 	r.excludeLaggingPeers(b)
 	load, guard := b.measureLoad(len(r.rules.bumps)), r.guard
-	if b.IsTruncationTest && r.followsOnlyBeacons() && r.record.Tail.UnreachedCount == 0 { // otherwise hidden peers get the beacon late too
+	if b.Kind.IsFloodTest() && r.followsOnlyBeacons() && r.record.Tail.UnreachedCount == 0 { // otherwise hidden peers get the beacon late too
 		guard.PathReserve = 0
 	}
 	switch {
-	case !b.isSeed() && r.calibrator.CountMissingFrames() > 0: // the frame before it was abandoned
+	case b.isProbe() && r.calibrator.CountMissingFrames() > 0: // the frame before it was abandoned
 		r.abandonBatch(b, now)
-	case !b.IsTruncationTest && (!b.isSeed() || b.isFrame()) && r.calibrator.NeedsMinLimitTest(): // the budget fell while b was queued
+	case !b.Kind.IsFloodTest() && b.Kind != source.KindSeed && r.calibrator.NeedsMinLimitTest(): // the budget fell while b was queued
 		r.abandonBatch(b, now)
-	case b.channel != nil && b.channel.LacksGossip(): // a batch before it was abandoned
+	case b.channel != nil && b.channel.Owner != nil && !b.channel.Owner.CanRelease():
 		r.abandonBatch(b, now)
 	case guard.CanRelease(&load, startAt):
 		if r.canTestClocks(b) && r.clockTest.addRelease(b.Batch.ID, r.fleet.PathEpoch) { // a grant that arrives late hides an error
@@ -143,10 +142,7 @@ func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time
 	if !r.sweep.Settings.Receipts { // a receipt test needs the planned origins
 		origins = r.chooseOrigins(b)
 	}
-	group := r.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now)
-	if b.Frame != nil {
-		group = r.newReleaseGroup(b, now)
-	}
+	group := r.newReleaseGroup(b, now)
 	group.NotBefore = r.delayRelease(b, now)
 	var originDelay time.Duration
 	for _, origin := range r.filterOrigins(b, previous, origins) {
@@ -154,12 +150,13 @@ func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time
 			originDelay = max(originDelay, r.estimateDelay(b.peers[origin].pending, origin))
 		}
 	}
-	if b.SeedCount > 0 {
+	if b.hasFewOrigins() {
 		r.frame = frameSpread{region: r.frame.region}
-		if r.startFrame(b, now); b.IsTruncationTest {
-			r.recordGapRelease(b)
-		}
-	} else if !b.isSeed() {
+		r.startFrame(b, now)
+	}
+	if b.Kind.IsFrame() {
+		b.source.RecordRelease(&b.Entry, now)
+	} else if b.isProbe() {
 		r.recordRoles(b)
 		r.originDelay = originDelay
 	}
@@ -199,7 +196,7 @@ func (r *releaser) recordRoles(b *batch) {
 }
 
 func (r *releaser) startSpreading(b *batch, release *budget.Release, now time.Time) {
-	b.enterState(batchSpreading, now)
+	b.enterState(source.Spreading, now)
 	b.isSilent, release.IsTiming = r.pool.IsSilent, b.Batch.IsTiming()
 	b.release, b.progressAt, b.waiting, b.echoDelays = release, now, nil, make([]time.Duration, len(b.peers))
 	for peer := range measurement.PeerIndex(len(b.peers)) {
@@ -212,12 +209,12 @@ func (r *releaser) startSpreading(b *batch, release *budget.Release, now time.Ti
 
 func (r *releaser) chooseOrigins(b *batch) []measurement.PeerIndex {
 	switch {
-	case b.SeedCount > 0:
+	case b.hasFewOrigins():
 		return nil
 	case b.Batch.ID == r.clockTest.batch:
 		return b.waiting
 	}
-	return r.origins.Select(&b.Batch, b.Frame != nil, b.waiting)
+	return r.origins.Select(&b.Batch, b.Kind.IsFrame(), b.waiting)
 }
 
 // injectRelease prefers the witness, unless its connection is slow.
@@ -227,7 +224,7 @@ func (r *releaser) injectRelease(b *batch, group *grant.Group, peer measurement.
 	if r.awaitsCalibration(b, peer) {
 		return false
 	}
-	if b.isFrame() {
+	if b.Kind.IsFrame() {
 		return r.injectFrame(b, group, peer)
 	}
 	senders := r.placement.ListSenders(peer)
@@ -236,7 +233,7 @@ func (r *releaser) injectRelease(b *batch, group *grant.Group, peer measurement.
 	if write.Allowance = r.guard.Limit; !isGranted && !b.grantWrite(group, senders, write) {
 		return false
 	}
-	if b.state < batchChecking {
+	if b.State < source.Checking {
 		b.Batch.Origins = append(b.Batch.Origins, peer)
 	}
 	return true
@@ -260,7 +257,7 @@ func (r *releaser) recordHits(b *batch, prober *fleet.Prober, update fleet.Updat
 		default:
 			deferredCount++
 		}
-		if b.state < batchSaving && sink != hit.Probe.Source {
+		if b.State < source.Saving && sink != hit.Probe.Source {
 			b.earlyHits = append(b.earlyHits, hit.Probe)
 		}
 	}
@@ -272,10 +269,10 @@ func (r *releaser) recordLateness(b *batch, prober *fleet.Prober, timelyCount in
 	if timelyCount == 0 || lateness >= r.sweep.Settings.AbsenceHorizon*3/2 || !prober.OutageEndAt.Before(b.release.StartAt) {
 		return
 	}
-	if !b.isRestored || b.state > batchSpreading { // otherwise later echoes can still be reported
+	if !b.IsRestored || b.State > source.Spreading { // otherwise later echoes can still be reported
 		r.record.Tail.Rates.RecordHits(timelyCount, lateness)
 	}
-	if b.state > batchSpreading && r.record.Tail.RecordHit(b.Batch.ID, lateness, now) {
+	if b.State > source.Spreading && r.record.Tail.RecordHit(b.Batch.ID, lateness, now) {
 		r.changes[state.SweepKey] = &r.record
 		r.logger.Debug("late hit", "batch", b.Batch.ID, "lateness", lateness)
 	}

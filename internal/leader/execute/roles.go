@@ -82,7 +82,7 @@ func (b *batch) measureLoad(peerCount int) budget.Load {
 			load.UnlistedReplacements, load.Copiers = b.roles.copiedCount, slices.Concat(copiers, []int{peerCount})
 		}
 	}
-	load.ExtraReleaseCount = max(0, b.countReleases()-1) + b.UnusedLayerCount
+	load.ExtraReleaseCount = max(0, len(b.Keys)-1) + b.UnusedLayerCount
 	if load.CopiedCount > 0 {
 		load.CopiedCount += load.ExtraReleaseCount
 	}

@@ -47,7 +47,7 @@ func (e *Executor) ApplyCalibration(calibration *measurement.Calibration) {
 	for _, tested := range calibration.Peers {
 		if tested.AliasOf == nil {
 			r.setBump(tested.Peer, tested.GetUsableBump())
-			e.pool.Keepers.SetTo(uint(tested.Peer), tested.KeepsChannels)
+			e.pool.NonExpiring.SetTo(uint(tested.Peer), tested.KeepsChannels)
 			continue
 		}
 		r.setBump(tested.Peer, 0)

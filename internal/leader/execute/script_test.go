@@ -15,6 +15,7 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/fleet"
+	"gossipmap/internal/leader/source"
 	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
@@ -156,4 +157,9 @@ func (s *script) awaitExclusiveChannels() {
 
 func (s *script) hasInjected(b *batch, peer measurement.PeerIndex) bool {
 	return slices.ContainsFunc(s.writes[b.Batch.ID], func(write control.Write) bool { return write.Release && write.Peer == peer })
+}
+
+// queueFrame queues a frame of length new channels.
+func (s *script) queueFrame(length int, now time.Time) *batch {
+	return s.findBatch(s.sourceBase.QueueFrame(source.KindCanarySeed, s.sourceBase.AllocateKeys(length), now).Batch.ID)
 }

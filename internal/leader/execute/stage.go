@@ -7,6 +7,7 @@ import (
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/fleet"
 	"gossipmap/internal/leader/grant"
+	"gossipmap/internal/leader/source"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/failpoint"
 	"gossipmap/internal/timing"
@@ -28,17 +29,17 @@ func (s stager) stageNextBatch(now time.Time) *batch {
 		return nil
 	}
 	b := queue[0]
-	if b.state == batchQueued {
+	if b.State == source.Queued {
 		s.startStaging(b, now)
 	}
-	if now.Sub(b.enteredAt) > min(timing.MaxStagedTime, s.rules.expiry.Shortest*2/3) {
+	if now.Sub(b.EnteredAt) > min(timing.MaxStagedTime, s.rules.expiry.Shortest*2/3) {
 		s.abandonBatch(b, now)
 		return nil
 	}
 	isStaged := s.stagePeers(b, nil, now)
-	if len(queue) > 1 && !queue[1].isSeed() {
+	if len(queue) > 1 && queue[1].isProbe() {
 		next := queue[1]
-		if !isStaged && next.state == batchQueued && s.issuer.GetCommonCapacity(s.placement) < s.guard.Limit {
+		if !isStaged && next.State == source.Queued && s.issuer.GetCommonCapacity(s.placement) < s.guard.Limit {
 			s.startStaging(next, now)
 		}
 		next.progressAt = now // its timeout starts once it is the first
@@ -53,10 +54,10 @@ func (s stager) stageNextBatch(now time.Time) *batch {
 }
 
 func (s stager) startStaging(b *batch, now time.Time) {
-	b.enterState(batchStaging, now)
+	b.enterState(source.Staging, now)
 	b.peers, b.stagingStartAt, b.progressAt = make([]peerProgress, len(s.rules.bumps)), now, now
 	for peer := range measurement.PeerIndex(len(b.peers)) {
-		if b.isSeed() {
+		if !b.isProbe() {
 			b.peers[peer].isStaged = s.placement.Roster.Listed[peer] && s.placement.IsLive(peer)
 		} else if s.rules.tested.Test(uint(peer)) && b.Batch.Members.Contains(peer) || b.gapSinks.Test(uint(peer)) {
 			b.waiting = append(b.waiting, peer)
@@ -80,7 +81,7 @@ func (s stager) stagePeers(b, previous *batch, now time.Time) bool {
 	near, far, isStaged := s.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now), s.issuer.NewGroup(b.Batch.ID, b.applyWriteResult, now), true
 	near.SendWindow = s.findSendWindow(now)
 	lacksFrame := func(measurement.PeerIndex) bool { return false } // such a peer may need all credits for its injection
-	if index := slices.Index(s.batches, b); index > 0 && s.batches[index-1].isFrame() && s.batches[index-1].state == batchSpreading {
+	if index := slices.Index(s.batches, b); index > 0 && s.batches[index-1].Kind.IsFrame() && s.batches[index-1].State == source.Spreading {
 		frame := s.batches[index-1]
 		b.progressAt = now
 		lacksFrame = func(peer measurement.PeerIndex) bool { return frame.hasPeer(peer) && !frame.peers[peer].isReleased }

@@ -16,6 +16,7 @@ import (
 	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/leader/fleet"
 	"gossipmap/internal/leader/grant"
+	"gossipmap/internal/leader/source"
 	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
@@ -47,7 +48,6 @@ type sweepRecord struct {
 	LastHorizonBatch measurement.BatchID
 	BatchCount       int
 	Cost             uint64
-	GapTest          gapTest
 	// ReservedCost is the most that the batches can cost above Cost. KeyCounts maps each channel to its charged keys.
 	ReservedCost uint64         `cbor:",omitempty"`
 	KeyCounts    map[uint64]int `cbor:",omitempty"`
@@ -92,6 +92,7 @@ func New(config Config, now time.Time) (*Executor, error) {
 	e.hasSeed = e.rules.isReady || e.record.BatchCount > 0
 	err := e.calibration.startCalibrator(config, now)
 	e.calibrator, e.releaser.calibrator = e.calibration.calibrator, e.calibration.calibrator
+	e.sourceBase.Calibrator = e.calibrator
 	e.issuer.Ledger.IsBlocked = e.calibrator.MayBeAlias
 	return e, err
 }
@@ -134,7 +135,7 @@ func (e *Executor) TakeStateChanges() (map[string][]byte, error) {
 }
 
 func (s *savedState) saveBatch(b *batch) {
-	record := b.batchRecord
+	record := batchRecord{b.Record, b.progressRecord}
 	record.Batch.Plan = measurement.Plan{Origins: b.Batch.Origins}
 	s.changes[state.MakeKey(state.BatchPrefix, b.Batch.ID)] = record
 }
@@ -142,9 +143,6 @@ func (s *savedState) saveBatch(b *batch) {
 func (e *Executor) restoreRecords(config Config, now time.Time) error {
 	if err := errors.Join(state.DecodeValue(config.State, state.CountersKey, &e.counters), state.DecodeValue(config.State, state.SweepKey, &e.record)); err != nil {
 		return err
-	}
-	if e.counters.ClusterID == 0 { // earlier releases numbered channels like batches
-		e.counters.LastChannel = uint32(e.counters.LastBatch)
 	}
 	areChannelsUsable := e.record.Sweep == e.sweep.ID && e.counters.RestoreCount == config.RestoreCount
 	if e.record.Sweep != e.sweep.ID {
@@ -161,7 +159,7 @@ func (e *Executor) restoreRecords(config Config, now time.Time) error {
 	e.counters.ClusterID = cmp.Or(e.counters.ClusterID, max(1, config.Random.Uint32()))
 	e.counters.LastGrant += 1 << 32 // skips the IDs of earlier grants without messages, which are not saved
 	e.changes[state.SweepKey] = &e.record
-	return e.restoreChannels(config, areChannelsUsable)
+	return e.startSources(config, areChannelsUsable)
 }
 
 // restoreEntry applies one saved batch or grant. For one of an earlier sweep, it waits until
@@ -198,8 +196,6 @@ func (e *Executor) restoreEntry(key string, config Config, now time.Time) error 
 		} else {
 			discardAfter(timing.GrantLifetime, key)
 		}
-	case strings.HasPrefix(key, state.ObsoletePrefix+"flight/"), strings.HasPrefix(key, state.ObsoletePrefix+"grant/"):
-		discardAfter(gossip.ChannelExpiry, key)
 	}
 	return nil
 }
@@ -210,15 +206,15 @@ func (e *Executor) restoreBatch(record batchRecord, config Config, now time.Time
 	if err := state.DecodeValue(config.State, state.MakeKey(state.PlanPrefix, record.Batch.ID), &plan); err != nil {
 		return err
 	}
-	b := &batch{batchRecord: record, state: batchStaging, isRestored: true, hadSpread: record.HasSpread, roles: newRoleTable(plan.Layers, e.rules.bumps, e.rules.getLowestBump())}
+	b := &batch{
+		Entry: source.Entry{Record: record.Record, State: source.Staging, IsRestored: true}, progressRecord: record.progressRecord, hadSpread: record.HasSpread,
+		source: e.findSource(record.Kind), roles: newRoleTable(plan.Layers, e.rules.bumps, e.rules.getLowestBump()),
+	}
 	plan.Origins = b.Batch.Origins
 	b.Batch.Plan, b.peers, e.batches = plan, make([]peerProgress, len(e.rules.bumps)), append(e.batches, b)
 	if b.Batch.ReleasedAt.IsZero() {
 		e.abandonBatch(b, now)
 		return nil
-	}
-	if b.Frame != nil && !b.HasSpread { // nobody has checked all of its echoes
-		e.pool.Pairs.DiscardFill(b.Frame, now)
 	}
 	savedTime := clock.GetLater(b.Batch.ReleasedAt, b.Batch.CheckedAt)
 	e.anchor = clock.Anchor{Local: now, Cluster: clock.GetLater(e.anchor.Convert(now), savedTime)}
@@ -233,11 +229,11 @@ func (e *Executor) restoreBatch(record batchRecord, config Config, now time.Time
 	e.releaser.startSpreading(b, &budget.Release{Load: b.measureLoad(len(b.peers)), StartAt: startAt, LastEchoAt: startAt}, now)
 	switch {
 	case b.IsVoid || b.Batch.ID <= config.LastHorizonBatch:
-		b.state = batchFinished
-	case b.Batch.ID <= config.LastResult && !b.isSeed():
-		b.state = batchAwaitingHorizon
+		b.State = source.Finished
+	case b.Batch.ID <= config.LastResult && b.isProbe():
+		b.State = source.AwaitingHorizon
 	case !b.Batch.CheckedAt.IsZero():
-		b.state = batchChecking
+		b.State = source.Checking
 	}
 	return nil
 }

@@ -13,9 +13,7 @@ import (
 
 // The keys and key prefixes. Each contains the version of its format.
 const (
-	CountersKey = "execute/v1/counters"
-	// ObsoletePrefix precedes the other keys of earlier releases.
-	ObsoletePrefix = "execute/v1/"
+	CountersKey    = "execute/v1/counters"
 	DrainedPrefix  = "coordinator/v1/drained/"
 	ProberPrefix   = "leader/v1/prober/"
 	PreparationKey = "leader/v1/preparation"
@@ -28,6 +26,8 @@ const (
 	CanaryKey      = "execute/v4/canary"
 	CanaryRolesKey = "execute/v4/canary-roles"
 	CanaryLeaksKey = "execute/v4/canary-leaks"
+	FloodTestKey   = "execute/v5/flood-test"
+	GossipKey      = "execute/v5/gossip"
 	PairsKey       = "execute/v5/pairs"
 	IgnoreKey      = "execute/v5/ignore"
 	BatchPrefix    = "execute/v2/batch/"
@@ -37,11 +37,6 @@ const (
 	SuspensionKey = "leader/v1/suspension"
 	// FinishedSweepKey holds the latest sweep for which protocol.Preparer.FinishSweep has succeeded.
 	FinishedSweepKey = "leader/v1/finished-sweep"
-	// ObsoleteChannelsKey held all channels in one value. A sweep that continues after an upgrade starts new ones.
-	ObsoleteChannelsKey = "execute/v2/channels"
-	// The canaries under these keys had no idle time. A sweep that continues after an upgrade seeds new ones.
-	ObsoleteCanaryKey      = "execute/v3/canary"
-	ObsoleteCanaryRolesKey = "execute/v3/canary-roles"
 )
 
 const valuesPerTask = 8

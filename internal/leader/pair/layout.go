@@ -1,9 +1,10 @@
-package channel
+package pair
 
 import (
 	"slices"
 
 	"gossipmap/internal/leader/pacing"
+	"gossipmap/internal/leader/source"
 	"gossipmap/internal/measurement"
 )
 
@@ -19,16 +20,16 @@ const (
 	controlReleaseSequence = 2
 )
 
-// Frame is a list of blockers that is injected in one piece. The last one has sequence 0, so that every peer relays it.
-type Frame struct {
-	Keys []measurement.Key
-	// Body is the pair that the frame completes, or 0. Head is the pair that it starts, or nil.
-	Body measurement.PairID `cbor:",omitempty"`
-	Head *Head              `cbor:",omitempty"`
-	// Seeds lists the pairs whose filled channels it seeds.
-	Seeds []measurement.PairID `cbor:",omitempty"`
-	// Spares lists its channels that belong to no pair.
-	Spares []uint64 `cbor:",omitempty"`
+// layout describes a frame until its release. Its last key has sequence 0, so that every peer relays it.
+type layout struct {
+	kind source.Kind
+	keys []measurement.Key
+	// body is the pair that the frame completes, or 0. head is the pair that it starts, or nil.
+	body measurement.PairID
+	head *Head
+	// seeds lists the pairs whose filled channels it seeds, and spares its channels that belong to no pair.
+	seeds  []measurement.PairID
+	spares []uint64
 }
 
 // Head describes a pair before its first frame.
@@ -48,16 +49,8 @@ func (h *Head) listBodyKeys() (keys []measurement.Key) {
 // countLayers returns the layers of a pair whose body has blockerCount blockers.
 func countLayers(blockerCount int) int { return max(1, blockerCount-1) }
 
-// IsFill reports whether the frame has a part of a fill.
-func (f *Frame) IsFill() bool { return f.Body != 0 || f.Head != nil }
-
-// GetSlot returns the slot whose release confirms the frame.
-func (f *Frame) GetSlot() measurement.Slot {
-	return measurement.Slot{Channel: f.Keys[len(f.Keys)-1].Channel}
-}
-
-func (f *Frame) addSpare(id uint64) {
-	f.Keys, f.Spares = append(f.Keys, measurement.Key{Channel: id}), append(f.Spares, id)
+func (f *layout) addSpare(id uint64) {
+	f.keys, f.spares = append(f.keys, measurement.Key{Channel: id}), append(f.spares, id)
 }
 
 // countBlockers returns the Head.BlockerCount of a pair that is filled at budget.
@@ -68,26 +61,26 @@ func countBlockers(budget int) int {
 	return min(budget-1-headLength, pacing.MaxLayerCount)
 }
 
-// newFillFrame returns a frame of at most budget messages. It has the body of previous unless that is nil,
+// newFillLayout returns a frame of at most budget messages. It has the body of previous unless that is nil,
 // and a new head if needsHead and the budget leaves room. Spare channels replace what it lacks.
-func newFillFrame(previous *Head, needsHead bool, budget int, allocateChannel func() uint64) *Frame {
-	frame, blockerCount := &Frame{}, countBlockers(budget)
+func newFillLayout(previous *Head, needsHead bool, budget int, allocateChannel func() uint64) *layout {
+	frame, blockerCount := &layout{kind: source.KindFill}, countBlockers(budget)
 	length := blockerCount + 1 + headLength
 	if budget < minCombinedBudget {
 		length, needsHead = budget, needsHead && previous == nil
 	}
 	if previous != nil {
-		frame.Body, frame.Keys = measurement.PairID(previous.FilledChannel), previous.listBodyKeys()
+		frame.body, frame.keys = measurement.PairID(previous.FilledChannel), previous.listBodyKeys()
 	}
 	if !needsHead {
 		frame.addSpare(allocateChannel())
 		return frame
 	}
-	for len(frame.Keys) < length-headLength {
+	for len(frame.keys) < length-headLength {
 		frame.addSpare(allocateChannel())
 	}
 	filled, control := allocateChannel(), allocateChannel()
-	frame.Head = &Head{ControlChannel: control, FilledChannel: filled, BlockerCount: blockerCount}
-	frame.Keys = append(frame.Keys, measurement.Key{Channel: filled}, measurement.Key{Channel: filled, Sequence: 1}, measurement.Key{Channel: control})
+	frame.head = &Head{ControlChannel: control, FilledChannel: filled, BlockerCount: blockerCount}
+	frame.keys = append(frame.keys, measurement.Key{Channel: filled}, measurement.Key{Channel: filled, Sequence: 1}, measurement.Key{Channel: control})
 	return frame
 }

@@ -1,8 +1,9 @@
-package channel
+package canary
 
 import (
 	"time"
 
+	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
 )
@@ -26,7 +27,7 @@ const (
 
 // CountMissingChannels returns the number of channels that seeds have yet to provide.
 // Where the budget cannot seed enough of them in time, the test has fewer.
-func (t *CanaryTest) CountMissingChannels(now time.Time) int {
+func (t *Test) CountMissingChannels(now time.Time) int {
 	if t.roles != nil || t.record.IsPostponed || len(t.record.Channels) > 0 && t.getAgePercent(now) > seedingPercent {
 		return 0
 	}
@@ -41,19 +42,19 @@ func (t *CanaryTest) CountMissingChannels(now time.Time) int {
 }
 
 // AddSeed takes the consecutive channels of a seed that has spread, as many as share a burst. It can be called repeatedly.
-func (t *CanaryTest) AddSeed(seed Relay, channelCount int, releasedAt, now time.Time) {
+func (t *Test) AddSeed(seed channel.Relay, channelCount int, releasedAt, now time.Time) {
 	if first := seed.Slot.Channel; first > t.record.LastSeed && t.roles == nil {
 		if len(t.record.Channels) == 0 {
 			t.record.RefreshedAt = releasedAt
 		}
 		for offset := range uint64(min(channelCount, measurement.MaxCanaryBurst, measurement.CanaryCount-len(t.record.Channels))) {
-			t.record.Channels = append(t.record.Channels, canaryChannel{first + offset, t.Pool.readClock(now), releasedAt})
+			t.record.Channels = append(t.record.Channels, seededChannel{first + offset, t.Pool.ReadClock(now), releasedAt})
 		}
 		t.record.LastSeed = first
 		t.saveRecord()
 	}
 	for index, c := range t.record.Channels {
-		if endedAt := t.Pool.readClock(seed.WritesEndedAt); c.ID-seed.Slot.Channel < uint64(channelCount) && endedAt > c.RelayedUntil {
+		if endedAt := t.Pool.ReadClock(seed.WritesEndedAt); c.ID-seed.Slot.Channel < uint64(channelCount) && endedAt > c.RelayedUntil {
 			t.record.Channels[index].RelayedUntil = endedAt
 			t.saveRecord()
 		}
@@ -61,12 +62,12 @@ func (t *CanaryTest) AddSeed(seed Relay, channelCount int, releasedAt, now time.
 }
 
 // GetChannelCount returns the number of canaries that can get members.
-func (t *CanaryTest) GetChannelCount() int { return len(t.record.Channels) }
+func (t *Test) GetChannelCount() int { return len(t.record.Channels) }
 
 // NeedsRoles reports whether the members must be chosen now. If the map is not complete
 // enough for that, it discards the canaries, and lets new ones be seeded once the map is further.
-// A renewal at all peers would not do, because it does not refresh them at a keeper.
-func (t *CanaryTest) NeedsRoles(progress *measurement.Progress, now time.Time) bool {
+// A renewal at all peers would not do, because it does not refresh them at a non-expiring relay.
+func (t *Test) NeedsRoles(progress *measurement.Progress, now time.Time) bool {
 	peerCount := float64(t.Pool.Tested.Count())
 	undecidedShare := float64(progress.UndecidedPairs) / (peerCount * peerCount / 2)
 	unknownDegree := 2 * float64(progress.CandidateLinks) / peerCount * undecidedShare / (1 - undecidedShare)
@@ -83,7 +84,7 @@ func (t *CanaryTest) NeedsRoles(progress *measurement.Progress, now time.Time) b
 }
 
 // SetRoles answers NeedsRoles.
-func (t *CanaryTest) SetRoles(roles *measurement.CanaryRoles) {
+func (t *Test) SetRoles(roles *measurement.CanaryRoles) {
 	if len(t.record.Channels) > 0 {
 		t.roles, t.Pool.Issuer.Changes[state.CanaryRolesKey] = roles, roles
 		t.startRound()

@@ -1,4 +1,4 @@
-package channel
+package canary
 
 import (
 	"cmp"
@@ -14,7 +14,7 @@ import (
 const minCanaryCount = 6
 
 // AddLeaks takes what a prober has reported. Peers choose what they echo, so it keeps only the versions of the latest round.
-func (t *CanaryTest) AddLeaks(hits []control.Hit) {
+func (t *Test) AddLeaks(hits []control.Hit) {
 	for _, hit := range hits {
 		leak := measurement.Leak{Source: hit.Probe.Source, Sink: hit.Probe.Sink, Canary: hit.Layer - t.getFirstNumber()}
 		isKnown := t.hasInjected && uint(leak.Source) < uint(len(t.roles.Sources)) && leak.Sink >= 0 && t.Pool.Tested.Test(uint(leak.Sink))
@@ -30,7 +30,7 @@ func (t *CanaryTest) AddLeaks(hits []control.Hit) {
 
 // TakeReport returns what has happened since the last report, or false. During a burst it returns
 // false, because the relays behind a leak may be reported after it.
-func (t *CanaryTest) TakeReport(now time.Time) (measurement.CanaryReport, bool) {
+func (t *Test) TakeReport(now time.Time) (measurement.CanaryReport, bool) {
 	report := t.report
 	if !report.IsRestarted && !report.IsRoundComplete && (len(report.Leaks) == 0 || t.hasBurstWithin(t.Pool.EchoUncertainty+timing.HeartbeatInterval, now)) {
 		return report, false
@@ -41,7 +41,7 @@ func (t *CanaryTest) TakeReport(now time.Time) (measurement.CanaryReport, bool) 
 }
 
 // saveLeaks adds report to the round of all canaries, and saves that once it is complete.
-func (t *CanaryTest) saveLeaks(report measurement.CanaryReport) {
+func (t *Test) saveLeaks(report measurement.CanaryReport) {
 	if t.roundReport == nil {
 		return
 	}
@@ -53,7 +53,7 @@ func (t *CanaryTest) saveLeaks(report measurement.CanaryReport) {
 }
 
 // ApplyVerdict takes the engine's latest verdict, and reports whether it changes anything.
-func (t *CanaryTest) ApplyVerdict(verdict measurement.CanaryVerdict) bool {
+func (t *Test) ApplyVerdict(verdict measurement.CanaryVerdict) bool {
 	needsSecondTest := verdict.NeedsSecondTest && verdict.HasPassed && !t.record.IsSecondTest
 	if t.roles == nil || verdict.HasPassed == t.record.HasPassed && verdict.Repetitions == 0 && !needsSecondTest {
 		return false
@@ -64,7 +64,7 @@ func (t *CanaryTest) ApplyVerdict(verdict measurement.CanaryVerdict) bool {
 		return true
 	}
 	if t.record.HasPassed = verdict.HasPassed; verdict.Repetitions != 0 {
-		t.round, t.roundReport = &canaryRound{remaining: verdict.Repetitions, isRepetition: true}, nil
+		t.round, t.roundReport = &round{remaining: verdict.Repetitions, isRepetition: true}, nil
 	}
 	t.saveRecord()
 	return true

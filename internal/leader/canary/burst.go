@@ -1,4 +1,4 @@
-package channel
+package canary
 
 import (
 	"slices"
@@ -7,6 +7,7 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/budget"
+	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/leader/grant"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
@@ -16,27 +17,27 @@ import (
 const (
 	allCanaries measurement.CanaryMask = 1<<measurement.CanaryCount - 1
 	// The versions of each round replace those of the one before at any bump, and none replaces the blocker of a fill.
-	maxRoundCount = 20 / renewalRankShift
+	maxRoundCount = 20 / channel.RenewalRankShift
 	// maxOmittedCount canaries are not worth a seed or a burst of their own.
 	maxOmittedCount = measurement.MaxCanaryBurst - minCanaryCount
 	// maxBurstDelay is how long a burst waits for room for half of its canaries.
 	maxBurstDelay = 2 * time.Second
 )
 
-// canaryRound gives each source of its canaries one version.
-type canaryRound struct {
+// round gives each source of its canaries one version.
+type round struct {
 	// remaining holds the canaries without a burst. rank is 0 before the first.
 	remaining    measurement.CanaryMask
 	rank         uint32
 	isRepetition bool
 }
 
-// canaryBurst takes the turn of a release. A hidden peer that keeps channels relays one message for each of its canaries.
-type canaryBurst struct {
+// burst takes the turn of a release. A hidden peer that keeps channels relays one message for each of its canaries.
+type burst struct {
 	canaries measurement.CanaryMask
 	release  *budget.Release
 	// round is nil if an earlier leader started the burst.
-	round *canaryRound
+	round *round
 	// mostlyWrittenAt is the latest answer among the first nine tenths of the sources.
 	mostlyWrittenAt time.Time
 	// waiting holds the sources without an open or answered write.
@@ -49,29 +50,29 @@ type canaryBurst struct {
 
 // getLifetime is the time from a seed until a canary is due. It needs no reserve for slow
 // links: a source's version takes the same link to a neighbor as its seed did.
-func (t *CanaryTest) getLifetime() time.Duration {
-	return t.Pool.getLifetime() - t.Pool.HitReserve - t.Pool.EchoUncertainty
+func (t *Test) getLifetime() time.Duration {
+	return t.Pool.GetLifetime() - t.Pool.HitReserve - t.Pool.EchoUncertainty
 }
 
 // IsBurstDue reports whether a burst takes the turn of a release at the given time. The first
 // takes the turn before it too, so that hardly any late hit needs room beside it.
-func (t *CanaryTest) IsBurstDue(at time.Time) bool {
+func (t *Test) IsBurstDue(at time.Time) bool {
 	if t.record.Injected == 0 {
 		at = at.Add(t.Guard.Spacing)
 	}
-	if !t.instant.IsZero() && len(t.Pool.record.Uses) == 0 && t.record.Injected == 0 { // the batch would wait for its channel, and delay the burst
+	if !t.instant.IsZero() && !t.Pool.HasBeenUsed() && t.record.Injected == 0 { // the batch would wait for its channel, and delay the burst
 		at = at.Add(usualBurstDelay / 2)
 	}
 	return t.getDueCanaries(at) != 0
 }
 
 // getDueCanaries returns the remaining canaries of the round that have expired at all ordinary peers but their members.
-func (t *CanaryTest) getDueCanaries(at time.Time) (due measurement.CanaryMask) {
+func (t *Test) getDueCanaries(at time.Time) (due measurement.CanaryMask) {
 	if t.round == nil || t.Pool.Expiry.Longest == 0 {
 		return 0
 	}
 	for index, c := range t.record.Channels {
-		if t.Pool.readClock(at) > c.RelayedUntil+t.getLifetime() {
+		if t.Pool.ReadClock(at) > c.RelayedUntil+t.getLifetime() {
 			due |= 1 << index
 		}
 	}
@@ -79,7 +80,7 @@ func (t *CanaryTest) getDueCanaries(at time.Time) (due measurement.CanaryMask) {
 }
 
 // buildLoad returns the late leaks of canaries. An unknown link can be slow.
-func (t *CanaryTest) buildLoad(canaries measurement.CanaryMask) *budget.Load {
+func (t *Test) buildLoad(canaries measurement.CanaryMask) *budget.Load {
 	load := &budget.Load{LayerCount: canaries.Count(), Replacements: make([]uint8, len(t.Pool.Placement.Roster.Peers))}
 	load.UnlistedReplacements = (canaries.Count() + measurement.MaxCanaryBurst - 1) / measurement.MaxCanaryBurst
 	for peer, mask := range t.roles.Sinks {
@@ -97,8 +98,8 @@ func mergeLoads(load, earlier *budget.Load) {
 	*earlier = budget.Load{}
 }
 
-// StartBurst injects as many due canaries at startAt as the budget allows, and returns their number. No batch may be queued.
-func (t *CanaryTest) StartBurst(startAt, now time.Time) int {
+// startBurst injects as many due canaries at startAt as the budget allows, and returns their number. No batch may be queued.
+func (t *Test) startBurst(startAt, now time.Time) int {
 	earliest, isKnown := t.Guard.GetBurstTime()
 	due := t.getDueCanaries(now)
 	if due == 0 || !isKnown || startAt.Before(earliest) || !t.Pool.Placement.IsStable(now) {
@@ -117,7 +118,7 @@ func (t *CanaryTest) StartBurst(startAt, now time.Time) int {
 		t.round.remaining, t.record.Injected = t.round.remaining&^due, t.record.Injected|due
 	}
 	if t.round.remaining &^= canaries; t.round.rank == 0 {
-		t.round.rank = 1 << (t.record.RoundCount * renewalRankShift)
+		t.round.rank = 1 << (t.record.RoundCount * channel.RenewalRankShift)
 		t.record.RoundCount, t.hasInjected = t.record.RoundCount+1, true
 	}
 	b := t.addBurst(canaries, startAt)
@@ -131,12 +132,12 @@ func (t *CanaryTest) StartBurst(startAt, now time.Time) int {
 }
 
 // getFirstNumber returns the number in the versions of the first canary in the latest round.
-func (t *CanaryTest) getFirstNumber() uint8 {
+func (t *Test) getFirstNumber() uint8 {
 	return uint8((t.record.RoundCount - 1) * measurement.CanaryCount)
 }
 
 // selectCanaries returns the first of due that fit the flood window of every peer.
-func (t *CanaryTest) selectCanaries(due measurement.CanaryMask, startAt time.Time) measurement.CanaryMask {
+func (t *Test) selectCanaries(due measurement.CanaryMask, startAt time.Time) measurement.CanaryMask {
 	backlog := t.Guard.CountBacklog(len(t.Pool.Placement.Roster.Peers), startAt)
 	fitsBudget := func(canaries measurement.CanaryMask) bool {
 		for peer, sinkMask := range t.roles.Sinks {
@@ -152,8 +153,8 @@ func (t *CanaryTest) selectCanaries(due measurement.CanaryMask, startAt time.Tim
 	return due
 }
 
-func (t *CanaryTest) addBurst(canaries measurement.CanaryMask, startAt time.Time) *canaryBurst {
-	b := &canaryBurst{
+func (t *Test) addBurst(canaries measurement.CanaryMask, startAt time.Time) *burst {
+	b := &burst{
 		canaries: canaries,
 		release:  &budget.Release{Load: *t.buildLoad(canaries), StartAt: startAt, LastEchoAt: startAt},
 	}
@@ -166,8 +167,8 @@ func (t *CanaryTest) addBurst(canaries measurement.CanaryMask, startAt time.Time
 	return b
 }
 
-func (t *CanaryTest) stepBursts(now time.Time) {
-	t.bursts = slices.DeleteFunc(t.bursts, func(b *canaryBurst) bool {
+func (t *Test) stepBursts(now time.Time) {
+	t.bursts = slices.DeleteFunc(t.bursts, func(b *burst) bool {
 		if !b.release.HasSpread {
 			t.advanceBurst(b, now)
 		}
@@ -193,13 +194,13 @@ func (t *CanaryTest) stepBursts(now time.Time) {
 	}
 }
 
-func (t *CanaryTest) hasBurstWithin(age time.Duration, now time.Time) bool {
-	return slices.ContainsFunc(t.bursts, func(b *canaryBurst) bool { return !b.release.HasSpread || now.Sub(b.release.LastEchoAt) < age })
+func (t *Test) hasBurstWithin(age time.Duration, now time.Time) bool {
+	return slices.ContainsFunc(t.bursts, func(b *burst) bool { return !b.release.HasSpread || now.Sub(b.release.LastEchoAt) < age })
 }
 
 // advanceBurst repeats a stalled write through another prober, so that it can deliver only duplicates.
 // A source gets only the versions for which stalled writes leave credits, and may then relay those of others.
-func (t *CanaryTest) advanceBurst(b *canaryBurst, now time.Time) {
+func (t *Test) advanceBurst(b *burst, now time.Time) {
 	group := t.Pool.Issuer.NewGroup(0, b.applyResult, now)
 	group.NotBefore = b.release.StartAt
 	b.waiting = slices.DeleteFunc(b.waiting, func(peer measurement.PeerIndex) bool {
@@ -208,7 +209,7 @@ func (t *CanaryTest) advanceBurst(b *canaryBurst, now time.Time) {
 			return true
 		case !t.Pool.Placement.IsAvailable(peer):
 			return t.Pool.Placement.IsStable(now)
-		case !t.Pool.grantExchange(group, peer, t.buildVersions(peer, limitCanaries(t.roles.Sources[peer]&b.canaries, t.Pool.Issuer.GetCapacity(peer)))):
+		case !t.Pool.GrantExchange(group, peer, t.buildVersions(peer, limitCanaries(t.roles.Sources[peer]&b.canaries, t.Pool.Issuer.GetCapacity(peer)))):
 			return false
 		}
 		b.openCount++
@@ -219,7 +220,7 @@ func (t *CanaryTest) advanceBurst(b *canaryBurst, now time.Time) {
 	}
 }
 
-func (t *CanaryTest) buildVersions(source measurement.PeerIndex, canaries measurement.CanaryMask) *control.Payload {
+func (t *Test) buildVersions(source measurement.PeerIndex, canaries measurement.CanaryMask) *control.Payload {
 	payload := t.buildPayload(canaries, func(id uint64, index uint8) gossip.Message {
 		return measurement.NewCanaryVersion(id, t.getFirstNumber()+index, source, t.round.rank)
 	})
@@ -227,9 +228,9 @@ func (t *CanaryTest) buildVersions(source measurement.PeerIndex, canaries measur
 	return payload
 }
 
-func (t *CanaryTest) endBurst(b *canaryBurst) {
+func (t *Test) endBurst(b *burst) {
 	b.release.HasSpread, t.record.IsInjecting = true, false
-	// A keeper hears only sources, and can get the burst late: over one slow link, or over a path of them if it has few links.
+	// A non-expiring relay hears only sources, and can get the burst late: over one slow link, or over a path of them if it has few links.
 	lateness, isDense := t.Guard.Lateness, t.roles != nil && !t.roles.HasLowDegrees
 	if isDense {
 		lateness = min(lateness, t.roles.LongestDelay)
@@ -253,7 +254,7 @@ func (t *CanaryTest) endBurst(b *canaryBurst) {
 	}
 }
 
-func (b *canaryBurst) applyResult(result grant.Result) {
+func (b *burst) applyResult(result grant.Result) {
 	if result.HadStalled {
 		return
 	}

@@ -1,4 +1,5 @@
-package channel
+// Package canary tests whether a hidden peer keeps channels, in a sweep without channel pairs. docs/hidden-relays.md has the method.
+package canary
 
 import (
 	"math/bits"
@@ -6,23 +7,24 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/control"
-	"gossipmap/internal/leader/budget"
+	"gossipmap/internal/leader/channel"
+	"gossipmap/internal/leader/source"
 	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/timing"
 )
 
-type canaryChannel struct {
+type seededChannel struct {
 	ID uint64
 	// RelayedUntil follows the last write and the last echo of the seed.
-	RelayedUntil poolTime
-	// RelayedAt is the cluster time of the seed or of the latest complete burst, from which the channel is idle at a keeper.
+	RelayedUntil channel.Time
+	// RelayedAt is the cluster time of the seed or of the latest complete burst, from which the channel is idle at a non-expiring relay.
 	RelayedAt time.Time
 }
 
-// canaryRecord is the saved part of a CanaryTest, without its roles.
-type canaryRecord struct {
-	Channels []canaryChannel
+// testRecord is the saved part of a Test, without its roles.
+type testRecord struct {
+	Channels []seededChannel
 	// RefreshedAt is the cluster time of the first seed, or of the start of the latest complete renewal.
 	RefreshedAt  time.Time
 	RenewalCount uint32
@@ -34,7 +36,7 @@ type canaryRecord struct {
 	// IsMapComplete is true if the roles were chosen below rareUnknownDegree.
 	IsMapComplete bool
 	// Injected holds the canaries that a burst has had or left out. IdleTime is the longest time for which
-	// one of firstGroup can have been idle at a keeper before a burst.
+	// one of firstGroup can have been idle at a non-expiring relay before a burst.
 	Injected measurement.CanaryMask
 	IdleTime time.Duration
 	// LastSeed is the highest channel that any test of the sweep has been offered.
@@ -47,23 +49,25 @@ type canaryRecord struct {
 	IsSecondTest bool
 }
 
-// CanaryTest seeds, renews and injects the canaries of a sweep. The engine chooses their members
+// Test seeds, renews and injects the canaries of a sweep. The engine chooses their members
 // and judges their leaks.
-type CanaryTest struct {
-	Pool      *Pool
-	Guard     *budget.Guard
+type Test struct {
+	*source.Base
+	// FindSpareChannels returns the consecutive channels of a frame that can become canaries.
+	FindSpareChannels func(frame *source.Entry) (first uint64, count int)
+	// IsEnabled is false without canaries, and after End.
 	IsEnabled bool
 
-	record  canaryRecord
+	record  testRecord
 	instant time.Time
-	wait    canaryWait
+	wait    progressWait
 	// roles is nil until the first renewal.
 	roles *measurement.CanaryRoles
 	// renewal is nil unless one is running.
-	renewal *canaryRenewal
+	renewal *renewal
 	// round is nil unless versions are to be injected. bursts holds those that can still cause a message.
-	round  *canaryRound
-	bursts []*canaryBurst
+	round  *round
+	bursts []*burst
 	// hasInjected is false until this leader starts a round. Probers repeat the leaks of earlier ones.
 	hasInjected bool
 	// report holds what the engine has not taken. roundReport is nil unless the latest round has all canaries and this leader started it.
@@ -73,12 +77,7 @@ type CanaryTest struct {
 
 // Start takes over the test of an earlier leader if isUsable. It repeats an incomplete round,
 // and reports a complete one again, from which the engine derives any repetition.
-func (t *CanaryTest) Start(saved map[string][]byte, isUsable bool, now time.Time) error {
-	for _, key := range [...]string{state.ObsoleteCanaryKey, state.ObsoleteCanaryRolesKey} {
-		if saved[key] != nil {
-			t.Pool.Issuer.Changes[key] = nil
-		}
-	}
+func (t *Test) Start(saved map[string][]byte, isUsable bool, now time.Time) error {
 	if !isUsable {
 		t.Restart()
 		return nil
@@ -107,46 +106,46 @@ func (t *CanaryTest) Start(saved map[string][]byte, isUsable bool, now time.Time
 }
 
 // Restart discards the channels, so that the test begins again with new ones.
-func (t *CanaryTest) Restart() {
+func (t *Test) Restart() {
 	r := &t.record
 	if r.PassedCount == 0 {
 		r.IdleTime = 0
 	}
-	*r = canaryRecord{LastSeed: r.LastSeed, PostponedCount: r.PostponedCount, PassedCount: r.PassedCount, IdleTime: r.IdleTime, IsSecondTest: r.IsSecondTest}
+	*r = testRecord{LastSeed: r.LastSeed, PostponedCount: r.PostponedCount, PassedCount: r.PassedCount, IdleTime: r.IdleTime, IsSecondTest: r.IsSecondTest}
 	t.roles, t.renewal, t.round, t.hasInjected = nil, nil, nil, false
 	t.report, t.roundReport = measurement.CanaryReport{IsRestarted: t.record.LastSeed != 0}, nil
 	t.Pool.Issuer.Changes[state.CanaryRolesKey], t.Pool.Issuer.Changes[state.CanaryLeaksKey] = nil, nil
 	t.saveRecord()
 }
 
-func (t *CanaryTest) saveRecord() { t.Pool.Issuer.Changes[state.CanaryKey] = &t.record }
+func (t *Test) saveRecord() { t.Pool.Issuer.Changes[state.CanaryKey] = &t.record }
 
 // getAgePercent returns the time since the canaries were refreshed, in percent of the shortest expiry.
-func (t *CanaryTest) getAgePercent(now time.Time) int {
+func (t *Test) getAgePercent(now time.Time) int {
 	return int(100 * t.Pool.Anchor.Convert(now).Sub(t.record.RefreshedAt).Abs().Seconds() / t.Pool.Expiry.Shortest.Seconds())
 }
 
-// HasPassed reports whether the engine has found no sign of a keeper in the test.
-func (t *CanaryTest) HasPassed() bool { return t.record.HasPassed }
+// HasPassed reports whether the engine has found no sign of a non-expiring relay in the test.
+func (t *Test) HasPassed() bool { return t.record.HasPassed }
 
-func (t *CanaryTest) startRound() {
-	t.round, t.roundReport = &canaryRound{remaining: t.getActiveCanaries()}, &measurement.CanaryReport{}
+func (t *Test) startRound() {
+	t.round, t.roundReport = &round{remaining: t.getActiveCanaries()}, &measurement.CanaryReport{}
 }
 
 // getActiveCanaries returns the seeded canaries that have members.
-func (t *CanaryTest) getActiveCanaries() (canaries measurement.CanaryMask) {
+func (t *Test) getActiveCanaries() (canaries measurement.CanaryMask) {
 	for _, mask := range t.roles.Sources {
 		canaries |= mask
 	}
 	return canaries & (allCanaries >> (measurement.CanaryCount - len(t.record.Channels)))
 }
 
-// Step renews the canaries, and follows their bursts.
-func (t *CanaryTest) Step(now time.Time) {
+// stepChannels renews the canaries, and follows their bursts.
+func (t *Test) stepChannels(now time.Time) {
 	t.stepBursts(now)
 	switch {
 	case len(t.record.Channels) == 0, t.record.HasPassed:
-	case t.getAgePercent(now) >= 100, t.record.RenewalCount == maxRenewalCount, t.round != nil && t.round.rank == 0 && t.record.RoundCount == maxRoundCount:
+	case t.getAgePercent(now) >= 100, t.record.RenewalCount == channel.MaxRenewalCount, t.round != nil && t.round.rank == 0 && t.record.RoundCount == maxRoundCount:
 		t.Restart()
 	case t.getIdleTime(t.getDueCanaries(now), now) > 2*t.getLifetime(): // new canaries take less time than channels that are as old
 		t.Restart()
@@ -157,7 +156,7 @@ func (t *CanaryTest) Step(now time.Time) {
 	}
 }
 
-func (t *CanaryTest) buildPayload(canaries measurement.CanaryMask, newMessage func(id uint64, index uint8) gossip.Message) *control.Payload {
+func (t *Test) buildPayload(canaries measurement.CanaryMask, newMessage func(id uint64, index uint8) gossip.Message) *control.Payload {
 	payload := &control.Payload{}
 	for index, c := range t.record.Channels {
 		if canaries>>index&1 != 0 {

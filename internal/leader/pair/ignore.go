@@ -1,4 +1,4 @@
-package channel
+package pair
 
 import (
 	"maps"
@@ -9,6 +9,7 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/control"
+	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/leader/grant"
 	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
@@ -27,14 +28,14 @@ const (
 	maxSurveyFactor = 3
 )
 
-// ignoreRecord is the saved part of an IgnoreTest.
+// ignoreRecord is the saved part of an ignoreTest.
 type ignoreRecord struct {
 	// Channel was released at the cluster time ReleasedAt. Peers is nil until it has spread.
 	Channel    uint64
 	ReleasedAt time.Time
 	// Peers had relayed it by RelayedUntil, and have not accepted it again.
 	Peers        *bitset.BitSet
-	RelayedUntil poolTime
+	RelayedUntil channel.Time
 	// RejectedAges holds a lower bound of the latest age at which each polled peer ignored the channel.
 	RejectedAges map[measurement.PeerIndex]time.Duration
 	// EndAges holds those of the sampled peers that have accepted it since.
@@ -47,43 +48,40 @@ type ignoreRecord struct {
 	IsComplete bool
 }
 
-// IgnoreTest measures how long peers ignore an expired channel. It stages a message on a channel that they
+// ignoreTest measures how long peers ignore an expired channel. It stages a message on a channel that they
 // have relayed and that nobody renews, and queries it.
-type IgnoreTest struct {
-	Pool   *Pool
+type ignoreTest struct {
+	pool   *channel.Pool
 	record ignoreRecord
 	// polls holds the time of each peer's next poll.
 	polls      map[measurement.PeerIndex]time.Time
 	nextStepAt time.Time
 }
 
-// NeedsChannel reports whether the test must get a channel.
-func (t *IgnoreTest) NeedsChannel() bool { return t.record.Channel == 0 }
+// needsChannel reports whether the test must get a channel.
+func (t *ignoreTest) needsChannel() bool { return t.record.Channel == 0 }
 
-// IsComplete reports whether the durations are measured.
-func (t *IgnoreTest) IsComplete() bool { return t.record.IsComplete }
-
-// SetChannel takes a channel whose first sequence is being released.
-func (t *IgnoreTest) SetChannel(id uint64, now time.Time) {
-	t.record = ignoreRecord{Channel: id, ReleasedAt: t.Pool.Anchor.Convert(now), RejectedAges: map[measurement.PeerIndex]time.Duration{}}
+// setChannel takes a channel whose first sequence is being released.
+func (t *ignoreTest) setChannel(id uint64, now time.Time) {
+	t.record = ignoreRecord{Channel: id, ReleasedAt: t.pool.Anchor.Convert(now), RejectedAges: map[measurement.PeerIndex]time.Duration{}}
 	t.saveRecord(now)
 }
 
 // restart discards the channel of an incomplete test.
-func (t *IgnoreTest) restart(now time.Time) {
-	if !t.record.IsComplete && !t.NeedsChannel() {
+func (t *ignoreTest) restart(now time.Time) {
+	if !t.record.IsComplete && !t.needsChannel() {
 		t.record = ignoreRecord{}
 		t.saveRecord(now)
 	}
 }
 
-func (t *IgnoreTest) saveRecord(now time.Time) {
-	t.Pool.Issuer.Changes[state.IgnoreKey] = &t.record
-	t.Pool.saveClock(now)
+func (t *ignoreTest) saveRecord(now time.Time) {
+	t.pool.Issuer.Changes[state.IgnoreKey] = &t.record
+	t.pool.SaveClock(now)
 }
 
 // estimateDuration returns measurement.Pair.IgnoreDuration, or an estimate until the test is complete.
-func (t *IgnoreTest) estimateDuration() time.Duration {
+func (t *ignoreTest) estimateDuration() time.Duration {
 	if t.record.IsComplete {
 		return t.record.Duration
 	}
@@ -91,40 +89,40 @@ func (t *IgnoreTest) estimateDuration() time.Duration {
 }
 
 // estimateAcceptedAge returns the longest sum of a peer's expiry and ignore duration, or an estimate until the test is complete.
-func (t *IgnoreTest) estimateAcceptedAge() time.Duration {
+func (t *ignoreTest) estimateAcceptedAge() time.Duration {
 	if t.record.IsComplete {
 		return t.record.AcceptedAge
 	}
-	return max(t.record.AcceptedAge, t.Pool.getLongestExpiry()+measurement.UsualIgnoreDuration)
+	return max(t.record.AcceptedAge, t.pool.GetLongestExpiry()+measurement.UsualIgnoreDuration)
 }
 
-// Step takes the released batches that can still cause a message, and polls the peers that are due.
-func (t *IgnoreTest) Step(relays []Relay, now time.Time) {
-	p, r := t.Pool, &t.record
+// step takes the released batches that can still cause a message, and polls the peers that are due.
+func (t *ignoreTest) step(relays []channel.Relay, now time.Time) {
+	p, r := t.pool, &t.record
 	switch {
-	case t.NeedsChannel() || r.IsComplete:
+	case t.needsChannel() || r.IsComplete:
 	case r.Peers == nil:
 		t.recordSpread(relays, now)
-	case p.Expiry.Longest == 0 || p.readClock(now) < r.RelayedUntil+p.getLifetime(): // a poll would renew the channel
+	case p.Expiry.Longest == 0 || p.ReadClock(now) < r.RelayedUntil+p.GetLifetime(): // a poll would renew the channel
 	case now.After(t.nextStepAt) && p.Placement.IsStable(now):
 		t.nextStepAt = now.Add(timing.MaintenanceInterval)
 		t.advanceTest(now)
 	}
 }
 
-func (t *IgnoreTest) recordSpread(relays []Relay, now time.Time) {
-	index := slices.IndexFunc(relays, func(relay Relay) bool { return relay.Slot.Channel == t.record.Channel })
+func (t *ignoreTest) recordSpread(relays []channel.Relay, now time.Time) {
+	index := slices.IndexFunc(relays, func(relay channel.Relay) bool { return relay.Slot.Channel == t.record.Channel })
 	if index < 0 {
 		t.restart(now)
 	} else if relay := relays[index]; !relay.SpreadEndedAt.IsZero() {
-		t.record.Peers, t.record.RelayedUntil = relay.ListConfirmed(), t.Pool.readClock(relay.SpreadEndedAt)+t.Pool.EchoUncertainty
+		t.record.Peers, t.record.RelayedUntil = relay.ListConfirmed(), t.pool.ReadClock(relay.SpreadEndedAt)+t.pool.EchoUncertainty
 		t.saveRecord(now)
 	}
 }
 
-func (t *IgnoreTest) advanceTest(now time.Time) {
-	p, r := t.Pool, &t.record
-	remaining := listIndexes(r.Peers.Intersection(&p.Placement.Available).Intersection(p.Tested).Difference(&p.Keepers))
+func (t *ignoreTest) advanceTest(now time.Time) {
+	p, r := t.pool, &t.record
+	remaining := channel.ListIndexes(r.Peers.Intersection(&p.Placement.Available).Intersection(p.Tested).Difference(&p.NonExpiring))
 	age := p.Anchor.Convert(now).Sub(r.ReleasedAt)
 	if r.SurveyAge == 0 {
 		if remaining = remaining[:min(len(remaining), max(0, ignoreSampleSize-len(r.EndAges)))]; len(r.EndAges) > len(remaining) {
@@ -137,28 +135,28 @@ func (t *IgnoreTest) advanceTest(now time.Time) {
 	}
 	if len(remaining)+len(r.EndAges) == 0 && p.Placement.Available.Any() { // all of its peers have left
 		t.restart(now)
-	} else if !p.IsFilling {
+	} else if !p.AreCreditsNeeded {
 		t.pollPeers(remaining, now)
 	}
 }
 
 // haveRejected reports whether each of peers has ignored the channel after most others had accepted it.
-func (t *IgnoreTest) haveRejected(peers []measurement.PeerIndex) bool {
+func (t *ignoreTest) haveRejected(peers []measurement.PeerIndex) bool {
 	return !slices.ContainsFunc(peers, func(peer measurement.PeerIndex) bool { return t.record.RejectedAges[peer] < t.record.SurveyAge })
 }
 
-func (t *IgnoreTest) completeTest(now time.Time) {
+func (t *ignoreTest) completeTest(now time.Time) {
 	r := &t.record
 	ages := slices.Sorted(slices.Values(r.EndAges))
 	age := ages[min(ignoreQuorum, len(ages))-1]
-	r.Duration, r.IsComplete, r.Peers = max(0, age-age/timing.MaxClockDriftInverse-t.Pool.Expiry.Longest), true, &bitset.BitSet{}
+	r.Duration, r.IsComplete, r.Peers = max(0, age-age/timing.MaxClockDriftInverse-t.pool.Expiry.Longest), true, &bitset.BitSet{}
 	clear(r.RejectedAges)
 	t.saveRecord(now)
 }
 
-func (t *IgnoreTest) pollPeers(peers []measurement.PeerIndex, now time.Time) {
-	p, id := t.Pool, t.record.Channel
-	probe := []gossip.Message{{Channel: id, Sequence: firstRenewalSequence, Rank: 1}}
+func (t *ignoreTest) pollPeers(peers []measurement.PeerIndex, now time.Time) {
+	p, id := t.pool, t.record.Channel
+	probe := []gossip.Message{{Channel: id, Sequence: channel.FirstRenewalSequence, Rank: 1}}
 	payload, interval := &control.Payload{Messages: probe, Query: probe}, max(ignorePollInterval, ignoreCreditInverse*time.Second/time.Duration(p.Issuer.Ledger.Limit))
 	group := p.Issuer.NewGroup(0, func(result grant.Result) {
 		if t.record.Channel == id && !t.record.IsComplete {
@@ -170,20 +168,20 @@ func (t *IgnoreTest) pollPeers(peers []measurement.PeerIndex, now time.Time) {
 	}
 	maps.DeleteFunc(t.polls, func(_ measurement.PeerIndex, dueAt time.Time) bool { return !now.Before(dueAt) })
 	for _, peer := range peers {
-		if _, isWaiting := t.polls[peer]; !isWaiting && p.grantExchange(group, peer, payload) {
+		if _, isWaiting := t.polls[peer]; !isWaiting && p.GrantExchange(group, peer, payload) {
 			t.polls[peer] = now.Add(interval)
 		}
 	}
 }
 
-func (t *IgnoreTest) recordAnswer(result grant.Result, grantedAt time.Time) {
-	p, r := t.Pool, &t.record
+func (t *ignoreTest) recordAnswer(result grant.Result, grantedAt time.Time) {
+	p, r := t.pool, &t.record
 	if result.Status != grant.Answered || !r.Peers.Test(uint(result.Peer)) {
 		return
 	}
 	rejectedAge, hasRejected := r.RejectedAges[result.Peer]
 	if result.Answer.Held == 0 {
-		r.RejectedAges[result.Peer] = max(rejectedAge, p.readClock(grantedAt)-r.RelayedUntil)
+		r.RejectedAges[result.Peer] = max(rejectedAge, p.ReadClock(grantedAt)-r.RelayedUntil)
 	} else {
 		if hasRejected || r.SurveyAge == 0 {
 			r.AcceptedAge = max(r.AcceptedAge, p.Anchor.Convert(result.EstimatedAt).Sub(r.ReleasedAt))

@@ -1,4 +1,4 @@
-package channel
+package canary
 
 import (
 	"time"
@@ -6,6 +6,7 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/budget"
+	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/leader/grant"
 	"gossipmap/internal/measurement"
 )
@@ -20,8 +21,8 @@ const (
 	renewalEndPercent = 97
 )
 
-// canaryRenewal stages one message on each canary at each of its members.
-type canaryRenewal struct {
+// renewal stages one message on each canary at each of its members.
+type renewal struct {
 	startedAt time.Time
 	canaries  measurement.CanaryMask
 	// missing holds, by peer, the canaries without a write.
@@ -29,8 +30,8 @@ type canaryRenewal struct {
 	payloads map[measurement.CanaryMask]*control.Payload
 }
 
-func (t *CanaryTest) startRenewal(now time.Time) {
-	t.renewal = &canaryRenewal{startedAt: now, canaries: t.getActiveCanaries(), payloads: map[measurement.CanaryMask]*control.Payload{}}
+func (t *Test) startRenewal(now time.Time) {
+	t.renewal = &renewal{startedAt: now, canaries: t.getActiveCanaries(), payloads: map[measurement.CanaryMask]*control.Payload{}}
 	for peer, sinkMask := range t.roles.Sinks {
 		t.renewal.missing = append(t.renewal.missing, t.renewal.canaries&(t.roles.Sources[peer]|sinkMask))
 	}
@@ -38,7 +39,7 @@ func (t *CanaryTest) startRenewal(now time.Time) {
 	t.saveRecord()
 }
 
-func (t *CanaryTest) advanceRenewal(now time.Time) {
+func (t *Test) advanceRenewal(now time.Time) {
 	r, placement := t.renewal, t.Pool.Placement
 	elapsedPercent := max(0, t.getAgePercent(now)-renewalPercent) // a new leader catches up at once
 	due, missingCount, isBlocked := ^(allCanaries << (1 + elapsedPercent*r.canaries.Count()/renewalSpanPercent)), 0, false
@@ -46,7 +47,7 @@ func (t *CanaryTest) advanceRenewal(now time.Time) {
 	group.SendWindow = t.Pool.SendWindow
 	for _, peer := range selectPeers(r.missing, due) {
 		canaries := limitCanaries(r.missing[peer]&due, t.Guard.Limit/budget.MinLimit)
-		if t.Pool.grantExchange(group, peer, t.getRenewalPayload(canaries)) {
+		if t.Pool.GrantExchange(group, peer, t.getRenewalPayload(canaries)) {
 			r.missing[peer] &^= canaries
 		}
 		if r.missing[peer] != 0 && placement.Roster.Listed[peer] {
@@ -60,10 +61,10 @@ func (t *CanaryTest) advanceRenewal(now time.Time) {
 	}
 }
 
-func (t *CanaryTest) getRenewalPayload(canaries measurement.CanaryMask) *control.Payload {
+func (t *Test) getRenewalPayload(canaries measurement.CanaryMask) *control.Payload {
 	if t.renewal.payloads[canaries] == nil {
 		t.renewal.payloads[canaries] = t.buildPayload(canaries, func(id uint64, _ uint8) gossip.Message {
-			return newRenewalPayload(id, t.record.RenewalCount-1).Messages[0]
+			return channel.NewRenewalPayload(id, t.record.RenewalCount-1).Messages[0]
 		})
 	}
 	return t.renewal.payloads[canaries]

@@ -1,10 +1,10 @@
-package execute
+package floodtest
 
 import (
 	"slices"
 
 	"gossipmap/internal/leader/budget"
-	"gossipmap/internal/leader/state"
+	"gossipmap/internal/leader/source"
 	"gossipmap/internal/measurement"
 )
 
@@ -21,12 +21,12 @@ const (
 )
 
 // listMinLimitOrigins returns repeated and the saved origins of short echoes, cycled up to the frame count of the test.
-func (r *releaser) listMinLimitOrigins(repeated []measurement.PeerIndex) []measurement.PeerIndex {
-	saved := slices.DeleteFunc(r.calibrator.ListShortEchoOrigins(), func(origin measurement.PeerIndex) bool {
-		return slices.Contains(repeated, origin) || !r.rules.tested.Test(uint(origin))
+func (t *Test) listMinLimitOrigins(repeated []measurement.PeerIndex) []measurement.PeerIndex {
+	saved := slices.DeleteFunc(t.Calibrator.ListShortEchoOrigins(), func(origin measurement.PeerIndex) bool {
+		return slices.Contains(repeated, origin) || !t.Pool.Tested.Test(uint(origin))
 	})
 	origins, frameCount := slices.Concat(repeated, saved), minLimitFrameCount
-	if r.calibrator.HasFoundUnusableLimit() {
+	if t.Calibrator.HasFoundUnusableLimit() {
 		frameCount = retryFrameCount
 	}
 	for index := 0; len(origins) > 0 && len(origins) < frameCount; index++ {
@@ -35,34 +35,36 @@ func (r *releaser) listMinLimitOrigins(repeated []measurement.PeerIndex) []measu
 	return origins
 }
 
-// startMinLimitTest sets the lowest budget, and moves the gap channel to test that budget with the truncation frame of b.
-func (r *releaser) startMinLimitTest(b *batch) {
-	if r.lowerBudget(budget.MinLimit); b.HasSpread || b.GapChannel == 0 {
+// startMinLimitTest sets the lowest budget, and moves the gap channel to test that budget with the truncation frame of frame.
+func (t *Test) startMinLimitTest(frame *source.Entry) {
+	if t.LowerLimit(budget.MinLimit); frame.HasSpread || getGapChannel(frame) == 0 {
 		return
 	}
-	test := &r.record.GapTest
-	test.GapChannel, test.Budget, r.changes[state.SweepKey] = b.Slot.Channel+budget.MinLimit-1, budget.MinLimit, &r.record
+	test := &t.gaps
+	test.GapChannel, test.Budget = frame.Slot.Channel+budget.MinLimit-1, budget.MinLimit
+	t.saveGaps()
 }
 
 // finishMinLimitTest runs when all frames have spread. If their gap frames have not tested the budget, the channels of
 // the second truncation frame can have expired. That frame is then repeated at the lowest budget, after its penalty period.
-func (r *releaser) finishMinLimitTest() {
-	switch test := &r.record.GapTest; {
-	case !r.rules.isReady, r.rules.budget != r.calibrator.GetBudget(), r.rules.budget < budget.MinLimit: // the calibrator's next step decides
-	case test.Budget == r.rules.budget, test.RepeatCount == maxFrameRepeatCount:
-		r.calibrator.EndMinLimitTest()
+func (t *Test) finishMinLimitTest() {
+	switch test := &t.gaps; {
+	case !t.IsCalibrated(), t.GetLimit() != t.Calibrator.GetBudget(), t.GetLimit() < budget.MinLimit: // the calibrator's next step decides
+	case test.Budget == t.GetLimit(), test.RepeatCount == maxFrameRepeatCount:
+		t.Calibrator.EndMinLimitTest()
 	default:
-		r.assumeMinLimit()
-		r.calibrator.RepeatLastFrame()
-		test.RepeatCount, r.changes[state.SweepKey] = test.RepeatCount+1, &r.record
+		t.assumeMinLimit()
+		t.Calibrator.RepeatLastFrame()
+		test.RepeatCount = test.RepeatCount + 1
+		t.saveGaps()
 	}
 }
 
 // assumeMinLimit sets the lowest budget although no short echo requires it.
-func (r *releaser) assumeMinLimit() {
-	if r.rules.budget > budget.MinLimit {
-		r.logger.Warn("the minimum limit test was interrupted; lowering the budget of this sweep", "sweep", r.sweep.ID, "budget", budget.MinLimit)
-		r.calibrator.AssumeMinLimit()
-		r.applyBudget()
+func (t *Test) assumeMinLimit() {
+	if t.GetLimit() > budget.MinLimit {
+		t.Logger.Warn("the minimum limit test was interrupted; lowering the budget of this sweep", "sweep", t.Sweep.ID, "budget", budget.MinLimit)
+		t.Calibrator.AssumeMinLimit()
+		t.ApplyLimit()
 	}
 }

@@ -1,0 +1,144 @@
+package pair
+
+import (
+	"slices"
+	"time"
+
+	"gossipmap/internal/leader/channel"
+	"gossipmap/internal/measurement"
+)
+
+// Offer is a channel of a pair that can have the next batch.
+type Offer struct {
+	Use    measurement.PairUse
+	Choice *channel.Choice
+	// GapPeers is that of measurement.Constraints.
+	GapPeers []measurement.PeerIndex
+	// BlockerCount messages follow the release on the filled channel, however few layers its batch has, if a relay has only the body of the fill.
+	BlockerCount int
+}
+
+// Describe returns the state of the pairs for a batch that is released at releaseAt.
+func (s *Set) Describe(releaseAt time.Time) measurement.PairSupply {
+	if !s.Sweep.ReusesChannels() {
+		return measurement.PairSupply{}
+	}
+	supply, at, blockerCount := measurement.PairSupply{GossipLeft: s.countGossipLeft()}, s.Pool.ReadClock(releaseAt), countBlockers(s.GetLimit())
+	for _, r := range s.record.Pairs {
+		if blockerCount = min(blockerCount, r.BlockerCount); r.State == pairStarted || r.State == pairUsed {
+			continue
+		}
+		control, filled := s.getReadyTimes(r, at)
+		if s.Pool.FindChannel(r.ControlChannel) == nil {
+			control = at + lostChannelWait
+		}
+		supply.Pairs = append(supply.Pairs, measurement.PairStatus{ID: r.getID(), ControlIn: max(0, control-at), FilledIn: max(0, filled-at), HasControlBatch: r.HasControlBatch})
+	}
+	supply.LayerCount = countLayers(blockerCount)
+	return supply
+}
+
+// countGossipLeft returns the messages that may be queued before the oldest unseeded pair is seeded, besides the seeds of the pairs.
+func (s *Set) countGossipLeft() int {
+	count := maxGossipCount - s.countQueuedMessages()
+	if index := slices.IndexFunc(s.record.Pairs, func(r *pair) bool { return r.State <= pairFilled }); index >= 0 {
+		count -= s.gossipCount - s.record.Pairs[index].GossipCount + len(s.record.Pairs) - index
+	}
+	return max(0, count)
+}
+
+func (s *Set) countQueuedMessages() (count int) {
+	for _, entry := range s.ListQueued() {
+		count += entry.CountMessages()
+	}
+	return count
+}
+
+// FindOffer returns the first of uses that can have a batch at releaseAt, or nil.
+func (s *Set) FindOffer(uses []measurement.PairUse, releaseAt, now time.Time) *Offer {
+	at := s.Pool.ReadClock(releaseAt)
+	for _, use := range uses {
+		r := s.findPair(uint64(use.Pair))
+		if r == nil || r.State < pairSeeded {
+			continue
+		}
+		controlAt, readyAt := s.getReadyTimes(r, at)
+		c := s.Pool.FindChannel(r.FilledChannel)
+		if use.IsControl {
+			c, readyAt = s.Pool.FindChannel(r.ControlChannel), controlAt
+		}
+		if c == nil || readyAt > at || use.IsControl && s.countMissingGossip(r, now) > 0 {
+			continue
+		}
+		offer := &Offer{Use: use, Choice: s.Pool.OfferChannel(c, releaseAt), BlockerCount: r.BlockerCount}
+		if offer.Choice == nil {
+			continue
+		}
+		if use.IsControl {
+			offer.GapPeers = s.Pool.ListGapPeers(offer.Choice, now)
+		}
+		return offer
+	}
+	return nil
+}
+
+// countMissingGossip returns the messages that must be queued before the first batch on the control channel of r.
+func (s *Set) countMissingGossip(r *pair, now time.Time) int {
+	if s.Pool.ReadClock(now) <= r.SeededUntil {
+		return minPostSeedCount
+	}
+	return max(0, minPostSeedCount-r.PostSeedCount-s.countQueuedMessages())
+}
+
+// controlOwner and filledOwner implement channel.Owner for the two channels of a pair.
+type (
+	controlOwner struct {
+		set  *Set
+		pair *pair
+	}
+	filledOwner controlOwner
+)
+
+func (o controlOwner) GetEarliestRelease() channel.Time { return o.pair.SeededUntil + 1 }
+
+func (controlOwner) GetHiddenExpiry() channel.Time { return 0 }
+
+// CanRelease is false if a batch on whose messages the offer relied was abandoned.
+func (o controlOwner) CanRelease() bool { return o.pair.PostSeedCount >= minPostSeedCount }
+
+func (o controlOwner) RecordPlan(_ int, now time.Time) bool {
+	o.pair.HasControlBatch = true
+	o.set.saveRecord(now)
+	return true
+}
+
+func (o controlOwner) RecordRelease(history *measurement.ChannelHistory, now time.Time) {
+	history.Pair, o.pair.HasControlRelease = o.set.describePair(o.pair), true
+	o.set.saveRecord(now)
+}
+
+func (o filledOwner) GetEarliestRelease() channel.Time { return o.GetHiddenExpiry() }
+
+func (o filledOwner) GetHiddenExpiry() channel.Time {
+	if o.pair.State < pairSeeded {
+		return 0
+	}
+	return o.set.getExclusiveTime(o.pair, o.pair.SeededUntil, o.pair.IgnoreDuration)
+}
+
+func (filledOwner) CanRelease() bool { return true }
+
+func (o filledOwner) RecordPlan(layerCount int, now time.Time) bool {
+	if layerCount > countLayers(o.pair.BlockerCount) {
+		return false
+	}
+	o.pair.State, o.pair.UsedAt = pairUsed, o.set.Pool.ReadClock(now)
+	o.set.Pool.RemoveChannel(o.pair.FilledChannel, now)
+	o.set.saveRecord(now)
+	return true
+}
+
+func (o filledOwner) RecordRelease(history *measurement.ChannelHistory, _ time.Time) {
+	history.Pair = o.set.describePair(o.pair)
+	history.RelayedUntil = history.Pair.SeededUntil
+}

@@ -1,0 +1,229 @@
+// Package pair fills, renews and seeds the channel pairs of a sweep, and offers them to the engine.
+//
+// A hidden relay that holds the fill of a pair blocks every marker on its filled channel, and any other cannot
+// relay on its control channel. docs/hidden-relays.md has the argument.
+package pair
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"gossipmap/gossip"
+	"gossipmap/internal/leader/channel"
+	"gossipmap/internal/leader/source"
+	"gossipmap/internal/leader/state"
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/timing"
+)
+
+const (
+	// maxGossipCount limits the messages between a pair's fill and its seed, so that a non-expiring relay does not evict the pair.
+	maxGossipCount = 3500
+	// maxPairCount pairs and the ordinary channels fit into gossip.MaxHeldMessages.
+	maxPairCount = 160
+	// pairCreditTime is the time of one credit that each pair gets for each renewal of its two channels.
+	pairCreditTime = 3 * time.Second
+	// controlRetention is how long a control channel outlasts the plan of the batch on its filled channel.
+	controlRetention = 30 * time.Second
+	// minPostSeedCount messages follow a pair's seed before the first batch on its control channel. A relay whose
+	// full pool has evicted the fill, and so has accepted the seed, has then evicted the control channel too.
+	minPostSeedCount = 10
+	// lostChannelWait is the PairStatus.ControlIn of a control channel that can have no further batch.
+	lostChannelWait = 24 * time.Hour
+)
+
+// pairState is the stage of a pair. A pair passes through the states in order, or is discarded.
+type pairState uint8
+
+const (
+	pairStarted pairState = iota // its head is released
+	pairFilled                   // its body is released
+	pairSeeding                  // the seed of its filled channel can still reach a peer
+	pairSeeded
+	pairUsed // its filled channel has a batch
+)
+
+// pair is a filled channel and its control channel. The pool has the control channel from the head on, and the filled one from the seed on.
+type pair struct {
+	Head
+	State pairState
+	// Frames, FilledAt and IgnoreDuration are those of measurement.Pair.
+	Frames         [2][]measurement.Key
+	FilledAt       time.Time
+	IgnoreDuration time.Duration
+	// FilledUntil follows the last write and the last echo of the frames. SeededUntil is set from pairSeeded on.
+	FilledUntil, SeededUntil, UsedAt channel.Time
+	// GossipCount is Set.gossipCount before the head.
+	GossipCount int
+	// PostSeedCount counts the messages of the releases after SeededUntil, until it reaches minPostSeedCount.
+	PostSeedCount int
+	// HasControlBatch is true once a batch on the control channel is planned, and HasControlRelease once one is released.
+	HasControlBatch, HasControlRelease bool
+}
+
+func (r *pair) getID() measurement.PairID { return measurement.PairID(r.FilledChannel) }
+
+type setRecord struct {
+	// Pairs is ordered by age.
+	Pairs []*pair
+	// HasFilled is true once the fills have met a demand.
+	HasFilled bool
+}
+
+// Set follows the channel pairs of a sweep from their fills to their batches. It is the source of their frames.
+type Set struct {
+	*source.Base
+	record setRecord
+	ignore ignoreTest
+	// gossipCount counts the messages of all releases. It is saved.
+	gossipCount int
+	// queued is the layout of the latest frame that was queued.
+	queued *layout
+}
+
+// Start takes over the pairs of an earlier leader if areUsable. The pool must have started.
+func (s *Set) Start(saved map[string][]byte, areUsable bool) error {
+	if s.ignore.pool = s.Pool; !areUsable {
+		changes := s.Pool.Issuer.Changes
+		changes[state.PairsKey], changes[state.IgnoreKey], changes[state.GossipKey] = nil, nil, nil
+		return nil
+	}
+	err := errors.Join(state.DecodeValue(saved, state.PairsKey, &s.record), state.DecodeValue(saved, state.IgnoreKey, &s.ignore.record),
+		state.DecodeValue(saved, state.GossipKey, &s.gossipCount))
+	for _, r := range s.record.Pairs {
+		for id, owner := range map[uint64]channel.Owner{r.ControlChannel: controlOwner{s, r}, r.FilledChannel: filledOwner{s, r}} {
+			if c := s.Pool.FindChannel(id); c != nil {
+				c.Owner = owner
+			}
+		}
+	}
+	return err
+}
+
+// HasTimes implements channel.ClockUser.
+func (s *Set) HasTimes() bool { return len(s.record.Pairs) > 0 || !s.ignore.needsChannel() }
+
+// CorrectTimes implements channel.ClockUser. The ages that only schedule a seed, or bound the ignore duration from below, gain the outage.
+func (s *Set) CorrectTimes(shortestOutage, clockLag time.Duration, now time.Time) {
+	for _, r := range s.record.Pairs {
+		r.FilledUntil, r.FilledAt = r.FilledUntil-shortestOutage, r.FilledAt.Add(-clockLag)
+	}
+	test := &s.ignore.record
+	test.RelayedUntil, test.ReleasedAt = test.RelayedUntil-shortestOutage, test.ReleasedAt.Add(-clockLag)
+	s.saveRecord(now)
+	s.ignore.saveRecord(now)
+}
+
+// DiscardTimes implements channel.ClockUser.
+func (s *Set) DiscardTimes(now time.Time) {
+	for _, r := range slices.Clone(s.record.Pairs) {
+		s.discardPair(r, now)
+	}
+	s.ignore.restart(now)
+}
+
+func (s *Set) saveRecord(now time.Time) {
+	s.Pool.Issuer.Changes[state.PairsKey] = &s.record
+	s.Pool.SaveClock(now)
+}
+
+// findPair returns the pair that has the channel with the given ID, or nil.
+func (s *Set) findPair(id uint64) *pair {
+	if index := slices.IndexFunc(s.record.Pairs, func(r *pair) bool { return r.FilledChannel == id || r.ControlChannel == id }); index >= 0 {
+		return s.record.Pairs[index]
+	}
+	return nil
+}
+
+func (s *Set) listPairs(state pairState) []*pair {
+	return slices.DeleteFunc(slices.Clone(s.record.Pairs), func(r *pair) bool { return r.State != state })
+}
+
+func (s *Set) discardPair(r *pair, now time.Time) {
+	s.record.Pairs = slices.DeleteFunc(s.record.Pairs, func(other *pair) bool { return other == r })
+	s.Pool.RemoveChannel(r.ControlChannel, now)
+	s.Pool.RemoveChannel(r.FilledChannel, now)
+	s.saveRecord(now)
+}
+
+// discardFill discards the pairs of which frame has the head or the body.
+func (s *Set) discardFill(frame *source.Entry, now time.Time) {
+	for _, key := range frame.Keys {
+		if r := s.findPair(key.Channel); r != nil {
+			s.discardPair(r, now)
+		}
+	}
+}
+
+// Step follows the released batches that can still cause a message, and discards the pairs that have no further use.
+func (s *Set) Step(relays []channel.Relay, now time.Time) {
+	p := s.Pool
+	for _, entry := range s.ListEntries() {
+		if entry.Kind == source.KindFill && entry.IsRestored && !entry.HasSpread { // no leader has all of its echoes
+			s.discardFill(entry, now)
+		}
+	}
+	for _, relay := range relays {
+		r := s.findPair(relay.Slot.Channel)
+		endedAt := max(p.ReadClock(relay.SpreadEndedAt), p.ReadClock(relay.WritesEndedAt))
+		if r != nil && r.State <= pairFilled && endedAt > r.FilledUntil && !relay.IsSettled {
+			r.FilledUntil = endedAt
+			s.saveRecord(now)
+		}
+	}
+	for _, r := range slices.Clone(s.record.Pairs) {
+		if !s.isUseful(r, now) {
+			s.discardPair(r, now)
+		} else if filled := p.FindChannel(r.FilledChannel); r.State == pairSeeding && !filled.IsRelaying {
+			r.State, r.SeededUntil = pairSeeded, filled.RelayedUntil+p.EchoUncertainty+p.HitReserve
+			s.saveRecord(now)
+		}
+	}
+	s.ignore.step(relays, now)
+}
+
+func (s *Set) isUseful(r *pair, now time.Time) bool {
+	p := s.Pool
+	hasControl, budget := p.FindChannel(r.ControlChannel) != nil, s.GetLimit()
+	switch r.State {
+	case pairStarted:
+		return hasControl && r.BlockerCount == countBlockers(budget) && p.ReadClock(now)-r.FilledUntil < p.Expiry.Shortest*4/5
+	case pairFilled:
+		return hasControl && r.BlockerCount+2 <= budget && s.gossipCount-r.GossipCount <= maxGossipCount
+	case pairSeeding, pairSeeded:
+		return (hasControl || r.HasControlRelease) && r.BlockerCount+2 <= budget && p.FindChannel(r.FilledChannel) != nil
+	default:
+		return hasControl && p.ReadClock(now)-r.UsedAt < controlRetention
+	}
+}
+
+// describePair returns the facts of a seeded pair.
+func (s *Set) describePair(r *pair) *measurement.Pair {
+	return &measurement.Pair{
+		ControlChannel: r.ControlChannel, FilledChannel: r.FilledChannel, Frames: r.Frames, FilledAt: r.FilledAt,
+		SeededUntil: s.Pool.ConvertToClusterTime(r.SeededUntil), IgnoreDuration: r.IgnoreDuration,
+	}
+}
+
+// getExclusiveTime returns when the filled channel of r has expired at every hidden peer that has accepted a seed by seededUntil.
+func (s *Set) getExclusiveTime(r *pair, seededUntil channel.Time, ignoreDuration time.Duration) channel.Time {
+	facts := measurement.Pair{FilledAt: r.FilledAt, SeededUntil: s.Pool.ConvertToClusterTime(seededUntil), IgnoreDuration: ignoreDuration}
+	expiry := max(facts.GetLongestExpiry(), s.Pool.GetLongestExpiry())
+	return seededUntil + expiry + expiry/timing.MaxClockDriftInverse + 1
+}
+
+// getReadyTimes returns when each channel of r can have a batch. Before pairSeeded they are estimates, and later than at.
+func (s *Set) getReadyTimes(r *pair, at channel.Time) (control, filled channel.Time) {
+	if r.State >= pairSeeded {
+		return r.SeededUntil + 1, s.getExclusiveTime(r, r.SeededUntil, r.IgnoreDuration)
+	}
+	seededUntil := max(at, s.getSeedTime(r)) + timing.WaveTime + timing.MinHitReserve
+	return seededUntil, s.getExclusiveTime(r, seededUntil, s.ignore.estimateDuration())
+}
+
+// getPairLimit returns the most pairs that the budget can renew. The witness keeps one credit.
+func (s *Set) getPairLimit() int {
+	creditTime := time.Duration(s.GetLimit()-1) * min(s.Pool.Expiry.Shortest, gossip.ChannelExpiry)
+	return min(maxPairCount, int(creditTime/pairCreditTime))
+}
