@@ -20,8 +20,9 @@ func (t *Test) Step(canRelease bool, now time.Time) {
 	}
 	for _, entry := range t.ListEntries() {
 		if entry.Kind.IsFrame() && entry.HasSpread && !entry.IsVoid {
-			seed, count := t.DescribeRelay(entry), 0
-			if seed.Slot.Channel, count = t.FindSpareChannels(entry); entry.IsRestored { // its release time is not corrected
+			first, count := t.FindSpareChannels(entry)
+			seed := t.DescribeRelay(entry)
+			if seed.Slot.Channel = first; entry.IsRestored { // its release time is not corrected
 				t.record.LastSeed = max(t.record.LastSeed, seed.Slot.Channel)
 			}
 			t.AddSeed(seed, count, entry.Batch.ReleasedAt, now)

@@ -123,6 +123,12 @@ func (b *batch) hasConfirmed(peer measurement.PeerIndex) bool {
 	return b.peers[peer].isStaged && !isUnconfirmed
 }
 
+// countsWrite reports whether a write to peer prolongs the relay of b. After a confirmation it has only duplicates, unless the peer
+// restarts. That matters for the seed of a pair, which no hidden peer may get once the control channel is probed.
+func (b *batch) countsWrite(peer measurement.PeerIndex) bool {
+	return b.Kind == source.KindPairSeed || !b.hasConfirmed(peer)
+}
+
 // grantWrite grants write to the first of senders that has the credits. It returns false if
 // there is none, or if an earlier write is still expected to be answered.
 func (b *batch) grantWrite(group *grant.Group, senders []*fleet.Prober, write control.Write) bool {
@@ -161,7 +167,7 @@ func (b *batch) applyWriteResult(result grant.Result) {
 	if progress.openWriteCount--; progress.pending == result.Grant {
 		progress.pending = nil
 	}
-	if result.FrameSize > 0 && !b.hasConfirmed(result.Peer) { // otherwise it can have delivered only duplicates
+	if result.FrameSize > 0 && b.countsWrite(result.Peer) {
 		b.lastWriteEndAt = clock.GetLater(b.lastWriteEndAt, result.LatestAt)
 	}
 	if result.Status != grant.Answered {

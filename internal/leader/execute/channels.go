@@ -34,7 +34,7 @@ func (e *Executor) stepChannels(now time.Time) {
 func (b *batch) describeRelay() channel.Relay {
 	hasOpenWrites, writesEndedAt := b.markers.isPending(), clock.GetLater(b.lastWriteEndAt, b.release.LastMarkerAt)
 	for peer := 0; peer < len(b.peers) && b.openWriteCount > 0 && !hasOpenWrites; peer++ {
-		hasOpenWrites = b.peers[peer].openWriteCount > 0 && !b.hasConfirmed(measurement.PeerIndex(peer)) // otherwise it has only duplicates
+		hasOpenWrites = b.peers[peer].openWriteCount > 0 && b.countsWrite(measurement.PeerIndex(peer))
 	}
 	return channel.Relay{
 		Slot: b.Slot, SpreadEndedAt: b.spreadEndAt, HasSpread: b.HasSpread, WritesEndedAt: writesEndedAt, HasOpenWrites: hasOpenWrites,

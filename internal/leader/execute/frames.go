@@ -90,6 +90,16 @@ func (r *releaser) chooseFrameOrigins(b *batch, now time.Time) []measurement.Pee
 	return origins[:min(len(origins), source.CountFrameOrigins(r.rules.tested.Count()))]
 }
 
+// chooseAtomicOrigins omits the peers whose probers would have to wait for credits, unless those are nearly all.
+func (r *releaser) chooseAtomicOrigins(b *batch, now time.Time) []measurement.PeerIndex {
+	origins := r.origins.Select(&b.Batch, true, b.waiting)
+	ready := slices.DeleteFunc(slices.Clone(origins), func(peer measurement.PeerIndex) bool { return r.issuer.Ledger.GetAllowance(peer, 0, now) < len(b.Keys) })
+	if 8*len(ready) < len(origins) {
+		return origins
+	}
+	return ready
+}
+
 // getFrameLength is below the number of the keys of b if the budget has fallen since it was queued.
 func (r *releaser) getFrameLength(b *batch) int { return min(len(b.Keys), r.rules.budget) }
 

@@ -140,7 +140,7 @@ func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time
 	r.startSpreading(b, release, now)
 	r.scheduleMarkers(b)
 	if !r.sweep.Settings.Receipts { // a receipt test needs the planned origins
-		origins = r.chooseOrigins(b)
+		origins = r.chooseOrigins(b, now)
 	}
 	group := r.newReleaseGroup(b, now)
 	group.NotBefore = r.delayRelease(b, now)
@@ -207,14 +207,16 @@ func (r *releaser) startSpreading(b *batch, release *budget.Release, now time.Ti
 	r.guard.Releases, r.extensionCount = append(r.guard.Releases, release), 0
 }
 
-func (r *releaser) chooseOrigins(b *batch) []measurement.PeerIndex {
+func (r *releaser) chooseOrigins(b *batch, now time.Time) []measurement.PeerIndex {
 	switch {
 	case b.hasFewOrigins():
 		return nil
 	case b.Batch.ID == r.clockTest.batch:
 		return b.waiting
+	case b.Kind.IsAtomic():
+		return r.chooseAtomicOrigins(b, now)
 	}
-	return r.origins.Select(&b.Batch, b.Kind.IsFrame(), b.waiting)
+	return r.origins.Select(&b.Batch, false, b.waiting)
 }
 
 // injectRelease prefers the witness, unless its connection is slow.

@@ -113,8 +113,9 @@ func (t *Test) queueGapFrame(now time.Time) {
 	if t.Calibrator.IsTestExtended() && t.Guard.SumOverlap(now.Add(t.GetReleaseLead()))+gapFrameLength > t.GetLimit() {
 		return
 	}
-	keys, sequence := t.AllocateKeys(1), test.Previous.ReleaseSequence+1
-	keys = append(keys[:0], measurement.Key{Channel: test.Previous.Channel, Sequence: sequence}, measurement.Key{Channel: test.GapChannel, Sequence: sequence})
+	t.AllocateChannel() // each frame takes a channel number, which varies the origins of later ones
+	sequence := test.Previous.ReleaseSequence + 1
+	keys := []measurement.Key{{Channel: test.Previous.Channel, Sequence: sequence}, {Channel: test.GapChannel, Sequence: sequence}}
 	t.QueueFrame(source.KindGap, keys, now).IsContinued, test.IsQueued = true, true
 	t.saveGaps()
 }
@@ -124,7 +125,7 @@ func (t *Test) RecordRelease(frame *source.Entry, _ time.Time) {
 	t.echoed.ClearAll()
 	test := &t.gaps
 	if getGapChannel(frame) == 0 {
-		if test.TruncatedOrigin != nil { // the short echo arrived while b was queued
+		if test.TruncatedOrigin != nil { // the short echo arrived while frame was queued
 			t.endGapFrames()
 		}
 		return

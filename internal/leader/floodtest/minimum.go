@@ -55,7 +55,7 @@ func (t *Test) finishMinLimitTest() {
 	default:
 		t.assumeMinLimit()
 		t.Calibrator.RepeatLastFrame()
-		test.RepeatCount = test.RepeatCount + 1
+		test.RepeatCount++
 		t.saveGaps()
 	}
 }
