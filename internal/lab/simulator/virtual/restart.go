@@ -1,6 +1,9 @@
 package virtual
 
 import (
+	"math"
+
+	"gossipmap/gossip"
 	"gossipmap/internal/lab/peer"
 	"gossipmap/internal/lab/truth"
 )
@@ -12,4 +15,11 @@ func (n *Network) RestartHiddenPeers() {
 			n.nodes[index].pool, n.digests[index] = peer.NewGenerated(generated), peer.Digest{}
 		}
 	}
+}
+
+// RestartPeer replaces the pool of the peer with the given ID by one that holds only messages. It relays none of them.
+func (n *Network) RestartPeer(id string, messages ...gossip.Message) {
+	index := n.endpoints[id].nodeIndex
+	n.nodes[index].pool, n.digests[index] = peer.NewGenerated(&n.history.Peers[index]), peer.Digest{}
+	n.nodes[index].pool.Receive(n.now, math.MaxUint32, messages)
 }
