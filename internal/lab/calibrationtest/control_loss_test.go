@@ -15,16 +15,16 @@ import (
 	"gossipmap/snapshot"
 )
 
-// The outages outlast the control channels of the second and the third fill round.
-const outagesInTwoRounds = "faults=[{at: 1100s, action: kill, target: all_coordinators, duration: 75s}, {at: 1950s, action: kill, target: all_coordinators, duration: 75s}]"
+// Each outage outlasts the control channels of one wait.
+const outagesInTwoWaits = "faults=[{at: 400s, action: kill, target: all_coordinators, duration: 75s}, {at: 900s, action: kill, target: all_coordinators, duration: 75s}]"
 
-// simulateRingWithEvictingKeeper has no time limit besides maxWindow. The keeper evicts the oldest fills of each round.
+// simulateRingWithEvictingKeeper has no time limit besides maxWindow. The keeper evicts the oldest fills.
 func simulateRingWithEvictingKeeper(t *testing.T, maxWindow time.Duration, overrides ...string) *simulator.Sweep {
 	t.Helper()
 	t.Parallel()
 	config := parseScenario(t, append([]string{defaultReuse, "mapper.probers=3", "network.peers=20", "network.links=20", "network.unreachable_fraction=0.05",
 		"network.topology={model: small_world, rewire_probability: 0}", "network.peer_classes=[{share: 1, unreachable_only: true, channel_expiry: 0s}]"}, overrides...)...)
-	options := simulator.Options{MaxWindow: maxWindow, HandleCluster: func(cluster *simulator.Cluster) { cluster.SetHiddenPoolCapacity(512) }}
+	options := simulator.Options{MaxWindow: maxWindow, HandleCluster: func(cluster *simulator.Cluster) { cluster.SetHiddenPoolCapacity(128) }}
 	if *logsLeader {
 		options.Log = t.Output()
 	}
@@ -34,48 +34,38 @@ func simulateRingWithEvictingKeeper(t *testing.T, maxWindow time.Duration, overr
 	return result.Sweeps[0]
 }
 
-func requireExactRing(t *testing.T, sweep *simulator.Sweep, expectedRoundCount int) {
+func requireExactRing(t *testing.T, sweep *simulator.Sweep) {
 	t.Helper()
 	require.Equal(t, measurement.OutcomePublished, sweep.Outcome, sweep.Reason)
 	t.Logf("%.0f s", sweep.DurationSeconds)
 	require.Zero(t, sweep.Score.FalseLinks.Count, "false links")
 	require.Len(t, sweep.Snapshot.Links, 18)
 	require.NotContains(t, sweep.Snapshot.Quality.Weakens, snapshot.ResultLinks)
-	roundCount := 0
-	for _, event := range sweep.Events {
-		if isAlarm(event) {
-			roundCount++
-		}
-	}
-	require.Equal(t, expectedRoundCount, roundCount, "fill rounds")
 }
 
 func TestEvictingKeeperIsNoLinkAfterTwoLossesOfTheControlChannels(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			sweep := simulateRingWithEvictingKeeper(t, 2*time.Hour, outagesInTwoRounds, fmt.Sprint("seed=", seed))
-			requireExactRing(t, sweep, 4)
+			sweep := simulateRingWithEvictingKeeper(t, 2*time.Hour, outagesInTwoWaits, fmt.Sprint("seed=", seed))
+			requireExactRing(t, sweep)
 
-			events := slices.DeleteFunc(sweep.Events, func(event measurement.Event) bool { return event.Result != nil && event.Result.Batch.IsControl })
-			require.ErrorContains(t, verify.CheckSnapshot(sweep.Snapshot, sweeptest.ListEvents(events)), "no probe on a control channel")
-			sweep.Snapshot.ProofRulesVersion = 5
-			require.NoError(t, verify.CheckSnapshot(sweep.Snapshot, sweeptest.ListEvents(events)))
+			events := slices.DeleteFunc(sweep.Events, isControlResult)
+			require.ErrorIs(t, verify.CheckSnapshot(sweep.Snapshot, sweeptest.ListEvents(events)), verify.ErrMismatch)
 		})
 	}
 }
 
-func TestSweepWithoutTimeForAFourthFillRoundIsRefused(t *testing.T) {
-	sweep := simulateRingWithEvictingKeeper(t, 48*time.Minute, outagesInTwoRounds)
+func TestSweepWithoutTimeForAThirdWaitIsRefused(t *testing.T) {
+	sweep := simulateRingWithEvictingKeeper(t, 25*time.Minute, outagesInTwoWaits)
 	require.Equal(t, measurement.RefusalWindow, sweep.ReasonCode)
-	require.Contains(t, sweep.Reason, "no probe on a control channel")
 }
 
-// The outage makes the second round longer than the rest of the window, which still has time for a third.
-func TestLongOutageDoesNotPreventANewFillRound(t *testing.T) {
-	requireExactRing(t, simulateRingWithEvictingKeeper(t, 60*time.Minute, "faults=[{at: 1400s, action: kill, target: all_coordinators, duration: 600s}]"), 3)
+// The window has time for one more wait after the outage.
+func TestLongOutageDoesNotPreventNewFills(t *testing.T) {
+	requireExactRing(t, simulateRingWithEvictingKeeper(t, 35*time.Minute, "faults=[{at: 500s, action: kill, target: all_coordinators, duration: 600s}]"))
 }
 
-// The renewals of 48 reused channels would exceed this budget.
+// This budget can renew only a few pairs.
 func TestControlChannelsSurviveAShortExpiryAtALowFloodLimit(t *testing.T) {
 	t.Parallel()
 	config := parseScenario(t, defaultReuse, "mapper.probers=3", "network={peers: 24, links: 60, channel_expiry: 18s, flood_limit: 3, churn: {links_per_hour: 0}}")

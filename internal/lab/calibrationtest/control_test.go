@@ -14,49 +14,48 @@ import (
 	"gossipmap/snapshot"
 )
 
-// restartHiddenPeers returns options that empty the pools of all hidden peers at each of delays after the first baseline.
+// restartHiddenPeers returns options that empty the pools of all hidden peers at each of delays after the start of the fills.
 func restartHiddenPeers(delays ...time.Duration) simulator.Options {
-	var cluster *simulator.Cluster
-	return simulator.Options{
-		HandleCluster: func(started *simulator.Cluster) { cluster = started },
-		HandleEvent: func(event measurement.Event, _ *simulator.Sweep) {
-			for ; event.Alarm != nil && len(delays) > 0; delays = delays[1:] {
-				cluster.ScheduleAfter(delays[0], cluster.RestartHiddenPeers)
-			}
-		},
-	}
+	return callAtEvent(func(cluster *simulator.Cluster) {
+		for _, delay := range delays {
+			cluster.ScheduleAfter(delay, cluster.RestartHiddenPeers)
+		}
+	}, isStage(measurement.StageFill))
 }
 
 func TestKeeperThatRestartsAfterTheFillsIsNoLink(t *testing.T) {
 	runRingWithKeeper(t, "0s", restartHiddenPeers(5*time.Minute))
 }
 
-func TestKeeperThatRestartsInEachFillRoundIsNoLink(t *testing.T) {
-	runRingWithKeeper(t, "0s", restartHiddenPeers(5*time.Minute, 5*time.Minute+addedRoundDuration))
+func TestKeeperThatRestartsBetweenTheProofsIsNoLink(t *testing.T) {
+	for _, stage := range []measurement.Stage{measurement.StageControl, measurement.StageInstant} {
+		t.Run(string(stage), func(t *testing.T) {
+			runRingWithKeeper(t, "0s", callAtEvent((*simulator.Cluster).RestartHiddenPeers, isStage(stage)), shortIgnoreDuration)
+		})
+	}
 }
 
-// The outage outlasts the control channels, which start in the last required round.
-var outageDuringTheWait = fmt.Sprintf("faults=[{at: %s, action: kill, target: all_coordinators, duration: 100s}]", 300*time.Second+addedRoundDuration)
+// The outage outlasts the control channels.
+const outageDuringTheWait = "faults=[{at: 300s, action: kill, target: all_coordinators, duration: 100s}]"
 
 func TestLossOfTheControlChannelsRepeatsTheWait(t *testing.T) {
-	for _, offset := range []time.Duration{0, addedRoundDuration} {
-		t.Run(fmt.Sprint(offset), func(t *testing.T) {
-			sweep := runRingWithKeeper(t, "0s", restartHiddenPeers(offset+8*time.Minute, offset+20*time.Minute), outageDuringTheWait)
+	for _, delay := range []time.Duration{2 * time.Minute, 8 * time.Minute} { // in the first wait, and in the second
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			sweep := runRingWithKeeper(t, "0s", restartHiddenPeers(delay), outageDuringTheWait)
 			require.NotContains(t, sweep.Snapshot.Quality.Weakens, snapshot.ResultLinks)
 		})
 	}
 }
 
 func TestSweepWithoutTimeForNewControlChannelsIsRefused(t *testing.T) {
-	options := restartHiddenPeers(8*time.Minute, 20*time.Minute)
-	options.MaxWindow = 20*time.Minute + addedRoundDuration
+	options := restartHiddenPeers(8 * time.Minute)
+	options.MaxWindow = 17 * time.Minute
 	sweep := simulateRing(t, "0s", options, defaultReuse, outageDuringTheWait)
 	require.Equal(t, measurement.RefusalWindow, sweep.ReasonCode)
-	require.Contains(t, sweep.Reason, "no probe on a control channel")
+	require.Less(t, sweep.DurationSeconds, 450.0, "the refusal follows the outage promptly")
 }
 
-// Keepers carry all probes of a pair that the baseline has shown absent, and no relay is detected.
-func TestControlProbeAdmitsNoLinkThatTheBaselineLacks(t *testing.T) {
+func TestKeepersWhoseLinksChangeOftenAreNoLink(t *testing.T) {
 	t.Parallel()
 	require.Zero(t, mapKeepersWithLinkChurn(t, "seed=3078", "network.peers=20", "network.links=26").Score.FalseLinks.Count)
 }

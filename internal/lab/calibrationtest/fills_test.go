@@ -9,6 +9,7 @@ import (
 
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/measurement"
+	"gossipmap/snapshot"
 )
 
 // simulateRing returns the sweep of a ring of 20 peers, of which one is a hidden keeper.
@@ -42,15 +43,8 @@ func TestFillThatIsLostInAStallLeavesNoFalseLink(t *testing.T) {
 	for _, duration := range []time.Duration{5500 * time.Millisecond, 8 * time.Second, 15 * time.Second} {
 		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 			t.Run(fmt.Sprint(duration, "/", seed), func(t *testing.T) {
-				var cluster *simulator.Cluster
-				runRingWithKeeper(t, "0s", simulator.Options{
-					HandleCluster: func(started *simulator.Cluster) { cluster = started },
-					HandleEvent: func(event measurement.Event, _ *simulator.Sweep) {
-						if event.Alarm != nil { // the fills follow the end of the baseline
-							cluster.StallPeerRequests(duration)
-						}
-					},
-				}, fmt.Sprint("seed=", seed))
+				stall := func(cluster *simulator.Cluster) { cluster.StallPeerRequests(duration) }
+				runRingWithKeeper(t, "0s", callAtEvent(stall, isStage(measurement.StageFill)), fmt.Sprint("seed=", seed), shortIgnoreDuration)
 			})
 		}
 	}
@@ -76,16 +70,25 @@ func TestRestartWithWrongWallClocksLeavesNoFalseLink(t *testing.T) {
 }
 
 func TestOutageOfTheCoordinatorsCountsTowardTheWaitForReusedChannels(t *testing.T) {
-	const firstRoundProofTime = 30 * time.Second
-	var baselineSeconds []float64
-	result := runRingWithKeeper(t, "120s", simulator.Options{
-		MaxWindow: 20*time.Minute + addedRoundDuration,
-		HandleEvent: func(event measurement.Event, sweep *simulator.Sweep) {
-			if isAlarm(event) {
-				baselineSeconds = append(baselineSeconds, sweep.DurationSeconds)
-			}
-		},
-	}, "faults=[{at: 300s, action: kill, target: all_coordinators, duration: 300s}]")
-	require.Less(t, baselineSeconds[1], 900.0, "the end of the first fill round")
-	require.Less(t, result.DurationSeconds, 900+(addedRoundDuration+firstRoundProofTime).Seconds())
+	for _, duration := range []string{"30s", "300s"} {
+		t.Run(duration, func(t *testing.T) {
+			sweep := runRingWithKeeper(t, "120s", simulator.Options{MaxWindow: 20 * time.Minute}, "faults=[{at: 300s, action: kill, target: all_coordinators, duration: "+duration+"}]")
+			require.Less(t, sweep.DurationSeconds, 930.0)
+		})
+	}
+}
+
+func TestLinksNewerThanTheFillsArePublished(t *testing.T) {
+	sweep := runSmallNetwork(t, simulator.Options{}, defaultReuse, "network.peers=100", "network.links=400",
+		"network.unreachable_fraction=0", "network.churn.links_per_hour=0.2").Sweeps[0]
+	requireMapConditions(t, sweep)
+	require.GreaterOrEqual(t, sweep.Score.Recall.AtInstant.GetFraction(), 0.99)
+}
+
+func TestLinksOfPeersThatJoinDuringTheWaitArePublished(t *testing.T) {
+	sweep := runSmallNetwork(t, simulator.Options{}, defaultReuse, "network.peers=200", "network.links=1000",
+		"network.unreachable_fraction=0.15", "network.churn={links_per_hour: 0.05, peers_per_hour: 0.2}").Sweeps[0]
+	requireMapConditions(t, sweep)
+	require.GreaterOrEqual(t, sweep.Score.Recall.AtInstant.GetFraction(), 0.98)
+	require.Equal(t, snapshot.GradeGood, sweep.Snapshot.Quality.Grade, sweep.Snapshot.Quality.Reasons)
 }

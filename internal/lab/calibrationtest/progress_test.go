@@ -22,15 +22,15 @@ func TestFractionAdvancesWhileChannelsArePrepared(t *testing.T) {
 	require.Positive(t, maxFraction)
 }
 
-// sweep-34
-func TestRemainingTimeIncludesEveryWaitBeforeTheFirstBaseline(t *testing.T) {
+func TestRemainingTimeIncludesTheWaitBeforeTheFills(t *testing.T) {
 	var estimates []float64
-	var hasBaseline bool
+	var hasStartedFills bool
 	runSmallNetwork(t, simulator.Options{MapperFlags: []string{"--reused-channels"}, HandleEvent: func(event measurement.Event, sweep *simulator.Sweep) {
-		if hasBaseline = hasBaseline || isAlarm(event); !hasBaseline && sweep.Progress.RemainingSeconds > 0 {
+		if hasStartedFills = hasStartedFills || isStage(measurement.StageFill)(event); !hasStartedFills && sweep.Progress.RemainingSeconds > 0 {
 			estimates = append(estimates, sweep.Progress.RemainingSeconds)
 		}
 	}})
-	require.GreaterOrEqual(t, slices.Min(estimates), measurement.MinFillRoundCount*measurement.IgnoreDuration.Seconds())
-	require.Less(t, slices.Max(estimates), (measurement.MinFillRoundCount+1)*channel.PreparationTime.Seconds())
+	require.NotEmpty(t, estimates)
+	require.GreaterOrEqual(t, slices.Min(estimates), measurement.UsualIgnoreDuration.Seconds())
+	require.Less(t, slices.Max(estimates), 1.5*channel.PreparationTime.Seconds())
 }

@@ -1,6 +1,7 @@
 package calibrationtest
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"slices"
@@ -14,7 +15,6 @@ import (
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/lab/truth"
-	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/measurement"
 	engine "gossipmap/internal/sweep"
 	"gossipmap/internal/sweep/calibrate"
@@ -26,18 +26,12 @@ var (
 	logsLeader = flag.Bool("leader-log", false, "print the leader's log")
 )
 
-// extendedTestDuration is the time of 64 gap frames on a small network at a budget of 10.
-const extendedTestDuration = 170 * time.Second
-
-// addedRoundDuration is the wait of the required fill rounds after the first, until their channels are exclusive.
-const addedRoundDuration = (measurement.MinFillRoundCount - 1) * (channel.PreparationTime + gossip.ChannelExpiry)
+// shortIgnoreDuration shortens the wait for channel pairs.
+const shortIgnoreDuration = "network.ignore_duration=60s"
 
 func runSweeps(t *testing.T, config *scenario.Scenario, options simulator.Options) *simulator.Result {
 	t.Helper()
-	options.TimeLimit = 30*time.Minute + addedRoundDuration
-	if config.Mapper.ReusedChannels || slices.Contains(options.MapperFlags, "--reused-channels") {
-		options.TimeLimit += extendedTestDuration
-	}
+	options.TimeLimit = cmp.Or(options.TimeLimit, 30*time.Minute)
 	if *logsLeader {
 		options.Log = t.Output()
 	}
@@ -45,9 +39,7 @@ func runSweeps(t *testing.T, config *scenario.Scenario, options simulator.Option
 	require.NoError(t, err)
 	requireNoHarm(t, result.Network)
 	for _, sweep := range result.Sweeps {
-		if !slices.ContainsFunc(sweep.Events, isAlarm) { // it has no fill round
-			require.Less(t, sweep.DurationSeconds, (options.TimeLimit - addedRoundDuration).Seconds())
-		}
+		require.NotEqual(t, measurement.OutcomeCancelled, sweep.Outcome, sweep.Reason)
 	}
 	return result
 }

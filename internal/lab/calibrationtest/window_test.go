@@ -10,8 +10,8 @@ import (
 	"gossipmap/internal/measurement"
 )
 
-func TestWindowBelowTheFillRoundsIsRefusedOnceTheExpiryIsMeasured(t *testing.T) {
-	for expiry, maxWindow := range map[time.Duration]time.Duration{time.Minute: 25 * time.Minute, 2 * time.Minute: 29 * time.Minute} {
+func TestWindowBelowTheWaitIsRefusedOnceTheExpiryIsMeasured(t *testing.T) {
+	for expiry, maxWindow := range map[time.Duration]time.Duration{time.Minute: 13 * time.Minute, 2 * time.Minute: 15 * time.Minute} {
 		t.Run(expiry.String(), func(t *testing.T) {
 			sweep := simulateWithMaxWindow(t, expiry, maxWindow)
 			require.Equal(t, measurement.RefusalWindow, sweep.ReasonCode)
@@ -22,9 +22,14 @@ func TestWindowBelowTheFillRoundsIsRefusedOnceTheExpiryIsMeasured(t *testing.T) 
 
 func TestWindowJustAboveTheSweepDurationIsNotRefused(t *testing.T) {
 	t.Parallel()
-	duration := time.Duration(simulateWithMaxWindow(t, 2*time.Minute, 59*time.Minute).DurationSeconds+5) * time.Second
+	duration := time.Duration(simulateWithMaxWindow(t, 2*time.Minute, 29*time.Minute).DurationSeconds+5) * time.Second
 	sweep := simulateWithMaxWindow(t, 2*time.Minute, duration)
 	require.Equal(t, measurement.OutcomePublished, sweep.Outcome, sweep.Reason)
+}
+
+func TestWindowOfOneWaitSufficesUnderChurn(t *testing.T) {
+	requireLinksOfExpiringPeers(t, runSmallNetwork(t, simulator.Options{MapperFlags: []string{"--reused-channels"}, MaxWindow: 18 * time.Minute},
+		"network.peers=100", "network.links=400", "network.unreachable_fraction=0.15", "network.churn={links_per_hour: 0.05, peers_per_hour: 0.2}"))
 }
 
 func simulateWithMaxWindow(t *testing.T, expiry, maxWindow time.Duration) *simulator.Sweep {

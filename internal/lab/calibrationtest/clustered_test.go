@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/gossip"
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/measurement"
 )
@@ -21,16 +22,5 @@ func TestClusteredNetworkKeepsItsLinksOnReusedChannels(t *testing.T) {
 	sweep := result.Sweeps[0]
 	require.Equal(t, measurement.OutcomePublished, sweep.Outcome, sweep.Reason)
 	require.Greater(t, sweep.Score.Recall.Stable.GetFraction(), 0.99)
-
-	waitCount, isWaiting := 0, false
-	for _, event := range sweep.Events {
-		switch {
-		case event.Result == nil:
-		case event.Result.Batch.IsFill && !isWaiting:
-			waitCount, isWaiting = waitCount+1, true
-		case event.Result.Batch.Members != nil:
-			isWaiting = false
-		}
-	}
-	require.Equal(t, measurement.MinFillRoundCount, waitCount, "no supply of channels runs out, and no further round follows")
+	require.Less(t, sweep.DurationSeconds, 2*(gossip.ChannelExpiry+measurement.UsualIgnoreDuration).Seconds(), "no shortage of pairs causes a second wait")
 }

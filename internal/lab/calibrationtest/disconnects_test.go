@@ -1,0 +1,73 @@
+package calibrationtest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/lab/simulator"
+	"gossipmap/internal/lab/truth"
+	"gossipmap/internal/measurement"
+)
+
+type trigger = func(measurement.Event) bool
+
+func isStage(stage measurement.Stage) trigger {
+	return func(event measurement.Event) bool { return event.Stage != nil && event.Stage.Stage == stage }
+}
+
+func isControlResult(event measurement.Event) bool {
+	if event.Result == nil {
+		return false
+	}
+	use, _ := event.Result.Batch.GetPairUse()
+	return use.IsControl
+}
+
+// callAtEvent returns options that call action at the first event that satisfies isTrigger.
+func callAtEvent(action func(*simulator.Cluster), isTrigger trigger) simulator.Options {
+	var cluster *simulator.Cluster
+	hasCalled := false
+	return simulator.Options{
+		HandleCluster: func(started *simulator.Cluster) { cluster = started },
+		HandleEvent: func(event measurement.Event, _ *simulator.Sweep) {
+			if !hasCalled && isTrigger(event) {
+				hasCalled = true
+				action(cluster)
+			}
+		},
+	}
+}
+
+// disconnectKeeper closes the links of a hidden peer for duration. It keeps its pool, and regains its neighbors with the same delays.
+func disconnectKeeper(cluster *simulator.Cluster, duration time.Duration) {
+	network := cluster.GetNetwork()
+	actual := network.BuildTruth()
+	keeper := actual.Peers[slices.IndexFunc(actual.Peers, func(peer truth.Peer) bool { return peer.Kind == truth.KindUnreachable })]
+	for index, link := range actual.Links {
+		if link.Down.IsZero() && (link.A == keeper.ID || link.B == keeper.ID) {
+			network.InterruptLink(index, duration)
+		}
+	}
+}
+
+func TestKeeperThatIsDisconnectedDuringTheFillsIsNoLink(t *testing.T) {
+	for name, outage := range map[string]struct{ delay, duration time.Duration }{
+		"all fills": {0, 10 * time.Minute}, "all fills, but no later probe": {0, 40 * time.Second}, "the first fills": {0, 2 * time.Second}, "the later fills": {2 * time.Second, 10 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sweep := runRingWithKeeper(t, "0s", callAtEvent(func(cluster *simulator.Cluster) {
+				cluster.ScheduleAfter(outage.delay, func() { disconnectKeeper(cluster, outage.duration) })
+			}, isStage(measurement.StageFill)))
+			require.Len(t, slices.DeleteFunc(slices.Clone(sweep.Events), func(event measurement.Event) bool { return !isStage(measurement.StageFill)(event) }), 1)
+		})
+	}
+}
+
+// A keeper has no link during the first fills, and then gains both neighbors of another keeper.
+func TestKeeperThatGainsNeighborsAfterTheFillsIsNoLink(t *testing.T) {
+	t.Parallel()
+	require.Zero(t, mapKeepersWithLinkChurn(t, "seed=4063").Score.FalseLinks.Count)
+}
