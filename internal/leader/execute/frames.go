@@ -18,6 +18,9 @@ import (
 // maxFrameStartCount limits the sets of origins that get a frame while it reaches few peers.
 const maxFrameStartCount = 4
 
+// After atomicFrameTimeout, an atomic frame no longer waits for the peers that have had no credits for it.
+const atomicFrameTimeout = 15 * time.Second
+
 // frameSpread follows the latest released frame that has few origins.
 type frameSpread struct {
 	// region is that of the latest origins, which got the frame at startedAt.
@@ -174,15 +177,15 @@ func newSlot(key measurement.Key) measurement.Slot {
 
 // canInjectFrame is false once no peer may get the atomic frame of b from a prober. A non-expiring relay that
 // has started since the frame spread would learn it from that peer.
-func (r *releaser) canInjectFrame(b *batch) bool {
-	return b.spreadEndAt.IsZero() && !b.IsRestored && len(b.Keys) <= r.rules.budget
+func (r *releaser) canInjectFrame(b *batch, now time.Time) bool {
+	return b.spreadEndAt.IsZero() && !b.IsRestored && len(b.Keys) <= r.rules.budget && now.Sub(b.release.StartAt) < atomicFrameTimeout
 }
 
 // omitUnreachedPeers stops waiting for the peers that lack the frame of b, once no stalled injection can bring it to them.
 // Until then they could relay it together with a later release.
 func (r *releaser) omitUnreachedPeers(b *batch, now time.Time) {
 	isLate := b.lastWriteEndAt.Sub(b.spreadEndAt) > timing.CreditReturn && now.Sub(b.lastWriteEndAt) < r.sweep.Settings.AbsenceHorizon
-	if len(b.waiting) > 0 && !r.canInjectFrame(b) && !isLate && !b.describeRelay().HasOpenWrites {
+	if len(b.waiting) > 0 && !r.canInjectFrame(b, now) && !isLate && !b.describeRelay().HasOpenWrites {
 		b.waiting = slices.DeleteFunc(b.waiting, func(peer measurement.PeerIndex) bool { return !b.spreadEndAt.IsZero() || b.peers[peer].isQueried })
 	}
 }

@@ -56,7 +56,7 @@ func (f *layout) addSpare(id uint64) {
 // countBlockers returns the Head.BlockerCount of a pair that is filled at budget.
 func countBlockers(budget int) int {
 	if budget < minCombinedBudget {
-		return budget - 2
+		return max(1, budget-3) // leaves room for the release, one sink role, and one of an earlier batch
 	}
 	return min(budget-1-headLength, pacing.MaxLayerCount)
 }

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"gossipmap/gossip"
 	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/leader/source"
 	"gossipmap/internal/leader/state"
@@ -22,8 +21,10 @@ const (
 	maxGossipCount = 3500
 	// maxPairCount pairs and the ordinary channels fit into gossip.MaxHeldMessages.
 	maxPairCount = 160
-	// pairCreditTime is the time of one credit that each pair gets for each renewal of its two channels.
-	pairCreditTime = 3 * time.Second
+	// pairCreditTime is the time of one credit that each pair gets for each renewal of its two channels. Batches get half of it.
+	pairCreditTime = 4 * time.Second
+	// The renewals of many channels start up to renewalLead before the expiry.
+	renewalLead = 6 * time.Second
 	// controlRetention is how long a control channel outlasts the plan of the batch on its filled channel.
 	controlRetention = 30 * time.Second
 	// minPostSeedCount messages follow a pair's seed before the first batch on its control channel. A relay whose
@@ -159,11 +160,6 @@ func (s *Set) discardFill(frame *source.Entry, now time.Time) {
 // Step follows the released batches that can still cause a message, and discards the pairs that have no further use.
 func (s *Set) Step(relays []channel.Relay, now time.Time) {
 	p := s.Pool
-	for _, entry := range s.ListEntries() {
-		if entry.Kind == source.KindFill && entry.IsRestored && !entry.HasSpread { // no leader has all of its echoes
-			s.discardFill(entry, now)
-		}
-	}
 	for _, relay := range relays {
 		r := s.findPair(relay.Slot.Channel)
 		endedAt := max(p.ReadClock(relay.SpreadEndedAt), p.ReadClock(relay.WritesEndedAt))
@@ -224,6 +220,6 @@ func (s *Set) getReadyTimes(r *pair, at channel.Time) (control, filled channel.T
 
 // getPairLimit returns the most pairs that the budget can renew. The witness keeps one credit.
 func (s *Set) getPairLimit() int {
-	creditTime := time.Duration(s.GetLimit()-1) * min(s.Pool.Expiry.Shortest, gossip.ChannelExpiry)
+	creditTime := time.Duration(s.GetLimit()-1) * (s.Pool.Expiry.Shortest - renewalLead)
 	return min(maxPairCount, int(creditTime/pairCreditTime))
 }

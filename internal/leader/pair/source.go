@@ -84,14 +84,17 @@ func (s *Set) listDuePairs(at channel.Time) []*pair {
 	return slices.DeleteFunc(s.listPairs(pairFilled), func(r *pair) bool { return !s.ignore.record.IsComplete || s.getSeedTime(r) > at })
 }
 
+// getMaxLength limits the frames other than fills, whose origins get renewals meanwhile.
+func (s *Set) getMaxLength() int { return s.GetLimit() / 2 }
+
 // buildSeeds returns the seeds that should be released at releaseAt, or nil.
 func (s *Set) buildSeeds(releaseAt time.Time) *layout {
 	due := s.listDuePairs(s.Pool.ReadClock(releaseAt))
-	if len(due) == 0 || len(due) < min(seedGroupSize, len(s.listDuePairs(s.getSeedTime(due[0])+maxSeedDelay))) {
+	if len(due) == 0 || len(due) < min(seedGroupSize, s.getMaxLength(), len(s.listDuePairs(s.getSeedTime(due[0])+maxSeedDelay))) {
 		return nil
 	}
-	frame, maxLength := &layout{kind: source.KindPairSeed}, max(seedGroupSize, s.GetLimit()/2)
-	for _, r := range slices.Backward(due[:min(len(due), maxLength)]) { // the most peers accept the oldest, which confirms the frame
+	frame := &layout{kind: source.KindPairSeed}
+	for _, r := range slices.Backward(due[:min(len(due), s.getMaxLength())]) { // the most peers accept the oldest, which confirms the frame
 		frame.keys, frame.seeds = append(frame.keys, measurement.Key{Channel: r.FilledChannel}), append(frame.seeds, r.getID())
 	}
 	return frame
@@ -106,7 +109,7 @@ func (s *Set) buildFiller(releaseAt, now time.Time) *layout {
 		}
 	}
 	if length > 0 {
-		length = min(length, s.CountFreeMessages(releaseAt))
+		length = min(length, s.getMaxLength(), s.CountFreeMessages(releaseAt))
 	}
 	if length <= 0 {
 		return nil
@@ -213,6 +216,13 @@ func (s *Set) RecordGossip(entry *source.Entry, now time.Time) {
 func (s *Set) RecordEchoes(frame *source.Entry, _ []measurement.PeerIndex, length int, now time.Time) {
 	if frame.Kind == source.KindFill && length > 0 && length < len(frame.Keys) {
 		s.LowerLimit(length)
+		s.discardFill(frame, now)
+	}
+}
+
+// RecordSpread discards a fill that has not reached most peers, as after a leader change. The renewals find such a seed.
+func (s *Set) RecordSpread(frame *source.Entry, now time.Time) {
+	if frame.Kind == source.KindFill && !frame.HasSpread && 2*s.DescribeRelay(frame).ListConfirmed().Count() < s.Pool.Placement.Available.Count() {
 		s.discardFill(frame, now)
 	}
 }
