@@ -134,11 +134,11 @@ func (s *Set) needsSpareChannel(now time.Time) bool {
 	return s.countGossipLeft() > 0 && (s.ignore.needsChannel() || !hasOpenBatch && s.Pool.NeedsSeed(now) && (!isProving || !s.Pool.HasOrdinaryChannel()))
 }
 
-// NeedsCredits reports whether a fill is about to be released or is spreading, or whether another must follow.
+// NeedsCredits reports whether a fill or a truncation frame is about to be released or is spreading, or whether a further fill must follow.
 func (s *Set) NeedsCredits(now time.Time) bool {
-	return slices.ContainsFunc(s.ListEntries(), func(entry *source.Entry) bool {
+	return s.Sweep.ReusesChannels() && slices.ContainsFunc(s.ListEntries(), func(entry *source.Entry) bool {
 		switch {
-		case entry.Kind != source.KindFill:
+		case entry.Kind != source.KindFill && len(entry.Keys) <= s.getMaxLength():
 			return false
 		case entry.State <= source.Staging:
 			return s.Guard.CountOverlap(now.Add(timing.StagingTime))+len(entry.Keys) <= s.GetLimit() || s.Guard.PathReserve <= s.Guard.Spacing
