@@ -10,12 +10,15 @@ import (
 	"gossipmap/internal/sweep/infer"
 	"gossipmap/internal/sweep/pairing"
 	"gossipmap/internal/sweep/pairs"
+	"gossipmap/internal/sweep/plan"
 )
 
 // This file has the stages of a sweep with channel pairs. journal/channel-pairs.md has the measurements behind its constants.
 const (
 	// The supply has spareFactor times the pairs that a pass is expected to take, plus spareCount for the retries.
 	spareFactor, spareCount = 1.4, 8
+	// minPassPairCount leaves a pair for each link of a usual joiner.
+	minPassPairCount = 20
 	// initialPassLayerCount is the assumed length of a pass until the degrees are known.
 	initialPassLayerCount = 90
 	// usualPeriod is the time between two batches on a network without slow links.
@@ -48,6 +51,9 @@ type pairProofs struct {
 	unavailable, gapPeers pairs.Set
 	// isOfferDeclined is true if that offer got no plan, until the next event.
 	isOfferDeclined bool
+	// screeningStart is the number of results before the latest screening.
+	screeningStart int
+	trend          discoveryTrend
 	// peerCount is the roster length at the start of the control stage, or 0 before. Later joiners get no role.
 	peerCount int
 }
@@ -66,6 +72,9 @@ func (p *pairProofs) addResult(result *measurement.Result, table *pairs.Table) {
 
 func (p *pairProofs) applyEvent(event measurement.Event) {
 	p.isOfferDeclined, p.hasCensus = false, p.hasCensus && event.Instant == nil
+	if event.Result != nil {
+		p.trend.recordBatch(event.Result.Batch)
+	}
 }
 
 // estimatePassBatchCount returns the number of pairs that one proof of every link takes.
@@ -110,15 +119,27 @@ func estimateRefreshTime(s *sequencer) time.Duration {
 
 func getRefreshDelay(s *sequencer) time.Duration { return getControlDelay(s) - estimateRefreshTime(s) }
 
+// isPairDiscoveryOver leaves the last pairs to the batches of the screening, which decide them too.
+func isPairDiscoveryOver(s *sequencer) bool {
+	return s.stall.isStalled() || isDiscoveryComplete(s) ||
+		s.pace.hasProbed() && s.needsExclusiveProofs() && s.channelWait == 0 && (4*s.work.undecidedPairCount < int64(s.work.linkCount) || hasDiscoveryPlateau(s))
+}
+
+// hasDiscoveryPlateau reports whether the last undecided pairs resist. Non-expiring relays carry most probes of some pairs.
+func hasDiscoveryPlateau(s *sequencer) bool { return s.work.isInTail() && s.pairs.trend.isFlat() }
+
+func enterScreening(s *sequencer) {
+	s.pairs.screeningStart = s.state.GetBatchCount() + len(s.inFlight)
+	restartSurvey(s)
+}
+
 // isScreeningOver leaves the gossip that the refresh needs. The last few links do not delay the control pass.
 func isScreeningOver(s *sequencer) bool {
 	if supply := s.pairs.GetSupply(); supply != nil && !s.pairs.isRefreshed && supply.GossipLeft < 2*estimatePassBatchCount(s)*s.planner.budget {
 		return true
 	}
 	allowedCount := unscreenedShare * float64(s.work.linkCount)
-	if s.work.isSmallNetwork {
-		allowedCount = 0
-	} else if s.pairs.isRefreshed && getControlDelay(s) <= 0 {
+	if s.pairs.isRefreshed && getControlDelay(s) <= 0 {
 		allowedCount *= infer.ScreenedPassCount
 	}
 	return float64(s.work.unfinishedCount) <= allowedCount || s.stall.isStagnant()
@@ -141,13 +162,17 @@ func listPairWaitDemand(s *sequencer) demand {
 func enterPairRefresh(s *sequencer) {
 	now := s.state.GetTime()
 	s.surveyor.corePeerCount = max(s.surveyor.corePeerCount, s.state.CountPeersListedBy(now.Add(-joinerAge)))
-	s.rediscovery = &rediscoveryState{table: s.state.StartRediscoverySince(now.Add(-refreshedAge)), startedAt: s.pace.probingTime}
+	startPairRediscovery(s, now.Add(-refreshedAge))
 	restartSurvey(s)
 }
 
+func startPairRediscovery(s *sequencer, since time.Time) {
+	s.rediscovery = &rediscoveryState{table: s.state.StartRediscoverySince(since), startedAt: s.pace.probingTime}
+	s.pairs.trend = discoveryTrend{}
+}
+
 func isPairRefreshOver(s *sequencer) bool {
-	return s.work.canLeaveOver(s.work.weighUndecidedPairs(s.stall.isSlow()), s.stall.isBlocked()) || s.stall.isStagnant() ||
-		s.stall.isSlow() && s.work.isInTail() && !s.work.isSmallNetwork
+	return s.work.canLeaveOver(s.work.weighUndecidedPairs(s.stall.isSlow()), s.stall.isBlocked()) || s.stall.isStagnant() || hasDiscoveryPlateau(s)
 }
 
 func leavePairRefresh(s *sequencer) {
@@ -165,20 +190,23 @@ func enterControl(s *sequencer) {
 	s.needsProofOrder = true
 }
 
-// countDueControlProbes returns the number of requests that no batch in flight serves.
-func countDueControlProbes(s *sequencer) (count int) {
+// countDueControlProbes returns the number of requests that no batch in flight serves, and those of them without a gap peer.
+func countDueControlProbes(s *sequencer) (count, memberCount int) {
 	if len(s.work.requests) == 0 {
-		return 0
+		return 0, 0
 	}
 	pending := s.indexPendingProbes()
 	for index := range s.work.requests {
-		if r := &s.work.requests[index]; r.needsControlChannel {
-			if pendingCount, _ := pending.countProbes(r.Probe); pendingCount == 0 {
-				count++
-			}
+		r := &s.work.requests[index]
+		if pendingCount, _ := pending.countProbes(r.Probe); !r.needsControlChannel || pendingCount > 0 {
+			continue
+		}
+		count++
+		if r.Direction != plan.DirectionRequired {
+			memberCount++
 		}
 	}
-	return count
+	return count, memberCount
 }
 
 // needsControlBatch reports whether enough probes are due for another pair. Each pair costs a window after the wait.
@@ -187,10 +215,14 @@ func needsControlBatch(s *sequencer) bool {
 	if s.hasInstant() && len(s.pairs.ListDueReplays(s.work.neededPairs)) == 0 {
 		share = leftoverShare / 2
 	}
-	if s.work.isSmallNetwork {
-		share = 0
+	count, memberCount := countDueControlProbes(s)
+	if len(s.pairs.ListUnusedPairs()) <= spareCount { // a pair serves only one link of a gap peer
+		count = memberCount
 	}
-	return float64(countDueControlProbes(s)) > share*float64(s.work.linkCount)
+	if s.work.isSmallNetwork && share < deferredControlShare && memberCount > 0 {
+		return true
+	}
+	return float64(count) > share*float64(s.work.linkCount)
 }
 
 // canUsePair reports whether an unused pair is worth waiting for.
@@ -209,7 +241,8 @@ func needsAnotherWait(s *sequencer) bool {
 	if canUsePair(s) || s.pairs.HasBatchInFlight() || s.hasInstant() && len(s.pairs.ListDueReplays(s.work.neededPairs)) > 0 {
 		return false
 	}
-	dueShare := float64(countDueControlProbes(s)) / float64(max(1, s.work.linkCount))
+	_, memberCount := countDueControlProbes(s)
+	dueShare := float64(memberCount) / float64(max(1, s.work.linkCount))
 	return dueShare > 0.5 || dueShare > maxLostShare && s.rejectionCount < maxRejectionCount && hasSpareTime(s) // the former would be refused
 }
 
@@ -231,7 +264,7 @@ func updatePairRediscovery(s *sequencer) {
 	if s.starLoadLimit > 0 {
 		since = s.state.GetTime()
 	}
-	s.rediscovery = &rediscoveryState{table: s.state.StartRediscoverySince(since), startedAt: s.pace.probingTime}
+	startPairRediscovery(s, since)
 	s.stall, s.work = newStallDetector(s.pace.batchCount+len(s.inFlight)), nil
 }
 
@@ -247,23 +280,39 @@ func arePairProofsOver(s *sequencer) bool {
 		return false
 	}
 	missingCount := s.work.weighUnpublishable(s.stall.isSlow())
-	if !canUsePair(s) && !hasPairWork(s) {
-		missingCount -= float64(countDueControlProbes(s))
+	if hasDiscoveryPlateau(s) {
+		missingCount = float64(s.work.unfinishedCount + s.work.unconfirmedCount)
+	}
+	if !hasPairWork(s) { // no pair will serve these
+		for index := range s.work.requests {
+			if r := &s.work.requests[index]; r.needsControlChannel && s.work.awaited.Contains(r.Source) && s.work.awaited.Contains(r.Sink) {
+				missingCount--
+			}
+		}
 	}
 	return s.work.canLeaveOver(missingCount, s.stall.isBlocked()) || s.stall.isStalled() && !hasPairWork(s)
 }
 
 func listPairProofDemand(s *sequencer) demand {
 	return demand{
-		requests: s.work.requests, isPerturbed: s.stall.needsPerturbation(), canIdle: hasPairWork(s), awaitsAbsences: true,
+		originRule: chooseRediscoveryOrigins(s),
+		requests:   s.work.requests, isPerturbed: s.stall.needsPerturbation(), canIdle: hasPairWork(s), awaitsAbsences: true,
 		awaitsHorizon: s.work.unconfirmedPairCount > 0 || s.work.unconfirmedCount > 0,
 	}
+}
+
+// chooseRediscoveryOrigins varies the origins for the last pairs, so that non-expiring relays copy other neighbors.
+func chooseRediscoveryOrigins(s *sequencer) measurement.OriginRule {
+	if s.work.isInTail() {
+		return measurement.OriginsVaried
+	}
+	return measurement.OriginsFixed
 }
 
 // addPairDemand adds the pairs that the next batch can use, and the size of the supply.
 func addPairDemand(s *sequencer, channels *measurement.ChannelDemand) {
 	if !s.pairs.isRefreshed && !s.hasInstant() {
-		channels.PairCount = int(spareFactor*float64(estimatePassBatchCount(s))) + spareCount
+		channels.PairCount = max(minPassPairCount, int(spareFactor*float64(estimatePassBatchCount(s)))) + spareCount
 	}
 	if s.stage == measurement.StageProve {
 		for _, status := range s.pairs.ListDueReplays(s.work.neededPairs) {

@@ -24,6 +24,9 @@ func (s *linkSurvey) surveyPairedLink(link *infer.History) (isFinished bool) {
 	}
 	hasFirstProof := s.state.FindExclusiveProof(s.proofs)
 	switch stage := s.sequencer.stage; {
+	case s.isStray(link):
+		s.requests = append(s.requests, request{Proof: plan.Proof{Probe: getProbe(link)}, probeCount: 1, isIndirect: true})
+		return false
 	case s.hasInstant():
 		return s.surveyFilledProof(link, hasFirstProof)
 	case stage == measurement.StageControl:
@@ -36,6 +39,14 @@ func (s *linkSurvey) surveyPairedLink(link *infer.History) (isFinished bool) {
 	default: // a vanished peer with undecided pairs voids most proofs, so they are left to the screening
 		return status != infer.Unproved
 	}
+}
+
+// isStray reports whether an absent pair has passed again since the screening began. Where non-expiring relays carry
+// markers, each batch adds such pairs, so no stage waits for them. They are planned as undecided pairs, until a refresh.
+func (s *linkSurvey) isStray(link *infer.History) bool {
+	stage := s.sequencer.stage
+	return link.IsReopened() && stage != measurement.StageDiscover && stage != measurement.StageRefresh && link.HasStartedAfter(s.pairs.screeningStart) &&
+		s.pairs.screeningStart > 0
 }
 
 func (s *linkSurvey) surveyScreening(link *infer.History, hasFirstProof bool) (isFinished bool) {

@@ -120,6 +120,9 @@ func (s *sequencer) updateWork() {
 	}
 	s.work = s.surveyor.surveyWork(s, s.needsFullSurvey)
 	s.work.falseCandidateCount = s.estimateFalseCandidates()
+	if s.pairs != nil {
+		s.pairs.trend.recordCount(s.work.undecidedPairCount)
+	}
 	s.pace.recordWork(s.work, s.needsFullSurvey)
 	s.stall.recordWork(&s.pace, s.work, s.receipts.GetProgress())
 	s.needsFullSurvey, s.needsProofOrder = false, false

@@ -24,7 +24,7 @@ func (s *sequencer) getStageRule() stageRule {
 	case s.stage == measurement.StageDiscover:
 		return stageRule{nil, listDiscoveryDemand}
 	case s.stage == measurement.StageScreen:
-		return stageRule{restartSurvey, listScreeningDemand}
+		return stageRule{enterScreening, listScreeningDemand}
 	case s.stage == measurement.StageWait && usesPairs:
 		return stageRule{enterPairWait, listPairWaitDemand}
 	case s.stage == measurement.StageWait:
@@ -83,7 +83,7 @@ func (s *sequencer) chooseNextStage() measurement.Stage {
 
 func (s *sequencer) chooseStageWithPairs() measurement.Stage {
 	switch stage := s.stage; {
-	case stage == measurement.StageDiscover && (s.stall.isStalled() || isDiscoveryComplete(s)):
+	case stage == measurement.StageDiscover && isPairDiscoveryOver(s):
 		return s.requireExclusiveProofs(measurement.StageScreen)
 	case stage == measurement.StageScreen && isScreeningOver(s) && s.pairs.isRefreshed:
 		return measurement.StageControl

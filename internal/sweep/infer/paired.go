@@ -119,5 +119,10 @@ func (s *State) ControlFailures() iter.Seq2[measurement.Probe, bool] {
 	}
 }
 
+// HasStartedAfter reports whether an open pair's first trial since its latest absence verdict follows batchCount results.
+func (h *History) HasStartedAfter(batchCount int) bool {
+	return h.current.getFirstBatch().number >= batchCount
+}
+
 // HasFailed reports whether an absence verdict has ever followed a pass of the pair.
 func (h *History) HasFailed() bool { return len(h.failedRuns) > 0 }

@@ -34,7 +34,9 @@ func (s *State) selectRediscovered(layers []*layer) []*layer {
 
 // selectRediscoveredPeers returns the peers of the running rediscovery. A joiner may have been in no batch yet.
 func (s *State) selectRediscoveredPeers() pairs.Set {
-	return s.SelectPeers(func(peer measurement.PeerIndex) bool { return s.HasEchoed(peer) || !s.rediscoverySince.IsZero() && s.IsMeasurable(peer) })
+	return s.SelectPeers(func(peer measurement.PeerIndex) bool {
+		return s.HasEchoed(peer) || !s.rediscoverySince.IsZero() && s.IsMeasurable(peer)
+	})
 }
 
 // keepRediscoverable removes from partners the peers whose pairs with peer the running rediscovery omits. layers precede the instant.
