@@ -106,7 +106,7 @@ func (e *Engine) Apply(event measurement.Event) {
 		estimation.Go(func() { e.timing.AddResult(event.Result) })
 		e.planner.suspects.recordTargets(&e.state, event.Result.Batch)
 		if e.pairs != nil {
-			e.pairs.addResult(event.Result, e.state.GetTable())
+			e.pairs.addResult(event.Result, e.state.GetTable(), e.sequencer.pace.probingTime)
 		}
 	}
 	err := e.state.Apply(event)

@@ -15,11 +15,13 @@ import (
 
 // This file has the stages of a sweep with channel pairs. journal/channel-pairs.md has the measurements behind its constants.
 const (
-	// The supply has spareFactor times the pairs that a pass is expected to take, plus spareCount for the retries.
-	spareFactor, spareCount = 1.4, 8
-	// minPassPairCount leaves a pair for each link of a usual joiner.
-	minPassPairCount = 20
-	// initialPassLayerCount is the assumed length of a pass until the degrees are known.
+	// The supply has spareFactor times the pairs that a pass is expected to take, plus spares for the census and
+	// the retries: minSpareCount, and one more for every peersPerSpare peers, up to maxSpareCount.
+	spareFactor                                 = 1.4
+	minSpareCount, maxSpareCount, peersPerSpare = 4, 8, 25
+	// A pass has at least one pair for every peersPerJoinerPair peers, up to joinerPairCount: one for each link of a usual joiner.
+	joinerPairCount, peersPerJoinerPair = 20, 20
+	// initialPassLayerCount is the assumed length of a pass until the degrees are known, unless the peers are fewer than twice that.
 	initialPassLayerCount = 90
 	// usualPeriod is the time between two batches on a network without slow links.
 	usualPeriod = 1250 * time.Millisecond
@@ -54,15 +56,21 @@ type pairProofs struct {
 	// screeningStart is the number of results before the latest screening.
 	screeningStart int
 	trend          discoveryTrend
+	// lastResultAt is the probing time at the latest result on a pair.
+	lastResultAt time.Duration
 	// peerCount is the roster length at the start of the control stage, or 0 before. Later joiners get no role.
 	peerCount int
 }
 
 // addResult takes a valid result, before table has it.
-func (p *pairProofs) addResult(result *measurement.Result, table *pairs.Table) {
+func (p *pairProofs) addResult(result *measurement.Result, table *pairs.Table, probingTime time.Duration) {
 	p.AddResult(result.Batch)
 	p.transits.AddResult(result)
-	if use, _ := result.Batch.GetPairUse(); use.IsControl { // a new leader continues the pass
+	use, isPaired := result.Batch.GetPairUse()
+	if isPaired {
+		p.lastResultAt = probingTime
+	}
+	if use.IsControl { // a new leader continues the pass
 		p.isRefreshed, p.hasControlBatch = true, true
 	} else if pairing.IsCensus(result.Batch) {
 		p.census.AddResult(result, table)
@@ -81,13 +89,17 @@ func (p *pairProofs) applyEvent(event measurement.Event) {
 func estimatePassBatchCount(s *sequencer) int {
 	layerCount := 1.5 * estimatePassLayerCount(s.state.GetTable())
 	if s.stage == measurement.StageDiscover && !s.work.isInTail() {
-		layerCount = max(layerCount, initialPassLayerCount)
+		layerCount = max(layerCount, float64(min(initialPassLayerCount, s.state.GetPeerCount()/2)))
 	}
-	layersPerBatch := max(1, s.planner.budget-4)
+	layersPerBatch := max(1, s.planner.budget/2)
 	if supply := s.pairs.GetSupply(); supply != nil && supply.LayerCount > 0 {
 		layersPerBatch = supply.LayerCount
 	}
 	return 1 + int(layerCount)/layersPerBatch
+}
+
+func countSpares(s *sequencer) int {
+	return min(maxSpareCount, minSpareCount+s.state.GetPeerCount()/peersPerSpare)
 }
 
 func estimatePairPassTime(s *sequencer) time.Duration {
@@ -216,7 +228,7 @@ func needsControlBatch(s *sequencer) bool {
 		share = leftoverShare / 2
 	}
 	count, memberCount := countDueControlProbes(s)
-	if len(s.pairs.ListUnusedPairs()) <= spareCount { // a pair serves only one link of a gap peer
+	if len(s.pairs.ListUnusedPairs()) <= countSpares(s) { // a pair serves only one link of a gap peer
 		count = memberCount
 	}
 	if s.work.isSmallNetwork && share < deferredControlShare && memberCount > 0 {
@@ -290,7 +302,9 @@ func arePairProofsOver(s *sequencer) bool {
 			}
 		}
 	}
-	return s.work.canLeaveOver(missingCount, s.stall.isBlocked()) || s.stall.isStalled() && !hasPairWork(s)
+	// Peers that come and go would look like progress for ever.
+	isStalled := s.stall.isStalled() || hasDiscoveryPlateau(s) && s.pace.probingTime-s.pairs.lastResultAt > stallTimeout
+	return s.work.canLeaveOver(missingCount, s.stall.isBlocked()) || isStalled && !hasPairWork(s)
 }
 
 func listPairProofDemand(s *sequencer) demand {
@@ -312,7 +326,8 @@ func chooseRediscoveryOrigins(s *sequencer) measurement.OriginRule {
 // addPairDemand adds the pairs that the next batch can use, and the size of the supply.
 func addPairDemand(s *sequencer, channels *measurement.ChannelDemand) {
 	if !s.pairs.isRefreshed && !s.hasInstant() {
-		channels.PairCount = max(minPassPairCount, int(spareFactor*float64(estimatePassBatchCount(s)))) + spareCount
+		passCount := int(spareFactor * float64(estimatePassBatchCount(s)))
+		channels.PairCount = max(passCount, min(joinerPairCount, s.state.GetPeerCount()/peersPerJoinerPair)) + countSpares(s)
 	}
 	if s.stage == measurement.StageProve {
 		for _, status := range s.pairs.ListDueReplays(s.work.neededPairs) {

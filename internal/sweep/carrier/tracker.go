@@ -28,7 +28,9 @@ const (
 // Tracker updates Peers from valid events.
 type Tracker struct {
 	Peers
-	unseen []UnseenPeer
+	// UsesPairs is true if the sweep has channel pairs, and so expects non-expiring relays.
+	UsesPairs bool
+	unseen    []UnseenPeer
 }
 
 // UnseenPeer may have relayed from Since until the directory listed it.
@@ -111,13 +113,14 @@ func (t *Tracker) FindRelayingNonMember(record *measurement.Batch, responses []R
 	return 0, false
 }
 
-// isUnexpectedRelay is false for an entry without a calibration, which can be an alias of a member,
-// and for a peer that has joined since the fill, because it can be a non-expiring relay that lacks the fill.
+// isUnexpectedRelay is false for an entry without a calibration, which can be an alias of a member. With channel pairs, a
+// non-expiring peer can hold any channel but a filled one, and that too if it lacked the fill. Its echoes make it a holder.
 func (t *Tracker) isUnexpectedRelay(peer measurement.PeerIndex, record *measurement.Batch, responses []Response) bool {
 	if !responses[peer].HasEchoed || t.peers[peer].calibration == nil || !t.IsPeer(peer) || record.Members.Contains(peer) {
 		return false
 	}
-	return record.Channel == nil || record.Channel.Pair == nil || !t.peers[peer].joinedAt.After(record.Channel.Pair.FilledAt)
+	use, isPaired := record.GetPairUse()
+	return !t.UsesPairs || isPaired && !use.IsControl && !t.peers[peer].calibration.KeepsChannels && !t.peers[peer].joinedAt.After(record.Channel.Pair.FilledAt)
 }
 
 // listFormerIDs returns the members of record that have shown nothing in it, nor since the first answer of peer.

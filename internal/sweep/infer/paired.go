@@ -15,7 +15,7 @@ import (
 const ScreenedPassCount = 5
 
 // usesPairs reports whether second proofs need a channel pair.
-func (s *State) usesPairs() bool { return s.settings.ExclusiveChannels && s.settings.ReusedChannels }
+func (s *State) usesPairs() bool { return s.tracker.UsesPairs }
 
 // GetPairUse returns the channel of the proof's batch. Its Pair is 0 for a channel of no pair.
 func (p Proof) GetPairUse() measurement.PairUse { return p.getBatch().pairUse }

@@ -72,7 +72,7 @@ type peerPairs struct {
 
 // NewState returns the state of a sweep before its first event.
 func NewState(settings measurement.Settings) *State {
-	tracker := &carrier.Tracker{}
+	tracker := &carrier.Tracker{UsesPairs: settings.ExclusiveChannels && settings.ReusedChannels}
 	return &State{Peers: &tracker.Peers, tracker: tracker, settings: settings, failedPairs: map[*History]struct{}{}, stagedPasses: map[*History][]trial{}}
 }
 
