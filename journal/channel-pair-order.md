@@ -21,7 +21,7 @@ The second number remains if a short or split echo at a reachable peer discards 
 | One frame, `[C0, F0..F6, C1, F7]` | 5 | 30,000 | 0 | 0 | 3 / 2 | 18 / 13 |
 | `[C, F, F]` four times | 6 | 60,000 | | 1 / 1 | 175 / 124 | 118 / 93 |
 
-The head is `[F0, F1, C0]` of the next pair. In 20,000 runs each, the chosen layout also had none without churn, and none with pools of 10 to 63 messages.
+The head is `[F0, F1, C0]` of the next pair. In 20,000 runs each, the chosen layout also had none with small pools or lower limits alone, and none with pools of 10 to 63 messages.
 At budgets of 8, 6 and 3 (separate frames below 8) it had 2, 2 and 1 with churn and limits, and none with the other two adversaries.
 
 **Why the first proposal failed.** It assumed that a peer with `C0` accepts a whole body. But a neighbor that has missed the previous frame relays the head alone, as a frame of 3.

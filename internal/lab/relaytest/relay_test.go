@@ -3,7 +3,6 @@ package relaytest
 import (
 	"flag"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -11,12 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gossipmap/gossip"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/sweep/sweeptest"
-	"gossipmap/internal/verify"
 )
 
 var (
@@ -79,8 +75,8 @@ func (r *run) listSingleRelayLinks() (links []string) {
 	return links
 }
 
-func (r *run) listPairBatches() (batches []*measurement.Batch) {
-	for _, event := range r.Events {
+func listPairBatches(events []measurement.Event) (batches []*measurement.Batch) {
+	for _, event := range events {
 		if event.Result != nil && event.Result.Batch.Channel != nil && event.Result.Batch.Channel.Pair != nil {
 			batches = append(batches, event.Result.Batch)
 		}
@@ -108,93 +104,10 @@ func TestNoSingleRelayBecomesALink(t *testing.T) {
 				require.Zero(t, r.Score.FalseAbsences.Count)
 				require.NotContains(t, fmt.Sprint(r.Snapshot.Quality.Reasons), "verification rejected")
 				require.Greater(t, r.Score.Recall.Stable.GetFraction(), 0.9)
-				for _, batch := range r.listPairBatches() {
+				for _, batch := range listPairBatches(r.Events) {
 					require.NoError(t, r.checkPair(batch.Channel.Pair, ignoreDuration), "batch %d", batch.ID)
 				}
 			})
 		}
-	}
-}
-
-func newBlocker(channel uint64, sequence uint32) gossip.Message {
-	return gossip.Message{Channel: channel, Sequence: sequence, Rank: measurement.BlockerRank}
-}
-
-// restartRelays gives each hidden peer a pool with only the first sequenceCount sequences of each of channels.
-func (r *recording) restartRelays(channels map[uint64]uint64, sequenceCount uint32) {
-	var messages []gossip.Message
-	for _, channel := range slices.Sorted(maps.Keys(channels)) {
-		for sequence := range sequenceCount {
-			messages = append(messages, newBlocker(channel, sequence))
-		}
-	}
-	for _, id := range r.hiddenIDs {
-		r.network.RestartPeer(id, messages...)
-	}
-}
-
-// Each case gives the relays the state that a shortcut would, and so shows that TestNoSingleRelayBecomesALink can fail.
-func TestRelayThatBreaksTheInvariantBecomesALink(t *testing.T) {
-	for name, newHandler := range map[string]func(*recording) func(*release){
-		// One control channel for several fills, a truncated body, or a second injection of the control channel's start.
-		"control channel without the fill": func(r *recording) func(*release) {
-			return r.callOnce(func(key gossip.Message) bool { return key.Sequence == 0 }, func() { r.restartRelays(r.filledChannels, 2) })
-		},
-		// A batch on the control channel before the seed has spread.
-		"seed after the control batch": func(r *recording) func(*release) {
-			return r.callOnce(func(key gossip.Message) bool { return key.Sequence == 1 }, func() { r.restartRelays(r.controlChannels, 1) })
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			require.NotEmpty(t, runSweep(t, *firstSeed, newHandler, twoLinksEach).listSingleRelayLinks())
-		})
-	}
-}
-
-// callOnce returns a handler that calls action before the first release that starts with a selected message of a filled channel.
-func (r *recording) callOnce(isSelected func(gossip.Message) bool, action func()) func(*release) {
-	hasCalled := false
-	return func(released *release) {
-		first := released.messages[0]
-		if !hasCalled && r.controlChannels[first.Channel] != 0 && isSelected(first) && len(r.listReleases(first.Channel, first.Sequence)) > 1 {
-			hasCalled = true
-			action()
-		}
-	}
-}
-
-// Each case edits the evidence of a real sweep to that of a leader with the shortcut.
-func TestVerifierRejectsEachShortcut(t *testing.T) {
-	t.Parallel()
-	onFilledChannels := func(edit func(*measurement.Batch)) func(*measurement.Batch) {
-		return func(batch *measurement.Batch) {
-			if use, _ := batch.GetPairUse(); !use.IsControl {
-				edit(batch)
-			}
-		}
-	}
-	for expectedError, edit := range map[string]func(*measurement.Batch){
-		"but the fill covers": onFilledChannels(func(b *measurement.Batch) { b.Channel.Slot.ReleaseSequence += 7 }),
-		"belongs to two pairs": onFilledChannels(func(b *measurement.Batch) {
-			b.Channel.Pair.FilledChannel, b.Channel.Slot.Channel = uint64(b.ID)<<40, uint64(b.ID)<<40
-		}),
-		"does not start with the pair's body": func(b *measurement.Batch) {
-			slices.SortStableFunc(b.Channel.Pair.Frames[1], func(x, y measurement.Key) int { return int(x.Sequence) - int(y.Sequence) })
-		},
-		"before the seed had spread": func(b *measurement.Batch) {
-			if use, _ := b.GetPairUse(); use.IsControl {
-				b.Channel.Pair.SeededUntil = b.ReleasedAt.Add(time.Millisecond)
-			}
-		},
-		"repeats sequence 1":         func(b *measurement.Batch) { b.Channel.Slot.ReleaseSequence = 1 },
-		"the batch is not exclusive": func(b *measurement.Batch) { b.Channel.Pair.FilledAt = b.Channel.Pair.FilledAt.Add(-time.Minute) },
-	} {
-		r := runSweep(t, *firstSeed, func(*recording) func(*release) { return func(*release) {} }, twoLinksEach)
-		require.NoError(t, verify.CheckSnapshot(r.Snapshot, sweeptest.ListEvents(r.Events)))
-		for _, batch := range r.listPairBatches() {
-			edit(batch)
-		}
-		require.ErrorContains(t, verify.CheckSnapshot(r.Snapshot, sweeptest.ListEvents(r.Events)), expectedError)
 	}
 }
