@@ -25,6 +25,7 @@ func (s *linkSurvey) surveyPairedLink(link *infer.History) (isFinished bool) {
 	hasFirstProof := s.state.FindExclusiveProof(s.proofs)
 	switch stage := s.sequencer.stage; {
 	case s.isStray(link):
+		s.notProvedTwiceCount++
 		s.requests = append(s.requests, request{Proof: plan.Proof{Probe: getProbe(link)}, probeCount: 1, isIndirect: true})
 		return false
 	case s.hasInstant():

@@ -3,7 +3,7 @@ package sweep
 import "gossipmap/internal/measurement"
 
 // The undecided pairs have reached a plateau if flatBatchCount batches have left over flatShare of them.
-const flatBatchCount, flatShare = 8, 0.75
+const flatBatchCount, flatShare = 8, 0.5
 
 // discoveryTrend follows the undecided pairs over the batches that can decide them.
 type discoveryTrend struct {
