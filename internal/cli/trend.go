@@ -106,6 +106,18 @@ func formatOptional(format string, value *float64, factor float64) string {
 	return fmt.Sprintf(format, *value*factor)
 }
 
+func formatLifetime(trend *finding.Trend) string {
+	bounds := formatOptional("at least %.3g hours", trend.MinMeanLifetimeHours, 1)
+	if trend.MinMeanLifetimeHours != nil && trend.MaxMeanLifetimeHours != nil {
+		bounds = fmt.Sprintf("%.3g to %.3g hours", *trend.MinMeanLifetimeHours, *trend.MaxMeanLifetimeHours)
+	}
+	estimate := formatOptional("%.3g hours", trend.MeanLifetimeHours, 1)
+	if trend.AreMapsTooFarApart {
+		estimate = "unknown: the maps are too far apart to tell, because chance can explain all common links"
+	}
+	return fmt.Sprintf("%s (95%% interval: %s)", estimate, bounds)
+}
+
 func formatNotMeasured(losses finding.LinkLosses) string {
 	if losses.PeerUnreachable == 0 {
 		return strconv.Itoa(losses.NotMeasured)
@@ -117,11 +129,10 @@ func formatTrend(t *table, trend *finding.Trend) {
 	for _, withdrawn := range trend.Withdrawn {
 		t.addRow("WITHDRAWN", fmt.Sprintf("snapshot %d is left out: %s", withdrawn.Snapshot, withdrawn.Reason))
 	}
-	t.addRow("churn", formatOptional("%.2f%% of links an hour", trend.ChurnPerHour, 100),
-		formatOptional("%.2f%%", trend.ClosurePerHour, 100)+" without the links of departed peers")
-	t.addRow("mean link lifetime", formatOptional("%.2f hours", trend.MeanLifetimeHours, 1),
-		formatOptional("%.2f hours", trend.MaxMeanLifetimeHours, 1)+" if those peers only became hidden")
-	t.addRow("", "", formatOptional("%.2f hours", trend.MinMeanLifetimeHours, 1)+" if all unmeasured links ended")
+	t.addRow("churn", formatOptional("%.2f%% of links an hour", trend.ChurnPerHour, 100))
+	t.addRow("without departed peers", formatOptional("%.2f%% of links an hour", trend.ClosurePerHour, 100))
+	t.addRow("mean link lifetime", formatLifetime(trend))
+	t.addRow("recurrence", fmt.Sprintf("%.2g%% of the links are in any two maps by chance, which the rates allow for", 100*trend.RecurrenceShare))
 	t.addRow()
 	t.addRow("SNAPSHOT", "INSTANT", "GRADE", "HIDDEN", "PEERS", "LINKS", "COMPONENTS", "BRIDGES AMONG MEASURED", headlineColumn, "NETWORK", "ASSUMPTION")
 	for _, p := range trend.Points {

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -35,7 +37,16 @@ const smallScenario = `
 network: {peers: 600, links: 3600, topology: {model: %s, max_degree: 60}, churn: {links_per_hour: 0}}
 mapper: {probers: 8}`
 
-var runDirectory = flag.String("run-directory", "", "output directory of gossiplab run or simulate, for TestFindingsOfRun")
+var (
+	runDirectory   = flag.String("run-directory", "", "output directory of gossiplab run or simulate, for TestFindingsOfRun")
+	firstSeed      = flag.Int("first-seed", 1, "seed of the first network of the tests of interval coverage")
+	networkCount   = flag.Int("network-count", 100, "number of networks in the tests of interval coverage")
+	topologyModels = []string{"random", "power_law", "regional", "small_world"}
+)
+
+func drawChoice[Value any](random *rand.Rand, choices ...Value) Value {
+	return choices[random.IntN(len(choices))]
+}
 
 func simulateSweeps(t *testing.T, scenarioText string, options simulator.Options) (snapshots []*snapshot.Snapshot, _ *truth.Truth) {
 	config, err := scenario.Parse([]byte(scenarioText), "", "mapper.reused_channels=false")
@@ -104,11 +115,13 @@ func compareFindings(t *testing.T, mapped *snapshot.Snapshot, history *truth.Tru
 	assert.InDeltaSlice(t, expected.Removal.Random.LargestComponent, actual.Removal.Random.LargestComponent, tolerance)
 }
 
-// buildTrueSnapshot returns the network at instant. It assumes that no peer left.
+// buildTrueSnapshot returns the network at instant.
 func buildTrueSnapshot(history *truth.Truth, instant snapshot.Time) *snapshot.Snapshot {
-	var result snapshot.Snapshot
+	result := snapshot.Snapshot{Window: snapshot.Window{Instant: instant}}
 	for _, peer := range history.Peers {
-		result.Peers = append(result.Peers, snapshot.Peer{ID: peer.ID, Region: peer.Region, Status: snapshot.StatusMeasured})
+		if isPresent(&peer, instant.Time()) {
+			result.Peers = append(result.Peers, snapshot.Peer{ID: peer.ID, Region: peer.Region, Status: snapshot.StatusMeasured})
+		}
 	}
 	for _, link := range history.Links {
 		if link.IsAliveThroughout(instant.Time(), instant.Time()) {
@@ -126,4 +139,8 @@ func listFindings(metrics finding.Metrics) map[string]float64 {
 		findings[fmt.Sprintf("broadcast to %d%%", broadcast.ReachedPercent)] = broadcast.MeanMilliseconds
 	}
 	return findings
+}
+
+func isPresent(peer *truth.Peer, at time.Time) bool {
+	return !peer.Joined.After(at) && (peer.Left.IsZero() || peer.Left.After(at))
 }

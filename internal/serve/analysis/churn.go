@@ -23,11 +23,23 @@ type churnTracker struct {
 	// previousLifetimes and previousSurvivorCounts are from before the latest step.
 	previousLifetimes      []finding.LifetimeRow
 	previousSurvivorCounts []int
-	// presumedEnds and latestSurvivorCount belong to the latest step.
-	presumedEnds        []presumedEnd
-	latestSurvivorCount int
+	// details has one element for each of steps.
+	details []stepDetails
+	// presumedEnds and goneLinks belong to the latest step.
+	presumedEnds []presumedEnd
+	goneLinks    [][2]string
+	// returnedCount and expectedReturnedCount are the arguments of estimateRecurrence.
+	returnedCount         int
+	expectedReturnedCount float64
 	// isLatestMisdated is true if the instant of latest is not later than that of its predecessor. Either can be the wrong one.
 	isLatestMisdated bool
+}
+
+// stepDetails holds what the rates of a step need besides its finding.TrendStep.
+type stepDetails struct {
+	survivorCount int
+	// isMisdated is true if the duration of the step can be wrong.
+	showsDepartures, isMisdated bool
 }
 
 // isSurvivor reports whether a link counts against those that are gone in next. It does not if next
@@ -56,21 +68,6 @@ func countMatch(match query.Match, linkedCount *int, losses *finding.LinkLosses)
 
 func countLinks(linkedCount int, losses finding.LinkLosses) int {
 	return linkedCount + losses.Gone + losses.NotMeasured + losses.PeerLeft
-}
-
-// estimateSurvival returns the share of links that kept both peers, times the share of survivors among those
-// and the gone links. A departure is seen even if the pair is undecided, so one ratio would be biased.
-func estimateSurvival(linkedCount, survivorCount int, losses finding.LinkLosses) (share float64, isDefined bool) {
-	totalCount, decidedCount := countLinks(linkedCount, losses), survivorCount+losses.Gone
-	remainingCount := totalCount - losses.PeerLeft - losses.PeerUnreachable
-	return computeRatio(remainingCount, totalCount) * computeRatio(survivorCount, decidedCount), decidedCount > 0 || remainingCount == 0
-}
-
-func computeRate(survival, hours float64) *float64 {
-	if survival == 0 {
-		return nil
-	}
-	return new(math.Log(1/survival) / hours)
 }
 
 // lacksPeers reports whether the absence of a peer from a map is no sign of its departure.
@@ -115,15 +112,20 @@ func (c *churnTracker) discardLatestRates() {
 	if count := len(c.steps); count > 0 {
 		c.steps[count-1].PeerUnreachable -= len(c.presumedEnds)
 		c.presumedEnds = nil
-		c.steps[count-1].ChurnRates, c.lifetimes, c.survivorCounts = finding.ChurnRates{}, c.previousLifetimes, c.previousSurvivorCounts
+		c.details[count-1].isMisdated, c.lifetimes, c.survivorCounts = true, c.previousLifetimes, c.previousSurvivorCounts
 	}
 }
 
 // countEnds counts the links of c.latest by their state in next.
 func (c *churnTracker) countEnds(next *query.Index, step *finding.TrendStep) {
 	showsDepartures, survivorCount := !lacksPeers(next), 0
+	var goneLinks [][2]string
 	for index, match := range query.MatchLinks(c.latest, next) {
-		if link := &c.latest.Snapshot.Links[index]; showsDepartures && match.HasUnknownEnd && !match.HasUnreachableEnd {
+		link := &c.latest.Snapshot.Links[index]
+		if match.State == query.StateAbsent {
+			goneLinks = append(goneLinks, [2]string{link.A, link.B})
+		}
+		if showsDepartures && match.HasUnknownEnd && !match.HasUnreachableEnd {
 			match.HasUnreachableEnd, c.presumedEnds = true, append(c.presumedEnds, presumedEnd{link.A, link.B, c.ages[index]})
 		}
 		countMatch(match, &step.Common, &step.LinkLosses)
@@ -143,16 +145,22 @@ func (c *churnTracker) countEnds(next *query.Index, step *finding.TrendStep) {
 			}
 		}
 	}
-	step.ClosurePerHour = computeRate(computeRatio(survivorCount, survivorCount+step.Gone), step.Hours)
-	if c.latestSurvivorCount = survivorCount; showsDepartures {
-		c.updateChurnRate(step)
-	}
+	c.countReturns(next, computeRatio(step.Gone, survivorCount+step.Gone))
+	c.goneLinks, c.details = goneLinks, append(c.details, stepDetails{survivorCount: survivorCount, showsDepartures: showsDepartures})
 }
 
-// updateChurnRate takes the latest step.
-func (c *churnTracker) updateChurnRate(step *finding.TrendStep) {
-	survival, _ := estimateSurvival(step.Common, c.latestSurvivorCount, step.LinkLosses)
-	step.ChurnPerHour = computeRate(survival, step.Hours)
+// countReturns counts the gone links of the latest step that next has again. If goneShare of all
+// links are gone in next, a gone link returns with that probability times the recurrence odds.
+func (c *churnTracker) countReturns(next *query.Index, goneShare float64) {
+	for _, link := range c.goneLinks {
+		match := next.MatchPeerIDs(link[0], link[1])
+		if match.State == query.StateLinked {
+			c.returnedCount++
+		}
+		if match.State == query.StateLinked || match.State == query.StateAbsent {
+			c.expectedReturnedCount += goneShare
+		}
+	}
 }
 
 // countStarts counts the links that only next has, and fills the ages of all its links.
@@ -179,40 +187,42 @@ func (c *churnTracker) countStarts(next *query.Index, step *finding.TrendStep, a
 	}
 }
 
-// averageRates returns the mean of the rates that getRate selects, weighted by duration, and its inverse.
-func averageRates(steps []finding.TrendStep, getRate func(finding.TrendStep) *float64) (mean, inverse *float64) {
-	var cumulativeHazard, hours float64
-	for _, step := range steps {
-		if rate := getRate(step); rate != nil {
-			cumulativeHazard, hours = cumulativeHazard+*rate*step.Hours, hours+step.Hours
+// fillTrend takes the shape of each snapshot that was added.
+func (c *churnTracker) fillTrend(trend *finding.Trend, shapes []graphShape) {
+	trend.Steps, trend.Lifetimes = c.steps, c.lifetimes
+	var priorShare float64
+	for _, shape := range shapes {
+		priorShare += shape.linkProbability / float64(len(shapes))
+	}
+	recurrence := estimateRecurrence(priorShare, c.returnedCount, c.expectedReturnedCount)
+	var datedSteps []linkCounts
+	for index, details := range c.details {
+		if step := &c.steps[index]; !details.isMisdated {
+			counts := linkCounts{step.LinkLosses, step.Hours, step.Common, details.survivorCount, shapes[index].meanEndDegree, details.showsDepartures}
+			step.ChurnRates, datedSteps = estimateLinkRates([]linkCounts{counts}, recurrence).getEstimates(), append(datedSteps, counts)
 		}
 	}
-	if hours > 0 {
-		mean = new(cumulativeHazard / hours)
+	rates := estimateLinkRates(datedSteps, recurrence)
+	trend.ChurnRates, trend.RecurrenceShare = rates.getEstimates(), recurrence.estimate
+	trend.MinMeanLifetimeHours, trend.MaxMeanLifetimeHours = invertRate(max(rates.loss.upper, rates.churn.upper)), invertRate(rates.closure.lower)
+	trend.AreMapsTooFarApart = trend.ClosurePerHour == nil && rates.churn.estimate > 0
+	if trend.ChurnPerHour != nil {
+		trend.MeanLifetimeHours = invertRate(*trend.ChurnPerHour)
 	}
-	if cumulativeHazard > 0 {
-		inverse = new(hours / cumulativeHazard)
-	}
-	return mean, inverse
+	c.fillSurvival(recurrence)
 }
 
-func (c *churnTracker) fillTrend(trend *finding.Trend) {
-	trend.Steps, trend.Lifetimes = c.steps, c.lifetimes
-	trend.ChurnPerHour, trend.MeanLifetimeHours = averageRates(c.steps, func(step finding.TrendStep) *float64 { return step.ChurnPerHour })
-	trend.ClosurePerHour, trend.MaxMeanLifetimeHours = averageRates(c.steps, func(step finding.TrendStep) *float64 { return step.ClosurePerHour })
-	_, trend.MinMeanLifetimeHours = averageRates(c.steps, func(step finding.TrendStep) *float64 {
-		if step.ChurnPerHour == nil {
-			return nil
-		}
-		return computeRate(computeRatio(step.Common, countLinks(step.Common, step.LinkLosses)), step.Hours)
-	})
+func (c *churnTracker) fillSurvival(recurrence interval) {
 	survival, ageHours := 1.0, 0.0
 	for index := range c.lifetimes {
 		row := &c.lifetimes[index]
-		ageHours += row.AgeHours / float64(countLinks(row.Linked, row.LinkLosses))
+		linkCount := countLinks(row.Linked, row.LinkLosses)
+		ageHours += row.AgeHours / float64(linkCount)
 		row.AgeHours = ageHours
-		if share, isDefined := estimateSurvival(row.Linked, c.survivorCounts[index], row.LinkLosses); isDefined {
-			survival *= share
+		remainingCount := linkCount - row.PeerLeft - row.PeerUnreachable
+		closure := estimateRate([]survivalSample{{1, float64(c.survivorCounts[index] + row.Gone), float64(c.survivorCounts[index])}}, recurrence)
+		survival *= computeRatio(remainingCount, linkCount) * math.Exp(-closure.estimate)
+		if remainingCount == 0 || row.Linked == 0 && row.Gone > 0 || closure.getBoundedEstimate() != nil {
 			row.Survival = new(survival)
 		}
 	}

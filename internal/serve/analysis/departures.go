@@ -19,12 +19,10 @@ func (c *churnTracker) revisePresumedEnds(next *query.Index) {
 		if match.State != query.StateLinked && (match.State != query.StateUndecided || match.HasUnknownEnd) {
 			continue
 		}
-		step := &c.steps[len(c.steps)-1]
-		step.PeerUnreachable--
+		c.steps[len(c.steps)-1].PeerUnreachable--
 		if link.age > 0 {
 			c.lifetimes[link.age-1].PeerUnreachable--
 		}
-		c.updateChurnRate(step)
 	}
 	c.presumedEnds = nil
 }

@@ -10,12 +10,11 @@ import (
 
 	"gossipmap/internal/serve/query"
 	"gossipmap/snapshot"
-	"gossipmap/snapshot/snapshottest"
 )
 
 func TestLinksOfPeerThatStopsAnsweringEndUnlessTheNextMapHasThem(t *testing.T) {
 	newIndex := func(hour int, peers, links string, isLastUnknown bool) *query.Index {
-		source := snapshottest.New(strings.Split(peers, ""), parsePairs(links)...)
+		source := newSparseSnapshot(strings.Split(peers, ""), parsePairs(links)...)
 		if source.Settings.Calibrated = true; isLastUnknown {
 			source.Peers[2].Status, source.Peers[2].Rules.FloodLimit = snapshot.StatusUnknown, 10
 		}
@@ -35,8 +34,8 @@ func TestLinksOfPeerThatStopsAnsweringEndUnlessTheNextMapHasThem(t *testing.T) {
 		trend, err := computeTestTrend(t, append(earlier, test.later...)...)
 		require.NoError(t, err, name)
 		assert.Equal(t, test.endCount, trend.Steps[1].PeerUnreachable, name)
-		assert.InDelta(t, float64(test.endCount)*math.Ln2, *trend.Steps[1].ChurnPerHour, 1e-9, name)
+		assert.InDelta(t, float64(test.endCount)*math.Ln2, *trend.Steps[1].ChurnPerHour, 1e-5, name)
 		assert.Zero(t, *trend.Steps[1].ClosurePerHour, name)
-		assert.InDelta(t, 1-float64(test.endCount)/2, *trend.Lifetimes[0].Survival, 1e-9, name)
+		assert.InDelta(t, 1-float64(test.endCount)/2, *trend.Lifetimes[0].Survival, 1e-5, name)
 	}
 }

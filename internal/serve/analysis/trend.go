@@ -33,11 +33,11 @@ func ComputeTrend[Reference any](
 		if err != nil {
 			return analyzedSnapshot{}, err
 		}
-		point, err := computeTrendPoint(ctx, index, options)
-		return analyzedSnapshot{index, point}, err
+		return analyzeSnapshot(ctx, index, options)
 	}
 	trend := &finding.Trend{SourceCount: options.SourceCount, Points: []finding.TrendPoint{}, Withdrawn: []finding.WithdrawnSnapshot{}}
 	churn := &churnTracker{steps: []finding.TrendStep{}, lifetimes: []finding.LifetimeRow{}}
+	var shapes []graphShape
 	for analyzed, err := range parallel.Map(slices.Values(references), analyze) {
 		if err != nil {
 			return nil, err
@@ -46,27 +46,49 @@ func ComputeTrend[Reference any](
 			trend.Withdrawn = append(trend.Withdrawn, finding.WithdrawnSnapshot{Snapshot: point.Snapshot, Withdrawal: point.Withdrawal})
 			continue
 		}
-		trend.Points = append(trend.Points, analyzed.point)
+		trend.Points, shapes = append(trend.Points, analyzed.point), append(shapes, analyzed.shape)
 		if err := churn.addSnapshot(analyzed.index); err != nil {
 			return nil, err
 		}
 	}
-	churn.fillTrend(trend)
+	churn.fillTrend(trend, shapes)
 	return trend, nil
 }
 
 type analyzedSnapshot struct {
 	index *query.Index
 	point finding.TrendPoint
+	shape graphShape
 }
 
-func computeTrendPoint(ctx context.Context, index *query.Index, options finding.Options) (finding.TrendPoint, error) {
+// graphShape holds the properties of a graph on which the intervals of its links' lifetimes depend.
+type graphShape struct {
+	// linkProbability is the probability of a link between peers that are as close as linked ones are:
+	// the transitivity, which grows with hubs and regional links, or at least the density.
+	linkProbability float64
+	// meanEndDegree is the mean degree of a link's end, and at least 1.
+	meanEndDegree float64
+}
+
+func measureShape(g *graph, transitivity float64) graphShape {
+	squaredDegreeSum := 0
+	for _, degree := range listDegrees(g) {
+		squaredDegreeSum += degree * degree
+	}
+	return graphShape{
+		linkProbability: max(transitivity, computeRatio(len(g.neighbors), len(g.peers)*(len(g.peers)-1))),
+		meanEndDegree:   max(1, computeRatio(squaredDegreeSum, len(g.neighbors))),
+	}
+}
+
+func analyzeSnapshot(ctx context.Context, index *query.Index, options finding.Options) (analyzedSnapshot, error) {
 	g, err := buildGraph(index.Peers, index.Snapshot)
 	if err != nil {
-		return finding.TrendPoint{}, err
+		return analyzedSnapshot{}, err
 	}
 	metrics, err := computeMetrics(ctx, g, options)
 	sources := selectBetweennessSources(g, options)
 	metrics.Betweenness.Mean = computeMeanBetweenness(g, sources[:min(len(sources), max(hopSourceCount, options.SourceCount))])
-	return finding.TrendPoint{Basis: newBasis(index, g), Metrics: metrics.ListScalars(), Broadcast: metrics.Broadcast}, err
+	point := finding.TrendPoint{Basis: newBasis(index, g), Metrics: metrics.ListScalars(), Broadcast: metrics.Broadcast}
+	return analyzedSnapshot{index, point, measureShape(g, metrics.Clustering.Transitivity)}, err
 }

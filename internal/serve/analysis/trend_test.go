@@ -2,16 +2,20 @@ package analysis
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 	"weak"
 
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -38,6 +42,15 @@ func computeTestTrend(t *testing.T, indexes ...*query.Index) (*finding.Trend, er
 	return ComputeTrend(t.Context(), indexes, loadTestIndex, finding.Options{SourceCount: 2, TrialCount: 1})
 }
 
+// newSparseSnapshot adds many isolated peers, so that a link is unlikely to form again by chance.
+func newSparseSnapshot(peerIDs []string, links ...[2]string) *snapshot.Snapshot {
+	var isolatedIDs []string
+	for index := range 2000 {
+		isolatedIDs = append(isolatedIDs, fmt.Sprint("isolated", index))
+	}
+	return snapshottest.New(append(peerIDs, isolatedIDs...), links...)
+}
+
 // parsePairs takes words of two letters, each of which is a peer ID.
 func parsePairs(text string) (pairs [][2]string) {
 	for word := range strings.FieldsSeq(text) {
@@ -48,42 +61,43 @@ func parsePairs(text string) (pairs [][2]string) {
 
 func TestTrendKeepsNotMeasuredApartFromGone(t *testing.T) {
 	newIndex := func(hour int, peers, links, undecided string) *query.Index {
-		source := snapshottest.New(strings.Split(peers, ""), parsePairs(links)...)
+		source := newSparseSnapshot(strings.Split(peers, ""), parsePairs(links)...)
 		source.UndecidedPairs = parsePairs(undecided)
 		return newTimedIndex(source, hour)
 	}
 	withdrawal := snapshot.Withdrawal{Reason: "wrong directory"}
 	trend, err := computeTestTrend(t,
-		newIndex(1, "abcde", "ab", "cd"),
-		newIndex(3, "abcde", "ab cd ac ad ae bc", ""),
-		newIndex(4, "abcde", "", "").WithWithdrawal(withdrawal),
-		newIndex(7, "abcdf", "ab cd ac af", "bc"),
-		newIndex(8, "abcdf", "ab cd af bc", "ac"),
+		newIndex(1, "abcdegh", "ab", "cd"),
+		newIndex(3, "abcdegh", "ab cd ac dg ae bh", ""),
+		newIndex(4, "abcdegh", "", "").WithWithdrawal(withdrawal),
+		newIndex(7, "abcdfgh", "ab cd ac af", "bh"),
+		newIndex(8, "abcdfgh", "ab cd af bh", "ac"),
 	)
 	require.NoError(t, err)
 	noChurn, oneOfEach := finding.ChurnRates{ChurnPerHour: new(0.0), ClosurePerHour: new(0.0)}, finding.LinkLosses{Gone: 1, NotMeasured: 1, PeerLeft: 1}
 	churn := finding.ChurnRates{ChurnPerHour: new(-math.Log(0.75*5/6) / 4), ClosurePerHour: new(-math.Log(0.75) / 4)}
-	assertApproximatelyEqual(t, []finding.TrendStep{
+	tolerance := cmpopts.EquateApprox(1e-5, 0)
+	assert.Empty(t, cmp.Diff([]finding.TrendStep{
 		{From: 1, To: 3, Hours: 2, Common: 1, New: 4, NewlyMeasured: 1, ChurnRates: noChurn},
 		{From: 3, To: 7, Hours: 4, Common: 3, LinkLosses: oneOfEach, PeerJoined: 1, ChurnRates: churn},
 		{From: 7, To: 8, Hours: 1, Common: 3, LinkLosses: finding.LinkLosses{NotMeasured: 1}, NewlyMeasured: 1, ChurnRates: noChurn},
-	}, trend.Steps)
-	assertApproximatelyEqual(t, []finding.LifetimeRow{
+	}, trend.Steps, tolerance))
+	assert.Empty(t, cmp.Diff([]finding.LifetimeRow{
 		{AgeSnapshots: 1, AgeHours: 3.4, Linked: 2, LinkLosses: oneOfEach, Survival: new(0.8 * 2 / 3)},
 		{AgeSnapshots: 2, AgeHours: 4.4, LinkLosses: finding.LinkLosses{NotMeasured: 1}},
-	}, trend.Lifetimes)
+	}, trend.Lifetimes, tolerance))
 	assert.Equal(t, []finding.WithdrawnSnapshot{{Snapshot: 4, Withdrawal: withdrawal}}, trend.Withdrawn)
 	var bridgeCounts []float64
 	for _, point := range trend.Points {
 		bridgeCounts = append(bridgeCounts, point.Metrics["bridge_count"])
 	}
-	assert.Equal(t, []float64{1, 1, 4, 4}, bridgeCounts)
+	assert.Equal(t, []float64{1, 6, 4, 4}, bridgeCounts)
 }
 
 func TestTrendRecoversChurnRateDespiteUndecidedPairs(t *testing.T) {
 	const ratePerHour, undecidedShare = 0.05, 0.2
 	hours, random := []int{0, 6, 12, 24, 30, 36, 42}, rand.New(rand.NewPCG(1, 0))
-	candidates, sources := snapshottest.NewRandom(400, 40_000, 1), make([]snapshot.Snapshot, len(hours))
+	candidates, sources := snapshottest.NewRandom(4000, 40_000, 1), make([]snapshot.Snapshot, len(hours))
 	for _, link := range candidates.Links {
 		openedAt := 60*random.Float64() - 20
 		closedAt := openedAt + random.ExpFloat64()/ratePerHour
@@ -123,21 +137,21 @@ func TestTrendRejectsInvalidSequence(t *testing.T) {
 
 func TestOnlyDeparturesEndLinksOfMissingPeer(t *testing.T) {
 	getChurn := func(modify func(*snapshot.Snapshot)) *float64 {
-		second := snapshottest.New([]string{"a", "b", "c"}, parsePairs("ab")...)
+		second := newSparseSnapshot([]string{"a", "b", "c"}, parsePairs("ab")...)
 		second.Settings.Calibrated, second.Peers[2].Status = true, snapshot.StatusUnknown
 		modify(second)
-		trend, err := computeTestTrend(t, newTimedIndex(snapshottest.New([]string{"a", "b", "c"}, parsePairs("ab bc")...), 1), newTimedIndex(second, 2))
+		trend, err := computeTestTrend(t, newTimedIndex(newSparseSnapshot([]string{"a", "b", "c"}, parsePairs("ab bc")...), 1), newTimedIndex(second, 2))
 		require.NoError(t, err)
 		return trend.ChurnPerHour
 	}
-	assert.Equal(t, new(math.Ln2), getChurn(func(s *snapshot.Snapshot) { s.Peers = s.Peers[:2] }), "unlisted")
-	assert.Equal(t, new(math.Ln2), getChurn(func(*snapshot.Snapshot) {}), "listed, but did not answer")
-	assert.Equal(t, new(math.Ln2), getChurn(func(s *snapshot.Snapshot) { s.Peers[2].Rules.FloodLimit = 10 }), "stopped answering during the sweep")
+	assertApproximatelyEqual(t, new(math.Ln2), getChurn(func(s *snapshot.Snapshot) { s.Peers = slices.Delete(s.Peers, 2, 3) })) // unlisted
+	assertApproximatelyEqual(t, new(math.Ln2), getChurn(func(*snapshot.Snapshot) {}))                                           // listed, but did not answer
+	assertApproximatelyEqual(t, new(math.Ln2), getChurn(func(s *snapshot.Snapshot) { s.Peers[2].Rules.FloodLimit = 10 }))       // stopped answering during the sweep
 	assert.Equal(t, new(0.0), getChurn(func(s *snapshot.Snapshot) {
 		s.Peers[2].Status, s.Peers[2].UndecidedByDefault = snapshot.StatusPartial, true
 	}), "answered, but was measured only in part")
 	assert.Nil(t, getChurn(func(s *snapshot.Snapshot) {
-		s.Peers, s.Quality.Weakens = s.Peers[:2], []snapshot.ResultKind{snapshot.ResultChurn}
+		s.Peers, s.Quality.Weakens = slices.Delete(s.Peers, 2, 3), []snapshot.ResultKind{snapshot.ResultChurn}
 	}), "unlisted by a broken directory")
 }
 

@@ -41,7 +41,7 @@ func TestChurnIsUnbiasedIfUndecidedPairsDependOnSurvival(t *testing.T) {
 		"both":                       {0.6, 0.3},
 	} {
 		t.Run(name, func(t *testing.T) {
-			random, first := rand.New(rand.NewPCG(1, 0)), snapshottest.NewRandom(400, 40_000, 1)
+			random, first := rand.New(rand.NewPCG(1, 0)), snapshottest.NewRandom(4000, 40_000, 1)
 			second := &snapshot.Snapshot{Peers: slices.Clone(first.Peers), Quality: snapshot.Quality{Weakens: []snapshot.ResultKind{snapshot.ResultConnectivity}}}
 			isDefault := map[string]bool{}
 			for index, peer := range second.Peers {
@@ -60,7 +60,7 @@ func TestChurnIsUnbiasedIfUndecidedPairsDependOnSurvival(t *testing.T) {
 			trend, err := computeTestTrend(t, newTimedIndex(&snapshot.Snapshot{Peers: first.Peers}, 0), newTimedIndex(first, 1), newTimedIndex(second, 2))
 			require.NoError(t, err)
 			assert.InEpsilon(t, ratePerHour, *trend.ChurnPerHour, 0.05)
-			assert.InEpsilon(t, 1/ratePerHour, *trend.MaxMeanLifetimeHours, 0.05)
+			assert.InEpsilon(t, ratePerHour, *trend.ClosurePerHour, 0.05)
 			assert.InDelta(t, math.Exp(-ratePerHour), *trend.Lifetimes[0].Survival, 0.01)
 		})
 	}

@@ -918,6 +918,8 @@ components:
         min_mean_lifetime_hours: {type: number, nullable: true}
         max_mean_lifetime_hours: {type: number, nullable: true}
         mean_lifetime_hours: {type: number, nullable: true}
+        recurrence_share: {type: number, description: The share of the links that any two maps have in common by chance.}
+        maps_too_far_apart: {type: boolean, description: "Chance can explain all common links, so mean_lifetime_hours is null."}
         lifetimes: {type: array, items: {$ref: "#/components/schemas/LifetimeRow"}}
         withdrawn:
           type: array

@@ -8,19 +8,23 @@ type Trend struct {
 	Points      []TrendPoint `json:"points"`
 	// Steps[i] compares Points[i] with Points[i+1].
 	Steps []TrendStep `json:"steps"`
-	// ChurnRates are the means of the steps' rates, weighted by duration.
+	// ChurnRates are fitted to all steps.
 	ChurnRates
-	// MeanLifetimeHours is the inverse of ChurnPerHour, and MaxMeanLifetimeHours that of ClosurePerHour.
-	// MinMeanLifetimeHours holds if all links that were not measured have ended, as those do that close during a sweep.
-	MinMeanLifetimeHours *float64      `json:"min_mean_lifetime_hours"`
-	MeanLifetimeHours    *float64      `json:"mean_lifetime_hours"`
-	MaxMeanLifetimeHours *float64      `json:"max_mean_lifetime_hours"`
-	Lifetimes            []LifetimeRow `json:"lifetimes"`
+	// MeanLifetimeHours is the inverse of ChurnPerHour. The minimum and the maximum are a 95% interval. The minimum also holds if
+	// all unmeasured links have ended, and the maximum if departed peers have kept their links. The maximum is nil without a gone link.
+	MinMeanLifetimeHours *float64 `json:"min_mean_lifetime_hours"`
+	MeanLifetimeHours    *float64 `json:"mean_lifetime_hours"`
+	MaxMeanLifetimeHours *float64 `json:"max_mean_lifetime_hours"`
+	// RecurrenceShare is the share of the links that two maps are expected to have in common, by chance, however far apart they are.
+	RecurrenceShare float64 `json:"recurrence_share"`
+	// AreMapsTooFarApart is true if chance can explain all common links. MeanLifetimeHours is then nil, and its minimum is 0.
+	AreMapsTooFarApart bool          `json:"maps_too_far_apart"`
+	Lifetimes          []LifetimeRow `json:"lifetimes"`
 	// Withdrawn lists the snapshots that were left out.
 	Withdrawn []WithdrawnSnapshot `json:"withdrawn"`
 }
 
-// ChurnRates are constant rates at which links end. Each is nil without a link to estimate it from.
+// ChurnRates are constant rates at which links end. Each is nil without a link to estimate it from, or if chance can explain all common links.
 type ChurnRates struct {
 	// ChurnPerHour counts the links that closed, and those of peers that left the directory or stopped answering.
 	ChurnPerHour *float64 `json:"churn_per_hour"`
@@ -72,6 +76,6 @@ type LifetimeRow struct {
 	AgeHours float64 `json:"age_hours"`
 	Linked   int     `json:"linked"`
 	LinkLosses
-	// Survival is the Kaplan-Meier estimate, with the ends of ChurnPerHour. It is nil if no link of the row is decided.
+	// Survival is the Kaplan-Meier estimate, with the ends of ChurnPerHour. It is nil if no link of the row is decided, or if chance can explain the linked ones.
 	Survival *float64 `json:"survival"`
 }

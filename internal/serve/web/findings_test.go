@@ -98,7 +98,8 @@ func TestComparisonAndTrends(t *testing.T) {
 	p.waitForText("comparison", "There is no snapshot before snapshot 1")
 
 	p.setFragment("#trends")
-	p.waitForText("trend", "Snapshots 1 to 4", "up to 7 hidden peers", "at most 22.8 ms (17.5 over", "1 → 2 2 1 1 0 0 0 1 11.55%", "6.0 h 2 1 66.7%")
+	p.waitForText("trend", "Snapshots 1 to 4", "up to 7 hidden peers", "at most 22.8 ms (17.5 over", "1 → 2 2 1 1 0 0 0 1 –", "6.0 h 2 1 –",
+		"too far apart to tell", "95% interval 0.00 to")
 	p.selectOption("trend-metric", "bridge_count")
 	p.waitForText("trend", "Bridges among measured peers")
 	assert.Equal(t, []string{"Snapshot 1: at\u00a0most 1", "Snapshot 2: at\u00a0most 3", "Snapshot 3: at\u00a0most 0", "Snapshot 4: at\u00a0most 1"},
@@ -112,6 +113,17 @@ func TestComparisonAndTrends(t *testing.T) {
 	p.waitForText("trend", "2 → 4", "Left out Snapshot 3 was withdrawn")
 	p.clickControl("navigation", "Compare")
 	p.waitForText("comparison", "Snapshot 2 ·", "Snapshot 4 ·", "New: 1")
+}
+
+func TestTrendStatesLifetimeInterval(t *testing.T) {
+	c := startCoordinator(t, newSeries()...)
+	editResponse(c, "/v1/snapshots/1/trend/4", func(trend *finding.Trend) {
+		trend.AreMapsTooFarApart, trend.Steps[0].ChurnPerHour, trend.Lifetimes[0].Survival = false, new(0.1155), new(2.0/3)
+		trend.MinMeanLifetimeHours, trend.MeanLifetimeHours, trend.MaxMeanLifetimeHours = new(7.0), new(8.0), new(9.0)
+	})
+	p := openPage(t, c.URL+"/#trends")
+	p.waitForText("trend", "1 → 2 2 1 1 0 0 0 1 11.55%", "6.0 h 2 1 66.7%", "(hours) 8.00 95% interval 7.00 to 9.00")
+	assert.NotContains(t, p.getText("trend"), "too far apart")
 }
 
 func TestDatesSelectSnapshotsAndLabelAxes(t *testing.T) {

@@ -3,7 +3,7 @@ import { buildSnapshotPath, fetchJson } from "./api.js";
 import { createLabelBadges, createWithdrawalNotice, formatHiddenPeers, listLabels } from "./basis.js";
 import { createTimeSeries } from "./charts.js";
 import { linkChanges } from "./compare.js";
-import { createCard, createElement, createFigures, createNote, setOptions } from "./dom.js";
+import { createCard, createElement, createFigures, createNote, createWarning, setOptions } from "./dom.js";
 import { applyBound, formatNumber, formatPercent, formatTime } from "./format.js";
 import { createNoEarlierSnapshotNote, selectEarlierSnapshot } from "./header.js";
 import { Panel } from "./loading.js";
@@ -73,16 +73,20 @@ function createSeriesChart({ points }, { name, label, unit, readTrendPoint, form
   })).filter(({ estimate }) => estimate !== undefined));
 }
 
-function createLifetimeCard({ points, churn_per_hour, closure_per_hour, mean_lifetime_hours, min_mean_lifetime_hours, max_mean_lifetime_hours, lifetimes }) {
+function createLifetimeCard({
+  points, churn_per_hour, closure_per_hour, mean_lifetime_hours, min_mean_lifetime_hours, max_mean_lifetime_hours, lifetimes, recurrence_share, maps_too_far_apart,
+}) {
+  const [lower, upper] = [min_mean_lifetime_hours, max_mean_lifetime_hours].map((hours) => formatNumber(hours, 2));
   return createCard("Churn and link lifetimes",
     createNote(getDefinition("churn")),
+    maps_too_far_apart ? createWarning("The maps are too far apart to tell the lifetime: chance can explain all common links.") : "",
     createElement("dl.figures", ...createFigures([
       ["Churn per hour", formatPercent(churn_per_hour, 2)],
-      ["Mean lifetime (hours)", formatNumber(mean_lifetime_hours, 1)],
+      ["Mean lifetime (hours)", formatNumber(mean_lifetime_hours, 2)],
+      ["95% interval", max_mean_lifetime_hours === null ? applyBound("at_least", lower) : `${lower} to ${upper}`],
     ])),
-    createNote(`If the departed peers only became hidden and kept their links: ${formatPercent(closure_per_hour, 2)} per hour, `
-      + `and a mean lifetime of ${formatNumber(max_mean_lifetime_hours, 1)} hours. `
-      + `If all unmeasured links ended: ${formatNumber(min_mean_lifetime_hours, 1)} hours.`),
+    createNote(`Without the links of departed peers, the churn is ${formatPercent(closure_per_hour, 2)} per hour. `
+      + `${formatPercent(recurrence_share, 2)} of the links are in any two maps by chance, which the rates allow for.`),
     createTable(lifetimes, [
       createTextColumn("Age of a new link", ({ age_hours }) => `${formatNumber(age_hours, 1)} h`),
       createCountColumn("Linked", "linked"),
