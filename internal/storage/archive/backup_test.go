@@ -114,17 +114,18 @@ func TestDiskFromBeforeARestoreIsRefused(t *testing.T) {
 }
 
 func TestDamagedBackupIsRefused(t *testing.T) {
-	t.Parallel()
-	backup, _ := createBackup(t)
-	directory := t.TempDir()
-	for offset := len(backup) - 1; offset >= 0; offset -= 37 { // 37 bytes is the length of the checksum frame
-		require.Error(t, Restore(directory, bytes.NewReader(backup[:offset])), "truncated at %d", offset)
-		damaged := bytes.Clone(backup)
-		damaged[offset] ^= 1
-		require.Error(t, Restore(directory, bytes.NewReader(damaged)), "changed at %d", offset)
-	}
-	require.ErrorContains(t, Restore(directory, bytes.NewReader(backup[:len(backup)-37])), "truncated")
-	require.NoError(t, Restore(directory, bytes.NewReader(backup)), "a refused backup leaves no store")
+	replicatest.RunInVirtualTime(t, func(t *testing.T) {
+		backup, _ := createBackup(t)
+		directory := t.TempDir()
+		for offset := len(backup) - 1; offset >= 0; offset -= 37 { // 37 bytes is the length of the checksum frame
+			require.Error(t, Restore(directory, bytes.NewReader(backup[:offset])), "truncated at %d", offset)
+			damaged := bytes.Clone(backup)
+			damaged[offset] ^= 1
+			require.Error(t, Restore(directory, bytes.NewReader(damaged)), "changed at %d", offset)
+		}
+		require.ErrorContains(t, Restore(directory, bytes.NewReader(backup[:len(backup)-37])), "truncated")
+		require.NoError(t, Restore(directory, bytes.NewReader(backup)), "a refused backup leaves no store")
+	})
 }
 
 func TestRestoreVoidsReplacedAddresses(t *testing.T) {

@@ -50,6 +50,8 @@ type Config struct {
 	FileSystem vfs.FS
 	// Dial defaults to a TCP dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Listen defaults to a TCP listener.
+	Listen func(ctx context.Context, network, address string) (net.Listener, error)
 }
 
 func (c *Config) applyDefaults() {
@@ -62,6 +64,9 @@ func (c *Config) applyDefaults() {
 	}
 	if c.Dial == nil {
 		c.Dial = new(net.Dialer).DialContext
+	}
+	if c.Listen == nil {
+		c.Listen = new(net.ListenConfig).Listen
 	}
 }
 

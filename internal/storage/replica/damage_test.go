@@ -124,18 +124,19 @@ func damageEachFile(t *testing.T, member *replicatest.Member, keys []string) {
 }
 
 func TestSingleMemberRefusesDamagedLogUntilWatermarkIsDeleted(t *testing.T) {
-	t.Parallel()
-	cluster := replicatest.NewCluster(t, 1).Start()
-	keys, member := writeKeys(t, cluster, "key", 2), cluster.Members[0]
-	member.Crash()
-	for _, path := range listStoreFiles(t, member.Disk, ".log") {
-		damageFile(t, member.Disk, path, func(_ *rand.Rand, content []byte) []byte {
-			return content[:max(0, strings.Index(string(content), keys[1]))]
-		}, 0)
-	}
-	err := member.Open()
-	require.ErrorContains(t, err, "acknowledged writes are missing")
-	require.ErrorContains(t, err, `delete "`+storePath+`/WATERMARK"`)
-	removeFiles(t, member.Disk, "WATERMARK")
-	require.Equal(t, []string{"c0:" + keys[1]}, listLostKeys(t, cluster.Start(), keys))
+	replicatest.RunInVirtualTime(t, func(t *testing.T) {
+		cluster := replicatest.NewCluster(t, 1).Start()
+		keys, member := writeKeys(t, cluster, "key", 2), cluster.Members[0]
+		member.Crash()
+		for _, path := range listStoreFiles(t, member.Disk, ".log") {
+			damageFile(t, member.Disk, path, func(_ *rand.Rand, content []byte) []byte {
+				return content[:max(0, strings.Index(string(content), keys[1]))]
+			}, 0)
+		}
+		err := member.Open()
+		require.ErrorContains(t, err, "acknowledged writes are missing")
+		require.ErrorContains(t, err, `delete "`+storePath+`/WATERMARK"`)
+		removeFiles(t, member.Disk, "WATERMARK")
+		require.Equal(t, []string{"c0:" + keys[1]}, listLostKeys(t, cluster.Start(), keys))
+	})
 }

@@ -66,59 +66,63 @@ func TestCorruptStoreIsQuarantinedAndRebuilt(t *testing.T) {
 		"missing marker": func(t *testing.T, disk vfs.FS) { removeFiles(t, disk, "marker") },
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster := replicatest.NewCluster(t, 3).Start()
-			keys := writeKeys(t, cluster, "first", 50)
-			member := awaitFollower(cluster)
-			member.Stop()
-			member.Start() // flushes the write-ahead log to tables
-			keys = append(keys, writeKeys(t, cluster, "second", 50)...)
-			cluster.AwaitCaughtUp()
-			member.Stop()
-			member.Start()
-			member.Stop()
-			damage(t, member.Disk)
+			replicatest.RunInVirtualTime(t, func(t *testing.T) {
+				cluster := replicatest.NewCluster(t, 3).Start()
+				keys := writeKeys(t, cluster, "first", 50)
+				member := awaitFollower(cluster)
+				member.Stop()
+				member.Start() // flushes the write-ahead log to tables
+				keys = append(keys, writeKeys(t, cluster, "second", 50)...)
+				cluster.AwaitCaughtUp()
+				member.Stop()
+				member.Start()
+				member.Stop()
+				damage(t, member.Disk)
 
-			member.Start()
-			replicatest.WaitUntil(t, "the store is quarantined", func() bool { return hasQuarantinedStore(member.Disk) })
-			require.Empty(t, listLostKeys(t, cluster, keys))
+				member.Start()
+				replicatest.WaitUntil(t, "the store is quarantined", func() bool { return hasQuarantinedStore(member.Disk) })
+				require.Empty(t, listLostKeys(t, cluster, keys))
+			})
 		})
 	}
 }
 
 func TestDamagedWriteAheadLogLosesNothing(t *testing.T) {
-	t.Parallel()
-	cluster := replicatest.NewCluster(t, 3).Start()
-	keys := writeKeys(t, cluster, "key", 100)
-	member := awaitFollower(cluster)
-	member.Crash()
-	overwriteFiles(t, member.Disk, ".log", 50, 100)
-	require.Empty(t, listLostKeys(t, cluster.Start(), keys))
+	replicatest.RunInVirtualTime(t, func(t *testing.T) {
+		cluster := replicatest.NewCluster(t, 3).Start()
+		keys := writeKeys(t, cluster, "key", 100)
+		member := awaitFollower(cluster)
+		member.Crash()
+		overwriteFiles(t, member.Disk, ".log", 50, 100)
+		require.Empty(t, listLostKeys(t, cluster.Start(), keys))
+	})
 }
 
 func TestCorruptionOfEveryCopyDoesNotCreateEmptyCluster(t *testing.T) {
-	t.Parallel()
-	single, triple := replicatest.NewCluster(t, 1).Start(), replicatest.NewCluster(t, 3).Start()
-	for _, cluster := range []*replicatest.Cluster{single, triple} {
-		writeKeys(t, cluster, "key", 1)
-		for _, member := range cluster.Members {
-			member.Stop()
-			overwriteFiles(t, member.Disk, "", 0, 100)
+	replicatest.RunInVirtualTime(t, func(t *testing.T) {
+		single, triple := replicatest.NewCluster(t, 1).Start(), replicatest.NewCluster(t, 3).Start()
+		for _, cluster := range []*replicatest.Cluster{single, triple} {
+			writeKeys(t, cluster, "key", 1)
+			for _, member := range cluster.Members {
+				member.Stop()
+				overwriteFiles(t, member.Disk, "", 0, 100)
+			}
 		}
-	}
-	require.ErrorContains(t, single.Members[0].Open(), "restore a backup")
-	require.False(t, hasQuarantinedStore(single.Members[0].Disk))
-	require.ErrorIs(t, triple.Start().Members[0].GetNode().AwaitReadIndex(t.Context()), replica.ErrUnavailable)
+		require.ErrorContains(t, single.Members[0].Open(), "restore a backup")
+		require.False(t, hasQuarantinedStore(single.Members[0].Disk))
+		require.ErrorIs(t, triple.Start().Members[0].GetNode().AwaitReadIndex(t.Context()), replica.ErrUnavailable)
+	})
 }
 
 func TestLaterFormatVersionIsRefused(t *testing.T) {
-	t.Parallel()
-	member := replicatest.NewCluster(t, 3).Members[0]
-	require.NoError(t, member.Disk.MkdirAll("/data/store-v5", 0o700))
-	err := member.Open()
-	require.ErrorIs(t, err, replica.ErrUnsupportedFormat)
-	require.ErrorContains(t, err, "has version 5")
-	require.False(t, hasQuarantinedStore(member.Disk))
+	replicatest.RunInVirtualTime(t, func(t *testing.T) {
+		member := replicatest.NewCluster(t, 3).Members[0]
+		require.NoError(t, member.Disk.MkdirAll("/data/store-v5", 0o700))
+		err := member.Open()
+		require.ErrorIs(t, err, replica.ErrUnsupportedFormat)
+		require.ErrorContains(t, err, "has version 5")
+		require.False(t, hasQuarantinedStore(member.Disk))
+	})
 }
 
 // fillableFS fails with ENOSPC, in the middle of a write, while isFull is set.

@@ -37,37 +37,39 @@ func hasReadIndexWithin(t *testing.T, member *replicatest.Member, timeout time.D
 }
 
 func TestKnownBugReplacedProcessRegainsItsNameByAnOutdatedConfiguration(t *testing.T) {
-	t.Parallel()
-	cluster, replaced, keys := startClusterWithOutdatedOverride(t)
-	cluster.Members[2].Stop()
-	isServing := hasReadIndexWithin(t, replaced, time.Minute)
-	knownbug.RequireSymptom(t, "store-33", isServing, "the replaced process serves linearizable reads: %t", isServing)
+	replicatest.RunInVirtualTime(t, func(t *testing.T) {
+		cluster, replaced, keys := startClusterWithOutdatedOverride(t)
+		cluster.Members[2].Stop()
+		isServing := hasReadIndexWithin(t, replaced, time.Minute)
+		knownbug.RequireSymptom(t, "store-33", isServing, "the replaced process serves linearizable reads: %t", isServing)
 
-	cluster.Members[2] = replaced
-	require.Empty(t, listLostKeys(t, cluster, keys))
+		cluster.Members[2] = replaced
+		require.Empty(t, listLostKeys(t, cluster, keys))
+	})
 }
 
 func TestKnownBugCorrectionIsIgnoredAfterAReplacedProcessRegainedItsName(t *testing.T) {
-	t.Parallel()
-	cluster, replaced, keys := startClusterWithOutdatedOverride(t)
-	corrected, unchanged, successor := cluster.Members[0], cluster.Members[1], cluster.Members[2]
-	successor.Stop()
-	cluster.Members[2] = replaced
-	cluster.AwaitCaughtUp()
-	transferLeadership(t, unchanged)
-	readLinearizable(t, replaced, keys[0]) // c1 has therefore received the claim of the replaced process
-	keys = append(keys, writeKeys(t, cluster, "later", 1)...)
+	replicatest.RunInVirtualTime(t, func(t *testing.T) {
+		cluster, replaced, keys := startClusterWithOutdatedOverride(t)
+		corrected, unchanged, successor := cluster.Members[0], cluster.Members[1], cluster.Members[2]
+		successor.Stop()
+		cluster.Members[2] = replaced
+		cluster.AwaitCaughtUp()
+		transferLeadership(t, unchanged)
+		readLinearizable(t, replaced, keys[0]) // c1 has therefore received the claim of the replaced process
+		keys = append(keys, writeKeys(t, cluster, "later", 1)...)
 
-	cluster.Members[2] = successor
-	successor.Start()
-	configureAddresses(t, corrected, unchanged, "c2", successorAddress)
-	replaced.Stop()
-	time.Sleep(5 * time.Second) // above disconnectedTimeoutTicks
-	dialedAddress := unchanged.GetNode().GetStatus().Members[2].Address
-	hasQuorum := slices.ContainsFunc(cluster.Members, func(member *replicatest.Member) bool { return member.GetNode().AwaitReadIndex(t.Context()) == nil })
-	knownbug.RequireSymptom(t, "store-35", dialedAddress == replacedAddress && !hasQuorum,
-		"c1 dials c2 at %s, and a member serves linearizable reads: %t", dialedAddress, hasQuorum)
+		cluster.Members[2] = successor
+		successor.Start()
+		configureAddresses(t, corrected, unchanged, "c2", successorAddress)
+		replaced.Stop()
+		time.Sleep(5 * time.Second) // above disconnectedTimeoutTicks
+		dialedAddress := unchanged.GetNode().GetStatus().Members[2].Address
+		hasQuorum := slices.ContainsFunc(cluster.Members, func(member *replicatest.Member) bool { return member.GetNode().AwaitReadIndex(t.Context()) == nil })
+		knownbug.RequireSymptom(t, "store-35", dialedAddress == replacedAddress && !hasQuorum,
+			"c1 dials c2 at %s, and a member serves linearizable reads: %t", dialedAddress, hasQuorum)
 
-	restartWithAddresses(unchanged, map[string]string{"c2": successorAddress})
-	require.Empty(t, listLostKeys(t, cluster, keys))
+		restartWithAddresses(unchanged, map[string]string{"c2": successorAddress})
+		require.Empty(t, listLostKeys(t, cluster, keys))
+	})
 }

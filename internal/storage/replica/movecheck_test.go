@@ -20,32 +20,34 @@ func configureOwnAddress(member *replicatest.Member, address string) {
 }
 
 func TestMoveOfTheLeaderToItsOutdatedAddressIsRefusedWithABareMajority(t *testing.T) {
-	t.Parallel()
-	cluster := replicatest.NewCluster(t, 3).Start()
-	cluster.AwaitCaughtUp()
-	original := cluster.Members[0]
-	original.Stop()
-	moved := original.NewReplacement("second.invalid:1")
-	configureOwnAddress(moved, "c0.invalid:1")
-	moved.Start()
-	require.NoError(t, setMemberAddress(t, cluster, "c0", "second.invalid:1"))
-	cluster.Members[0] = moved
-	cluster.AwaitCaughtUp()
-	cluster.Members[2].Stop()
-	transferLeadership(t, moved)
-	require.ErrorContains(t, setMemberAddress(t, cluster, "c0", "c0.invalid:1"), `would end the quorum while members ["c2"]`)
+	replicatest.RunInVirtualTime(t, func(t *testing.T) {
+		cluster := replicatest.NewCluster(t, 3).Start()
+		cluster.AwaitCaughtUp()
+		original := cluster.Members[0]
+		original.Stop()
+		moved := original.NewReplacement("second.invalid:1")
+		configureOwnAddress(moved, "c0.invalid:1")
+		moved.Start()
+		require.NoError(t, setMemberAddress(t, cluster, "c0", "second.invalid:1"))
+		cluster.Members[0] = moved
+		cluster.AwaitCaughtUp()
+		cluster.Members[2].Stop()
+		transferLeadership(t, moved)
+		require.ErrorContains(t, setMemberAddress(t, cluster, "c0", "c0.invalid:1"), `would end the quorum while members ["c2"]`)
+	})
 }
 
 func TestRepeatedMoveWithAnotherSpellingKeepsABareMajorityAvailable(t *testing.T) {
-	t.Parallel()
-	cluster := replicatest.NewCluster(t, 3)
-	configureOwnAddress(cluster.Members[1], "alias.invalid:1")
-	cluster.Start().AwaitCaughtUp()
-	transferLeadership(t, cluster.Members[0])
-	cluster.Members[2].Stop()
-	cluster.Members = cluster.Members[:2]
-	require.NoError(t, setMemberAddress(t, cluster, "c1", "c1.invalid:1"))
-	require.Empty(t, listLostKeys(t, cluster, writeKeys(t, cluster, "key", 1)))
+	replicatest.RunInVirtualTime(t, func(t *testing.T) {
+		cluster := replicatest.NewCluster(t, 3)
+		configureOwnAddress(cluster.Members[1], "alias.invalid:1")
+		cluster.Start().AwaitCaughtUp()
+		transferLeadership(t, cluster.Members[0])
+		cluster.Members[2].Stop()
+		cluster.Members = cluster.Members[:2]
+		require.NoError(t, setMemberAddress(t, cluster, "c1", "c1.invalid:1"))
+		require.Empty(t, listLostKeys(t, cluster, writeKeys(t, cluster, "key", 1)))
+	})
 }
 
 func TestMoveIsRefusedWhileAConnectedMemberCannotWrite(t *testing.T) {
@@ -67,14 +69,15 @@ func TestMoveIsRefusedWhileAConnectedMemberCannotWrite(t *testing.T) {
 }
 
 func TestMoveOfOneOfTwoMembersRequiresAProcessAtTheAddress(t *testing.T) {
-	t.Parallel()
-	cluster := replicatest.NewCluster(t, 2).Start()
-	for _, name := range []string{"c0", "c1"} {
-		require.ErrorContains(t, setMemberAddress(t, cluster, name, "wrong.invalid:1"), `does not answer at "wrong.invalid:1"`)
-	}
-	for _, previous := range cluster.Members { // first the leader, and then the follower
-		transferLeadership(t, cluster.Members[0])
-		moveMember(t, cluster, previous, previous.Config.Name+"-second.invalid:1")
-	}
-	require.Empty(t, listLostKeys(t, cluster, writeKeys(t, cluster, "key", 1)))
+	replicatest.RunInVirtualTime(t, func(t *testing.T) {
+		cluster := replicatest.NewCluster(t, 2).Start()
+		for _, name := range []string{"c0", "c1"} {
+			require.ErrorContains(t, setMemberAddress(t, cluster, name, "wrong.invalid:1"), `does not answer at "wrong.invalid:1"`)
+		}
+		for _, previous := range cluster.Members { // first the leader, and then the follower
+			transferLeadership(t, cluster.Members[0])
+			moveMember(t, cluster, previous, previous.Config.Name+"-second.invalid:1")
+		}
+		require.Empty(t, listLostKeys(t, cluster, writeKeys(t, cluster, "key", 1)))
+	})
 }

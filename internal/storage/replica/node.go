@@ -52,7 +52,8 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
-	if n.listener, err = new(net.ListenConfig).Listen(n.ctx, "tcp", config.ListenAddress); err != nil {
+	n.listener, err = config.Listen(n.ctx, "tcp", config.ListenAddress)
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("listen for members: %w", err), n.directory.lock.Close())
 	}
 	if err := n.directory.upgradeStore(); err != nil {
@@ -130,9 +131,6 @@ func (n *Node) runIncarnations(opened chan<- struct{}) {
 	_ = n.listener.Close() // Close may have closed it
 	n.closeErr = errors.Join(n.closeErr, n.directory.lock.Close())
 }
-
-// GetListenAddress returns the address on which the member accepts other members.
-func (n *Node) GetListenAddress() string { return n.listener.Addr().String() }
 
 // Done is closed when the member stops, through Close or a fatal storage error.
 func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }

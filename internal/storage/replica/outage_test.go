@@ -24,20 +24,21 @@ func TestRestartWhileTheThirdMemberIsDeadWaitsForARemedy(t *testing.T) {
 		"empty replacement": func(_, dead *replicatest.Member) { dead.Disk = vfs.NewCrashableMem(); dead.Start() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster := newCompactingCluster(t, 3).Start()
-			cluster.AwaitCaughtUp()
-			restarted, dead := cluster.Members[0], cluster.Members[2]
-			dead.Crash()
-			keys := writeKeys(t, cluster, "before", 3)
-			restarted.Stop()
-			restarted.Start()
-			err := restarted.GetNode().AwaitReadIndex(t.Context())
-			require.ErrorContains(t, err, `is waiting for members ["c2"]`)
-			require.ErrorContains(t, err, "start a coordinator with its name and an empty data directory")
-			applyRemedy(restarted, dead)
-			keys = append(keys, writeKeys(t, cluster, "after", 3)...)
-			require.Empty(t, listLostKeys(t, cluster.Start(), keys))
+			replicatest.RunInVirtualTime(t, func(t *testing.T) {
+				cluster := newCompactingCluster(t, 3).Start()
+				cluster.AwaitCaughtUp()
+				restarted, dead := cluster.Members[0], cluster.Members[2]
+				dead.Crash()
+				keys := writeKeys(t, cluster, "before", 3)
+				restarted.Stop()
+				restarted.Start()
+				err := restarted.GetNode().AwaitReadIndex(t.Context())
+				require.ErrorContains(t, err, `is waiting for members ["c2"]`)
+				require.ErrorContains(t, err, "start a coordinator with its name and an empty data directory")
+				applyRemedy(restarted, dead)
+				keys = append(keys, writeKeys(t, cluster, "after", 3)...)
+				require.Empty(t, listLostKeys(t, cluster.Start(), keys))
+			})
 		})
 	}
 }
@@ -81,23 +82,24 @@ func TestRandomFaultsWhileMembersAreDown(t *testing.T) {
 }
 
 func TestTransferToARestartedMemberOfFiveNeedsOneTerm(t *testing.T) {
-	t.Parallel()
-	for _, deadCount := range []int{0, 1} {
-		cluster := replicatest.NewCluster(t, 5).Start()
-		cluster.AwaitCaughtUp()
-		leader, before := cluster.AwaitLeader()
-		followers := cluster.ListOthers(leader)
-		for _, dead := range followers[1 : 1+deadCount] {
-			dead.Stop()
+	replicatest.RunInVirtualTime(t, func(t *testing.T) {
+		for _, deadCount := range []int{0, 1} {
+			cluster := replicatest.NewCluster(t, 5).Start()
+			cluster.AwaitCaughtUp()
+			leader, before := cluster.AwaitLeader()
+			followers := cluster.ListOthers(leader)
+			for _, dead := range followers[1 : 1+deadCount] {
+				dead.Stop()
+			}
+			followers[0].Stop()
+			followers[0].Start()
+			cluster.AwaitCaughtUp()
+			replicatest.WaitUntil(t, "the leadership has ended", func() bool {
+				return !assert.NoError(t, followers[0].GetNode().RequestLeadership(t.Context())) || before.Context.Err() != nil
+			})
+			leader, after := cluster.AwaitLeader()
+			require.Equal(t, before.Term+1, after.Term)
+			require.Same(t, followers[0], leader)
 		}
-		followers[0].Stop()
-		followers[0].Start()
-		cluster.AwaitCaughtUp()
-		replicatest.WaitUntil(t, "the leadership has ended", func() bool {
-			return !assert.NoError(t, followers[0].GetNode().RequestLeadership(t.Context())) || before.Context.Err() != nil
-		})
-		leader, after := cluster.AwaitLeader()
-		require.Equal(t, before.Term+1, after.Term)
-		require.Same(t, followers[0], leader)
-	}
+	})
 }

@@ -1,5 +1,5 @@
 // Package replicatest runs the members of a replicated store in one process,
-// on loopback sockets and in-memory disks that lose unsynced writes in a crash.
+// on in-memory connections and disks that lose unsynced writes in a crash.
 package replicatest
 
 import (
@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -51,10 +52,20 @@ type Member struct {
 	getCrashedDisk func() *vfs.MemFS
 }
 
+// RunInVirtualTime runs test in parallel with others, on a clock that advances only while all of its goroutines
+// are blocked. A lack of CPU then causes no election or timeout. test must use no socket and start no subtest.
+//
+// Two kinds of test need real time. A disk fault blocks Pebble while it holds a mutex, which stops this clock, or
+// abandons its goroutines. A crash after a sleep would never interrupt a write.
+func RunInVirtualTime(t *testing.T, test func(*testing.T)) {
+	t.Parallel()
+	synctest.Test(t, test)
+}
+
 // NewCluster returns memberCount members named c0, c1, ... that are not started.
 func NewCluster(t testing.TB, memberCount int) *Cluster {
 	cluster := &Cluster{t: t}
-	routes := &network{listeners: map[string]string{}, isolated: map[string]bool{}, connections: map[string][]net.Conn{}}
+	routes := &network{listeners: map[string]net.Listener{}, isolated: map[string]bool{}, connections: map[string][]net.Conn{}}
 	addresses := make(map[string]string)
 	for index := range memberCount {
 		addresses[fmt.Sprintf("c%d", index)] = fmt.Sprintf("c%d.invalid:1", index)
@@ -70,12 +81,12 @@ func NewCluster(t testing.TB, memberCount int) *Cluster {
 	return cluster
 }
 
-// NewDiskCluster is NewCluster with temporary directories on the real file system.
+// NewDiskCluster is NewCluster with loopback sockets, and temporary directories on the real file system.
 func NewDiskCluster(t testing.TB, memberCount int) *Cluster {
 	directory := t.TempDir() // removed after the members stop
 	cluster := NewCluster(t, memberCount)
 	for _, member := range cluster.Members {
-		member.Disk = nil
+		member.Disk, member.network.usesSockets = nil, true
 		member.Config.DataDirectory = filepath.Join(directory, member.Config.Name)
 	}
 	return cluster
@@ -183,6 +194,11 @@ func (m *Member) Open() error {
 		}
 		return connection, err
 	}
+	var listener net.Listener
+	config.Listen = func(ctx context.Context, _, listenAddress string) (_ net.Listener, err error) {
+		listener, err = m.network.createListener(ctx, listenAddress)
+		return listener, err
+	}
 	getCrashedDisk := sync.OnceValue(func() *vfs.MemFS { return disk.CrashClone(vfs.CrashCloneCfg{}) })
 	var opened atomic.Pointer[replica.Node]
 	if disk != nil {
@@ -203,7 +219,7 @@ func (m *Member) Open() error {
 	opened.Store(node)
 	m.node.Store(node)
 	m.getCrashedDisk = getCrashedDisk
-	m.network.registerListener(address, node.GetListenAddress())
+	m.network.registerListener(address, listener)
 	return nil
 }
 
@@ -230,7 +246,7 @@ func (m *Member) Stop() {
 // Close closes a running member, and returns any fatal storage error.
 func (m *Member) Close() error {
 	m.getCrashedDisk = nil
-	m.network.registerListener(m.getAddress(), "")
+	m.network.registerListener(m.getAddress(), nil)
 	return errors.Join(m.GetNode().Close(), m.GetNode().Err())
 }
 

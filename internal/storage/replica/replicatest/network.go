@@ -8,18 +8,27 @@ import (
 	"syscall"
 )
 
-// network resolves the members' symbolic addresses to loopback listeners, and partitions them.
+// network resolves the members' symbolic addresses to listeners, and partitions them.
 type network struct {
+	// usesSockets selects loopback sockets instead of in-memory connections.
+	usesSockets bool
 	mutex       sync.Mutex
-	listeners   map[string]string // by symbolic address
+	listeners   map[string]net.Listener // by symbolic address
 	isolated    map[string]bool
 	connections map[string][]net.Conn // by the symbolic address of either end
 }
 
-func (n *network) registerListener(address, listenAddress string) {
+func (n *network) createListener(ctx context.Context, listenAddress string) (net.Listener, error) {
+	if n.usesSockets {
+		return new(net.ListenConfig).Listen(ctx, "tcp", listenAddress)
+	}
+	return newPipeListener(), nil
+}
+
+func (n *network) registerListener(address string, listener net.Listener) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.listeners[address] = listenAddress
+	n.listeners[address] = listener
 }
 
 func (n *network) setIsolated(address string, isIsolated bool) (wasIsolated bool) {
@@ -41,13 +50,21 @@ func (n *network) dialListener(ctx context.Context, from, to string) (net.Conn, 
 	if n.isolated[from] || n.isolated[to] {
 		return nil, fmt.Errorf("no route from %q to %q", from, to)
 	}
-	if n.listeners[to] == "" {
+	if n.listeners[to] == nil {
 		return nil, syscall.ECONNREFUSED
 	}
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", n.listeners[to])
+	connection, err := connectToListener(ctx, n.listeners[to])
 	if err == nil {
 		n.connections[from] = append(n.connections[from], connection)
 		n.connections[to] = append(n.connections[to], connection)
 	}
 	return connection, err
+}
+
+func connectToListener(ctx context.Context, listener net.Listener) (net.Conn, error) {
+	pipes, isInMemory := listener.(*pipeListener)
+	if isInMemory {
+		return pipes.dialPipe()
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String())
 }
