@@ -13,11 +13,14 @@ demo: build
 	bin/gossiplab demo --output out/demo
 
 # These packages run in virtual time, so a lack of CPU cannot fail their tests.
-SIMULATED_PACKAGES := /internal/(sweep|verify|lab/(simulator|audittest|budgettest|calibrationtest|findings|careless))
+SIMULATED_PACKAGES := /internal/(sweep|verify|lab/(simulator|audittest|budgettest|calibrationtest|findings))
+
+# With few cores, the unit tests wait for the simulations, because they would delay the clusters' processes.
+TEST_JOB_COUNT ?= $(shell [ "$$(nproc)" -ge 8 ] && echo 3 || echo 2)
 
 ## test: run all tests
 test:
-	$(MAKE) -j2 test-cluster test-simulated test-unit
+	$(MAKE) --keep-going -j$(TEST_JOB_COUNT) test-cluster test-simulated test-unit
 
 test-unit:
 	$(GO) test $$($(GO) list ./... | grep -vE '/harness$$|$(SIMULATED_PACKAGES)')
