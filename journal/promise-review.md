@@ -6,7 +6,7 @@ A promise that is not named here is stated as before, or more strongly.
 
 ## Broken
 
-These promises stand, and a [known issue](../README.md#known-issues) breaks each. "New" means that a change since `6429855` causes it under default settings.
+These promises stand, and a [known issue](../docs/known-issues.md) breaks each. "New" means that a change since `6429855` causes it under default settings.
 
 | Promise | Broken by | New |
 |---|---|---|
