@@ -26,6 +26,8 @@ func TestSimulateThenScore(t *testing.T) {
 	assert.Regexp(t, `batch=\d+ layers=`, output)
 	assert.Contains(t, output, "40 peers, 100 links")
 	assert.Regexp(t, `Total: 4 of 4 sweeps published, \d met all map conditions; 0 false links`, output)
+	assert.Regexp(t, `whole sweep +0.0 .* p\d \(last in`, output)
+	assert.FileExists(t, filepath.Join("out", "seed-8", "timeline.txt"))
 	assert.Contains(t, output, "Total instant recall: ")
 	assert.Equal(t, []int{0, 1, 4}, []int{computePoissonBound(0), computePoissonBound(0.1), computePoissonBound(1)})
 	assert.FileExists(t, filepath.Join("out", "seed-8", "report.json"))

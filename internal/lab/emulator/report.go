@@ -52,6 +52,9 @@ type NetworkReport struct {
 	EchoLagP50Ms float64 `json:"echo_lag_p50_ms"`
 	EchoLagP90Ms float64 `json:"echo_lag_p90_ms"`
 	EchoLagP99Ms float64 `json:"echo_lag_p99_ms"`
+	// ProberBytes were exchanged between probers and peers, and MeshBytes between hosts.
+	ProberBytes int64 `json:"prober_bytes"`
+	MeshBytes   int64 `json:"mesh_bytes"`
 }
 
 // HostReport describes one host process.
@@ -91,6 +94,8 @@ func (d *Directory) buildReport() Report {
 	for index, host := range d.hosts {
 		latest := &host.report
 		report.Network.Merge(latest.Counters)
+		report.Network.ProberBytes += latest.ProberBytes
+		report.Network.MeshBytes += latest.MeshBytes
 		lag.Merge(latest.Lag)
 		linkLag.Merge(latest.LinkLag)
 		echoLag.Merge(latest.EchoLag)

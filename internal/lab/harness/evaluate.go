@@ -34,6 +34,10 @@ func (e *experiment) evaluateHistory(ctx context.Context) error {
 	e.stopReaders()
 	recorded.Reads, e.report.SnapshotReads = e.session.Recorder.ListReads()
 	e.report.addHistory(recorded)
+	err = e.buildTimelines(recorded)
+	if err != nil {
+		return err
+	}
 	return e.output.writeJSON(historyFile, map[string]any{
 		"format_version": formatVersion, "reads": recorded.Reads,
 		"acknowledged": recorded.Acknowledged, "lost": recorded.ListLostObservations(),

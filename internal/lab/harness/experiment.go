@@ -18,6 +18,7 @@ import (
 	"gossipmap/internal/lab/emulator"
 	"gossipmap/internal/lab/harness/measure"
 	"gossipmap/internal/lab/scenario"
+	"gossipmap/internal/lab/timeline"
 	"gossipmap/internal/measurement"
 )
 
@@ -63,9 +64,13 @@ type experiment struct {
 	// sharesNetwork is true if two clusters map the network.
 	sharesNetwork bool
 	// stopReaders is set with session.
-	stopReaders func()
-	results     []measure.SweepResult
-	report      Report
+	stopReaders   func()
+	results       []measure.SweepResult
+	report        Report
+	proberRegions map[string]string
+	// processes is set by Run.
+	processes []timeline.Process
+	traffic   []timeline.Sample
 }
 
 // Measure runs and scores the scenario's sweeps on a cluster that is already
@@ -82,7 +87,9 @@ func Measure(ctx context.Context, config Config, endpoints Endpoints) (*Report, 
 	if err := e.connectToCluster(ctx, endpoints); err != nil {
 		return nil, err
 	}
+	stopSampling := e.startSampling(ctx, nil)
 	err = e.runSweeps(ctx, measure.SweepOptions{HandleProgress: e.console.showProgress})
+	stopSampling()
 	if len(e.results) == 0 || e.results[0].Record.ID == 0 { // no sweep has started
 		return nil, err
 	}
@@ -133,7 +140,8 @@ func (e *experiment) connectToCluster(ctx context.Context, endpoints Endpoints) 
 	if err := session.WaitForProbers(ctx, e.scenario.Mapper.Probers); err != nil {
 		return fmt.Errorf("wait for the probers: %w", err)
 	}
-	return nil
+	e.proberRegions, err = session.GetProberRegions(ctx)
+	return err
 }
 
 // runSweeps stops at a sweep that it cannot follow to its end, and records that

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"gossipmap/internal/lab/scenario"
+	"gossipmap/internal/lab/timeline"
 )
 
 // The entries of an output directory.
@@ -43,7 +44,7 @@ func createOutputDirectory(path string) (*outputDirectory, error) {
 		return nil, fmt.Errorf("create output directory %q: %w", path, err)
 	}
 	if _, err := os.Stat(filepath.Join(path, markerFile)); err != nil {
-		for _, name := range []string{scenarioFile, reportFile, truthFile, historyFile, snapshotDirectory, logDirectory, stateDirectory} {
+		for _, name := range []string{scenarioFile, reportFile, truthFile, historyFile, timeline.FileName, snapshotDirectory, logDirectory, stateDirectory} {
 			if _, err := os.Lstat(filepath.Join(path, name)); err == nil {
 				return nil, fmt.Errorf("output directory %s contains %s, which gossiplab did not write; choose another directory", path, name)
 			}
@@ -74,7 +75,7 @@ func lockOutputDirectory(path string, openFlags int) (*outputDirectory, error) {
 
 func (o *outputDirectory) resetEntries() error {
 	for _, pattern := range []string{
-		reportFile, truthFile, historyFile, stateDirectory, snapshotDirectory + "/*.json", logDirectory + "/*.log",
+		reportFile, truthFile, historyFile, timeline.FileName, stateDirectory, snapshotDirectory + "/*.json", logDirectory + "/*.log",
 	} {
 		names, _ := fs.Glob(os.DirFS(o.path), pattern) // the patterns are well formed
 		for _, name := range names {

@@ -10,6 +10,7 @@ import (
 	"gossipmap/internal/lab/history"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/score"
+	"gossipmap/internal/lab/timeline"
 	"gossipmap/internal/measurement"
 	"gossipmap/snapshot"
 )
@@ -65,13 +66,14 @@ type SweepReport struct {
 	Reason  string              `json:"reason"`
 	score.Period
 	// Snapshot is 0 and Score is nil unless the sweep published a map.
-	Snapshot           uint64            `json:"snapshot"`
-	DurationSeconds    float64           `json:"duration_seconds"`
-	BatchCount         int               `json:"batch_count"`
-	LayerCount         int               `json:"layer_count"`
-	PeakProbesInFlight int               `json:"peak_probes_in_flight"`
-	Score              *score.Report     `json:"score,omitempty"`
-	Progress           []measure.Advance `json:"progress,omitempty"`
+	Snapshot           uint64             `json:"snapshot"`
+	DurationSeconds    float64            `json:"duration_seconds"`
+	BatchCount         int                `json:"batch_count"`
+	LayerCount         int                `json:"layer_count"`
+	PeakProbesInFlight int                `json:"peak_probes_in_flight"`
+	Score              *score.Report      `json:"score,omitempty"`
+	Progress           []measure.Advance  `json:"progress,omitempty"`
+	Timeline           *timeline.Timeline `json:"timeline,omitempty"`
 	// Verified is true if the map follows from its evidence archive.
 	Verified bool `json:"verified"`
 }

@@ -44,11 +44,14 @@ func Run(ctx context.Context, config Config, launch cluster.Launch) (*Report, er
 		}
 		defer second.Close()
 	}
+	stopProcessSampling, stopTrafficSampling := local.StartSampling(), e.startSampling(ctx, local)
 	defer time.AfterFunc(config.BusyAt, local.AddBusyProcesses(config.BusyProcessCount)).Stop()
 	if config.OwnsProcess {
 		runtime.GOMAXPROCS(1)
 	}
 	e.runSweepsUnderFaults(ctx, local)
+	e.processes = stopProcessSampling()
+	stopTrafficSampling()
 	if config.OwnsProcess {
 		runtime.SetDefaultGOMAXPROCS()
 	}

@@ -2,6 +2,7 @@ package harness
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -32,6 +33,18 @@ func requirePublished(t *testing.T, report *Report) {
 	}
 	for _, fault := range report.Faults {
 		require.True(t, fault.Applied, fault.describeFault())
+	}
+}
+
+func requireMeasuredTimeline(t *testing.T, sweep SweepReport) {
+	t.Helper()
+	total := sweep.Timeline.Total
+	require.Greater(t, len(sweep.Timeline.Stages), 1)
+	require.Positive(t, total.Batches.MedianDurationSeconds)
+	require.Positive(t, min(total.Traffic.PeerBytes, total.Traffic.ControlBytes, total.Traffic.RaftBytes))
+	if runtime.GOOS == "linux" {
+		require.Len(t, total.Usage, 3)
+		require.Positive(t, total.Usage[0].BusiestShare)
 	}
 }
 
@@ -73,6 +86,7 @@ func TestCrashAtEachPublicationStepPublishesOnce(t *testing.T) {
 			report, err := runCluster(t, parseSmallScenario(t, "[]"), cluster.Launch{CrashPoint: crashPoint})
 			require.NoError(t, err)
 			requirePublished(t, report)
+			requireMeasuredTimeline(t, report.Sweeps[0])
 			require.EqualValues(t, 1, report.HighestSnapshotRead)
 			require.Equal(t, cluster.RoleCoordinator, report.Usage[0].Role)
 			require.Positive(t, report.Usage[0].RestartCount)

@@ -23,6 +23,9 @@ func (s *SweepReport) describeOutcome() string {
 // writeSummary ignores write errors, because report.json holds the same figures.
 func (r *Report) writeSummary(writer io.Writer, output *outputDirectory) {
 	for _, sweep := range r.Sweeps {
+		if sweep.Timeline != nil {
+			fmt.Fprintf(writer, "\n%s", sweep.Timeline)
+		}
 		if sweep.Score != nil {
 			fmt.Fprintln(writer)
 			_ = sweep.Score.WriteSummary(writer)

@@ -23,6 +23,8 @@ type Acknowledgement struct {
 	// Epoch distinguishes observations with one ID: coordinators that lose the end
 	// of their log assign its batch IDs again. It is 0 in a repeated acknowledgement.
 	Epoch time.Duration `json:"epoch_ns,omitempty"`
+	// At is the time of the log line.
+	At time.Time `json:"time,omitzero"`
 }
 
 func (a Acknowledgement) matchesObservation(saved *measurement.Observation) bool {
@@ -41,7 +43,7 @@ func ReadAcknowledgements(logPaths []string) ([]Acknowledgement, error) {
 		acknowledgements = append(acknowledgements, logged...)
 	}
 	slices.SortFunc(acknowledgements, func(a, b Acknowledgement) int {
-		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(b.Epoch, a.Epoch))
+		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(b.Epoch, a.Epoch), a.At.Compare(b.At))
 	})
 	return slices.CompactFunc(acknowledgements, func(a, b Acknowledgement) bool {
 		return a.ID == b.ID && (a.Epoch == b.Epoch || a.Epoch == 0 || b.Epoch == 0)

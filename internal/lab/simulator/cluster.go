@@ -10,6 +10,7 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator/virtual"
+	"gossipmap/internal/lab/timeline"
 	"gossipmap/internal/leader"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/storage/memory"
@@ -22,6 +23,8 @@ type Cluster struct {
 	Store leader.Store
 	// HandleEvent, if set, is called after the engine has applied a new event.
 	HandleEvent func(measurement.Event)
+	// handleTask, if set, is called when a prober sees an observation acknowledged.
+	handleTask func(measurement.SweepID, timeline.Task)
 	// EditDirectory, if set, is applied to each changed listing. It must not modify its argument.
 	EditDirectory func(gossip.Directory) gossip.Directory
 	// WallClockOffset is the error of the wall clocks of all processes.
@@ -37,6 +40,7 @@ type Cluster struct {
 	// peerRequests passes the requests of all probers to their peers.
 	peerRequests gate
 	blockedIDs   []string
+	proberFaults []timeline.Fault
 }
 
 type leaderProcess struct {

@@ -1,10 +1,13 @@
 package simulator
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"gossipmap/internal/lab/scenario"
+	"gossipmap/internal/lab/timeline"
 )
 
 // electionTime is the virtual time from the failure of a leader to the start of the next.
@@ -41,7 +44,10 @@ func (c *Cluster) ApplyFault(fault scenario.Fault) {
 }
 
 func (c *Cluster) failProber(index int, fault scenario.Fault) {
-	p := c.probers[index]
+	p, now := c.probers[index], c.network.GetWallTime()
+	c.proberFaults = append(c.proberFaults, timeline.Fault{
+		Action: fault.Action, Nodes: []string{p.core.Hello.Name}, Start: now, End: now.Add(cmp.Or(fault.Duration, math.MaxInt64)),
+	})
 	if fault.Action != scenario.ActionKill {
 		p.suspend(fault)
 		return

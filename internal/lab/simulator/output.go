@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"slices"
 
 	"gossipmap/internal/lab/score"
+	"gossipmap/internal/lab/timeline"
 	"gossipmap/snapshot"
 )
 
@@ -30,6 +32,7 @@ func (r *Result) WriteSummary(writer io.Writer) error {
 	for index, sweep := range r.Sweeps {
 		fmt.Fprintf(writer, "%s, seed %d, sweep %d: %s after %.1f simulated seconds, %d batches, %d layers, at most %d probes in flight\n",
 			r.Scenario, r.Seed, index+1, sweep.Outcome, sweep.DurationSeconds, sweep.BatchCount, sweep.LayerCount, sweep.PeakProbesInFlight)
+		fmt.Fprint(writer, sweep.Timeline)
 		if sweep.ExtrapolatedSeconds > 0 {
 			fmt.Fprintf(writer, "Extrapolated, if the planner's rate is constant: %.0f s (%.1f h) to decide all pairs, of which %d remain\n",
 				sweep.ExtrapolatedSeconds, sweep.ExtrapolatedSeconds/3600, sweep.Progress.UndecidedPairs)
@@ -47,7 +50,7 @@ func (r *Result) WriteSummary(writer io.Writer) error {
 	return nil
 }
 
-// WriteFiles writes report.json, truth.jsonl and snapshots/N.json under outputDirectory.
+// WriteFiles writes report.json, truth.jsonl, timeline.txt and snapshots/N.json under outputDirectory.
 func (r *Result) WriteFiles(outputDirectory string) error {
 	if err := os.MkdirAll(filepath.Join(outputDirectory, "snapshots"), 0o755); err != nil {
 		return err
@@ -58,7 +61,9 @@ func (r *Result) WriteFiles(outputDirectory string) error {
 		}
 		return os.WriteFile(filepath.Join(outputDirectory, name), content, 0o644)
 	}
-	for _, sweep := range r.Sweeps {
+	var tables bytes.Buffer
+	for index, sweep := range r.Sweeps {
+		fmt.Fprintf(&tables, "%s, seed %d, sweep %d, simulated. %s\n", r.Scenario, r.Seed, index+1, sweep.Timeline)
 		if sweep.Snapshot == nil {
 			continue
 		}
@@ -73,5 +78,5 @@ func (r *Result) WriteFiles(outputDirectory string) error {
 		return err
 	}
 	report, err := json.MarshalIndent(r, "", "  ")
-	return writeFile("report.json", append(report, '\n'), err)
+	return cmp.Or(writeFile("report.json", append(report, '\n'), err), writeFile(timeline.FileName, tables.Bytes(), nil))
 }

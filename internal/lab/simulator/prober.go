@@ -12,6 +12,7 @@ import (
 	"gossipmap/internal/control"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator/virtual"
+	"gossipmap/internal/lab/timeline"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/prober"
 	"gossipmap/internal/timing"
@@ -34,13 +35,14 @@ type proberProcess struct {
 	clockDrift  float64
 	session     *sessionEnd
 	nextDialAt  time.Duration
+	spooled     map[measurement.ObservationID]*measurement.Observation
 	// resetsConnection, if not nil, selects the requests that reset their connection instead of arriving.
 	resetsConnection func(protocol.Request) bool
 }
 
 func (c *Cluster) startProber(name string, region scenario.Region) *proberProcess {
 	p := &proberProcess{
-		process: process{network: c.network}, cluster: c, region: region,
+		process: process{network: c.network}, cluster: c, region: region, spooled: map[measurement.ObservationID]*measurement.Observation{},
 		clockOffset: time.Duration(c.random.Int64N(int64(maxClockOffset))), clockDrift: (2*c.random.Float64() - 1) * maxClockDrift,
 	}
 	hello := control.Hello{Version: control.ProtocolVersion, Name: name, Region: region.String(), Incarnation: c.random.Uint64()}
@@ -65,10 +67,17 @@ func (p *proberProcess) ReadWallOrigins() [2]time.Time {
 }
 
 func (p *proberProcess) SpoolObservation(observation *measurement.Observation) {
+	p.spooled[observation.ID()] = observation
 	p.scheduleEvent(0, func() { p.core.SubmitObservation(observation) })
 }
 
-func (*proberProcess) RemoveObservation(measurement.ObservationID) {}
+func (p *proberProcess) RemoveObservation(id measurement.ObservationID) {
+	observation := p.spooled[id]
+	delete(p.spooled, id)
+	if observation != nil && p.cluster.handleTask != nil {
+		p.cluster.handleTask(observation.Sweep, timeline.NewTask(observation, p.network.GetWallTime()))
+	}
+}
 
 // QueryReceipts fails, because emulated peers keep no receipts.
 func (p *proberProcess) QueryReceipts(_ protocol.Connection, _ gossip.Message, _ []gossip.Message, handleResult func([]bool)) {

@@ -18,6 +18,7 @@ import (
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/score"
 	"gossipmap/internal/lab/simulator/virtual"
+	"gossipmap/internal/lab/timeline"
 	"gossipmap/internal/lab/truth"
 	"gossipmap/internal/leader"
 	"gossipmap/internal/measurement"
@@ -81,6 +82,7 @@ type Sweep struct {
 	PeakProbesInFlight  int                  `json:"peak_probes_in_flight"`
 	Progress            measurement.Progress `json:"progress"`
 	Events              []measurement.Event  `json:"-"`
+	Timeline            *timeline.Timeline   `json:"timeline"`
 	// Snapshot and Score are nil unless the sweep was published.
 	Snapshot *snapshot.Snapshot `json:"-"`
 	Score    *score.Report      `json:"score,omitempty"`
@@ -93,6 +95,8 @@ type simulation struct {
 	cluster *Cluster
 	// faults have not been applied yet.
 	faults []scenario.Fault
+	config *scenario.Scenario
+	tasks  map[measurement.SweepID][]timeline.Task
 }
 
 // Run simulates the sweeps of config. Equal arguments give an equal result.
@@ -106,9 +110,10 @@ func Run(ctx context.Context, config *scenario.Scenario, options Options) (*Resu
 		return nil, err
 	}
 	network.SetMachines(options.Machines)
-	s := &simulation{options: options, network: network, faults: slices.Clone(config.Faults)}
+	s := &simulation{options: options, network: network, faults: slices.Clone(config.Faults), config: config, tasks: map[measurement.SweepID][]timeline.Task{}}
 	s.cluster = StartCluster(network, *mapperConfig, config.Network.AssignRegions(config.Mapper.Probers), rand.New(rand.NewPCG(config.Seed, 2)), s.newLogger())
 	s.cluster.EditDirectory = options.EditDirectory
+	s.cluster.handleTask = func(id measurement.SweepID, task timeline.Task) { s.tasks[id] = append(s.tasks[id], task) }
 	if network.AdvanceTime(startupTime); options.HandleCluster != nil {
 		options.HandleCluster(s.cluster)
 	}

@@ -20,7 +20,6 @@ import (
 // clusterFixture gives a test the processes of a simulation, for faults that no scenario describes.
 type clusterFixture struct {
 	*simulation
-	config *scenario.Scenario
 }
 
 func newClusterFixture(t *testing.T, overrides ...string) *clusterFixture {
@@ -34,7 +33,7 @@ func newClusterFixture(t *testing.T, overrides ...string) *clusterFixture {
 	regions, random := config.Network.AssignRegions(config.Mapper.Probers), rand.New(rand.NewPCG(config.Seed, 2))
 	cluster := StartCluster(network, *mapperConfig, regions, random, slog.New(slog.DiscardHandler))
 	network.AdvanceTime(startupTime)
-	return &clusterFixture{&simulation{options: options, network: network, cluster: cluster}, config}
+	return &clusterFixture{&simulation{options: options, network: network, cluster: cluster, config: config}}
 }
 
 // requireCompleteMap runs a sweep, which must publish every link within the budget.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"gossipmap/internal/lab/scenario"
+	"gossipmap/internal/lab/timeline"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/status"
 	"gossipmap/internal/timing"
@@ -35,12 +36,14 @@ func (s *simulation) runSweep(ctx context.Context) (*Sweep, error) {
 		}
 	}
 	var record measurement.Sweep
+	var stages timeline.StageChanges
 	for record.EndedAt.IsZero() {
 		s.network.AdvanceTime(pollInterval)
 		record, err = s.cluster.Store.GetLatestSweep(ctx)
 		if err = cmp.Or(err, ctx.Err(), s.cluster.GetLeader().Err()); err != nil {
 			return nil, err
 		}
+		s.recordStage(&stages)
 		elapsed := s.network.GetWallTime().Sub(record.StartedAt)
 		s.applyDueFaults(elapsed, scenario.GetFaultProgress(&state.Progress))
 		if s.options.TimeLimit > 0 && elapsed >= s.options.TimeLimit {
@@ -62,6 +65,7 @@ func (s *simulation) runSweep(ctx context.Context) (*Sweep, error) {
 	case measurement.OutcomeRunning, measurement.OutcomeRefused:
 	}
 	s.network.AdvanceTime(timing.SettleTimeout)
+	state.Timeline = s.buildTimeline(record, stages)
 	return &state, err
 }
 

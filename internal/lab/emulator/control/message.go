@@ -107,6 +107,8 @@ type Report struct {
 	RetransmissionCount              int
 	CPUTime                          time.Duration
 	PeakMemoryBytes                  int64
+	// ProberBytes were exchanged with probers, and MeshBytes sent to other hosts.
+	ProberBytes, MeshBytes int64
 	// Disconnects lists the links closed for flooding since the previous Report.
 	Disconnects []Disconnect
 }

@@ -43,6 +43,7 @@ type proberConnection struct {
 }
 
 func (h *host) newProberConnection(socket *reactor.Socket) reactor.Handler {
+	socket.ByteCount = &h.report.ProberBytes
 	socket.MaxOutputSize = maxProberOutputSize
 	c := &proberConnection{host: h, socket: socket, id: h.newConnectionID(), closedAt: network.Never, lastFrameAt: h.getTime()}
 	c.checkIdleTimeout(c.lastFrameAt)

@@ -40,7 +40,7 @@ func (h *host) reportChanges(now time.Duration) {
 func (h *host) buildReport() *control.Report {
 	report := h.report
 	report.Lag, report.LinkLag, report.EchoLag = slices.Clone(report.Lag), slices.Clone(report.LinkLag), slices.Clone(report.EchoLag)
-	report.PeerCount = len(h.peers)
+	report.PeerCount, report.MeshBytes = len(h.peers), h.mesh.SentBytes
 	report.MissingNeighborCount, report.RetransmissionCount = h.mesh.CountMissingNeighbors(), h.mesh.CountRetransmissions()
 	for _, p := range h.peers {
 		report.ProberConnectionCount += len(p.probers)

@@ -32,6 +32,9 @@ type Config struct {
 
 // Mesh is one host's endpoint. Its methods belong to the goroutine of its loop.
 type Mesh struct {
+	// SentBytes counts the flushed records, forwarded ones included.
+	SentBytes int64
+
 	config      Config
 	loop        *reactor.Loop
 	logger      *slog.Logger
@@ -84,6 +87,7 @@ func (m *Mesh) Flush() {
 		}
 	}
 	for _, c := range m.unflushed {
+		m.SentBytes += int64(len(c.output))
 		c.socket.Write(c.output)
 		c.output = c.output[:0]
 	}

@@ -28,6 +28,8 @@ type Socket struct {
 	MaxOutputSize int
 	// KernelTime is that of the latest input, as rawsocket.ReceiveData returns it.
 	KernelTime time.Time
+	// ByteCount, unless nil, is increased by each byte that is sent or received.
+	ByteCount *int64
 
 	loop          *Loop
 	descriptor    int // -1 after Close
@@ -61,7 +63,14 @@ func (s *Socket) writeAvailable(data []byte) []byte {
 		s.shutDown()
 		return nil
 	}
+	s.countBytes(size)
 	return data[size:]
+}
+
+func (s *Socket) countBytes(count int) {
+	if s.ByteCount != nil {
+		*s.ByteCount += int64(count)
+	}
 }
 
 func (s *Socket) flushOutput() {
@@ -88,6 +97,7 @@ func (s *Socket) readInput() {
 	switch {
 	case size > 0:
 		s.KernelTime = kernelTime
+		s.countBytes(size)
 		err = s.dispatchInput(s.loop.readBuffer[:size])
 	case err == nil:
 		err = io.EOF

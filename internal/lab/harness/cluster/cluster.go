@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/spf13/pflag"
 
@@ -53,6 +54,8 @@ type Cluster struct {
 	// Emulator is set by StartAll, and APIURLs by StartCoordinators.
 	Emulator *emulator.AdminClient
 	APIURLs  []string
+	// ControlBytes counts the traffic between probers and coordinators, and RaftBytes that among the coordinators.
+	ControlBytes, RaftBytes atomic.Int64
 
 	config       Config
 	group        *process.Group

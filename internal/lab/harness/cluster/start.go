@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"gossipmap/internal/lab/emulator"
@@ -69,7 +70,7 @@ func (c *Cluster) StartCoordinators() error {
 	}
 	coordinators := c.listNodes(RoleCoordinator)
 	for index, n := range coordinators {
-		members, err := c.routeToCoordinators(n, raftAddresses, coordinatorDelay)
+		members, err := c.routeToCoordinators(n, raftAddresses, coordinatorDelay, &c.RaftBytes)
 		if err != nil {
 			return err
 		}
@@ -118,7 +119,7 @@ func (c *Cluster) StartProbers() error {
 // StartProber starts one more prober. Call it after StartCoordinators.
 func (c *Cluster) StartProber(region scenario.Region) error {
 	n := c.addNode(fmt.Sprint("p", len(c.listNodes(RoleProber))), RoleProber)
-	addresses, err := c.routeToCoordinators(n, c.controlAddresses, network.GetBaseDelay(region, scenario.CoordinatorRegion))
+	addresses, err := c.routeToCoordinators(n, c.controlAddresses, network.GetBaseDelay(region, scenario.CoordinatorRegion), &c.ControlBytes)
 	if err != nil {
 		return err
 	}
@@ -132,12 +133,12 @@ func (c *Cluster) StartProber(region scenario.Region) error {
 
 // routeToCoordinators returns the addresses through which source reaches
 // targetAddresses, which has one entry for each coordinator.
-func (c *Cluster) routeToCoordinators(source *node, targetAddresses []string, delay time.Duration) ([]string, error) {
+func (c *Cluster) routeToCoordinators(source *node, targetAddresses []string, delay time.Duration, byteCount *atomic.Int64) ([]string, error) {
 	var addresses []string
 	for index, target := range c.listNodes(RoleCoordinator) {
 		address := targetAddresses[index]
 		if target != source {
-			route, err := proxy.Start(proxy.Config{TargetAddress: address, Delay: delay, Gates: []*proxy.Gate{&source.gate, &target.gate}})
+			route, err := proxy.Start(proxy.Config{TargetAddress: address, Delay: delay, Gates: []*proxy.Gate{&source.gate, &target.gate}, ByteCount: byteCount})
 			if err != nil {
 				return nil, err
 			}

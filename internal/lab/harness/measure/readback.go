@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"gossipmap/internal/lab/history"
+	"gossipmap/internal/lab/timeline"
 	"gossipmap/internal/measurement"
 )
 
@@ -57,7 +58,7 @@ func (s *Session) DownloadSnapshot(ctx context.Context, number uint64) ([]byte, 
 }
 
 // ReadObservations requests each of ids once, from the ready coordinators in
-// turn, and returns those that exist. It omits Observation.Peers to save memory.
+// turn, and returns those that exist. To save memory, it keeps only the slowest of Observation.Peers.
 func (s *Session) ReadObservations(ctx context.Context, ids []measurement.ObservationID) (map[measurement.ObservationID]*measurement.Observation, error) {
 	ready, err := s.listReadyCoordinators(ctx)
 	if err != nil {
@@ -80,7 +81,7 @@ func (s *Session) ReadObservations(ctx context.Context, ids []measurement.Observ
 			} else if err != nil {
 				return fmt.Errorf("read observation %s: %w", id, err)
 			}
-			observation.Peers = nil
+			observation.Peers = []measurement.PeerRecord{timeline.FindSlowestPeer(observation)}
 			mutex.Lock()
 			defer mutex.Unlock()
 			saved[id] = observation

@@ -92,3 +92,15 @@ func (s *Session) FindLeader(ctx context.Context) (string, error) {
 		return cluster.Leader, err
 	})
 }
+
+// GetProberRegions returns the region of each prober that the leader lists.
+func (s *Session) GetProberRegions(ctx context.Context) (map[string]string, error) {
+	return pollUntilSuccess(ctx, s, func(ctx context.Context, c coordinator) (map[string]string, error) {
+		cluster, err := c.GetCluster(ctx)
+		regions := map[string]string{}
+		for _, prober := range cluster.Probers {
+			regions[prober.Name] = prober.Region
+		}
+		return regions, err
+	})
+}

@@ -9,6 +9,7 @@ import (
 
 	"gossipmap/client"
 	"gossipmap/internal/lab/history"
+	"gossipmap/internal/lab/timeline"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/status"
 )
@@ -42,6 +43,7 @@ type SweepResult struct {
 	// EndedAt is when the snapshot was readable or the refusal was known.
 	RequestedAt, EndedAt time.Time
 	Advances             []Advance
+	Stages               timeline.StageChanges
 }
 
 // Advance is an increase of a sweep's batch count.
@@ -116,6 +118,9 @@ func (s *Session) followSweep(ctx context.Context, result *SweepResult, options 
 				outage = max(outage, elapsed)
 			}
 			progressAt = time.Now()
+			if sweep.BatchCount >= result.Record.BatchCount { // otherwise a later answer has arrived
+				result.Stages.RecordStage(sweep.Progress.Phase, progressAt)
+			}
 		}
 		reusesChannels = reusesChannels || sweep.ReusesChannels() // a new leader can answer before it has replayed the alarm
 		switch {

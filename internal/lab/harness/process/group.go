@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"syscall"
+
+	"gossipmap/internal/lab/timeline"
 )
 
 // watchdogScript kills its process group when its standard input closes. It
@@ -66,7 +68,7 @@ func (g *Group) Start(command Command) (*Process, error) {
 	if err := child.Start(); err != nil {
 		return nil, err
 	}
-	started := &Process{child: child, done: make(chan struct{})}
+	started := &Process{meter: timeline.NewMeter(), child: child, done: make(chan struct{})}
 	go func() {
 		_ = child.Wait() // Process.Wait reports the status
 		close(started.done)

@@ -9,14 +9,17 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"gossipmap/internal/lab/timeline"
 )
 
-// Process is a started child process. Its methods are safe for concurrent use.
+// Process is a started child process. Its methods, except ReadUsage, are safe for concurrent use.
 type Process struct {
 	child *exec.Cmd
 	done  chan struct{}
 	// peakMemoryBytes is 0 until samplePeakMemory succeeds.
 	peakMemoryBytes atomic.Int64
+	meter           timeline.Meter
 }
 
 // Exit describes a process that has ended.

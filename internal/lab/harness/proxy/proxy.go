@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -26,6 +27,8 @@ type Config struct {
 	// Gates belong to the route's ends. While one is stalled, no data, new
 	// connection or close passes. The backlog is delivered afterwards.
 	Gates []*Gate
+	// ByteCount, unless nil, is increased by each byte that either end sends.
+	ByteCount *atomic.Int64
 }
 
 // Proxy listens on a free loopback port.
@@ -113,6 +116,9 @@ func (p *Proxy) readChunks(ctx context.Context, source net.Conn, queue chan<- ch
 	buffer := make([]byte, readBufferSize)
 	for {
 		byteCount, _ := source.Read(buffer) // a TCP read returns data or an error, never both
+		if p.config.ByteCount != nil {
+			p.config.ByteCount.Add(int64(byteCount))
+		}
 		select {
 		case queue <- chunk{data: bytes.Clone(buffer[:byteCount]), deliverAt: time.Now().Add(p.config.Delay)}:
 		case <-ctx.Done():
