@@ -43,6 +43,16 @@ func (c *Client) SetProberDrained(ctx context.Context, name string, drained bool
 	return c.send(ctx, request{method: method, path: "/v1/probers/" + escapeSegment(name) + "/drain"}, io.Discard)
 }
 
+// ListOptOuts returns the cluster's opt-out list. It needs the admin token.
+func (c *Client) ListOptOuts(ctx context.Context) (OptOutList, error) {
+	return fetchJSON[OptOutList](ctx, c, request{path: "/v1/opt-outs"})
+}
+
+// RemoveOptOut removes an entry of ListOptOuts. It fails with status 409 while a coordinator's file has the entry.
+func (c *Client) RemoveOptOut(ctx context.Context, entry string) error {
+	return c.send(ctx, request{method: http.MethodDelete, path: "/v1/opt-outs/" + escapeSegment(entry)}, io.Discard)
+}
+
 // GetObservation returns a saved observation.
 func (c *Client) GetObservation(ctx context.Context, id snapshot.ObservationID) (*Observation, error) {
 	return fetchJSON[*Observation](ctx, c, request{path: "/v1/observations/" + escapeSegment(string(id))})

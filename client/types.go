@@ -13,12 +13,15 @@ import (
 
 // The state of a cluster.
 type (
-	Cluster     = status.Cluster
-	Budget      = status.Budget
-	Prober      = status.Prober
-	ProberState = status.ProberState
-	Node        = membership.Status
-	Member      = membership.Member
+	Cluster       = status.Cluster
+	Budget        = status.Budget
+	Prober        = status.Prober
+	ProberState   = status.ProberState
+	OptOut        = status.OptOut
+	OptOutList    = status.OptOutList
+	OptOutSummary = status.OptOutSummary
+	Node          = membership.Status
+	Member        = membership.Member
 )
 
 // Sweeps and their observations.

@@ -69,6 +69,8 @@ type Directory struct {
 	IsOptedOut func(id string) bool `json:"-"`
 	// OptedOut holds the entries that the opt-out list has removed.
 	OptedOut []DirectoryEntry `json:"-"`
+	// UnmatchedOptOuts holds the entries of the opt-out list that match no entry of the directory.
+	UnmatchedOptOuts []string `json:"-"`
 }
 
 // DirectoryOmissions counts what the reader of a directory has left out.
@@ -76,6 +78,8 @@ type DirectoryOmissions struct {
 	// SkippedCount is the number of invalid entries, and SkipReason describes the first.
 	SkippedCount int    `json:"skipped_count"`
 	SkipReason   string `json:"skip_reason,omitempty"`
+	// MergedCount is the number of entries with the id of an earlier one.
+	MergedCount int `json:"merged_count"`
 	// OptOutCount is the number of ids that the opt-out list has removed.
 	OptOutCount int `json:"opt_out_count"`
 	// DroppedAttributeCount is the number of attributes beyond the limit of size.

@@ -19,3 +19,5 @@ or a `prev` link relation to an earlier crawl. So is a URL with `page=2`, an off
 
 **Tests.** `TestDocumentWithEarlierPageIsRefused` and `TestURLMustNameFirstPage` (`internal/directory`) fail without the fix.
 `TestKnownBugAmbiguousLaterPageIsAccepted` shows the rest.
+
+**Later.** The patterns were [replaced by a rule](directory-inputs.md#rules-in-place-of-guesses), which closed the rest. `TestPossiblePageNeedsMatchingTotalOrOperatorStatement` has these cases.

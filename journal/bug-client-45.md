@@ -16,3 +16,5 @@ The rule only refuses, and follows no new kind of link.
 **Cost.** A complete list that shows no end is refused if it uses such a name for something else. So is a URL with `after=TEXT`, unless a total equals the entry count.
 
 **Tests.** `TestNameOfPagingWordsRefusesPartialDirectory` (`internal/directory`) fails without the fix. `TestKnownBugPageWithUnrecognizedCursorIsAccepted` shows the rest.
+
+**Later.** The patterns were [replaced by a rule](directory-inputs.md#rules-in-place-of-guesses), which closed the rest. `TestPossiblePageNeedsMatchingTotalOrOperatorStatement` has these cases.

@@ -12,3 +12,5 @@
 A later page has the same bytes, so accepting it would restore client-40. The refusal names the cause; download the entries to a file.
 
 **Tests.** `TestCompleteDirectoryWithSimilarNamesIsAccepted` (`internal/directory`) fails without the fix. `TestKnownBugOnlyPageWithPreviousCursorIsRefused` shows the rest.
+
+**Later.** The patterns were [replaced by a rule](directory-inputs.md#rules-in-place-of-guesses), which closed the rest. `TestPossiblePageNeedsMatchingTotalOrOperatorStatement` has these cases.

@@ -13,3 +13,5 @@
 **Cost.** Beside a label or a note, a tab no longer matches a space inside an id.
 
 **Tests.** `TestOptOutOfSkippedEntryKeepsShorterID` and `TestTabEndsOptedOutID` (`internal/directory`) fail without the fix. `TestKnownBugUnlistedOptOutExcludesShorterID` shows the rest.
+
+**Later.** The [strict format](opt-out-list.md) closed the rest. `TestInvalidLineIsNamed` and `TestFormatsGiveEqualEntries` have these cases.

@@ -11,3 +11,5 @@
 **Open.** The CSV rows `"#ops",a1` and `2027-01-08,asked in #ops,a1` still lose `a1`. They have the form of a documented comment, so reading them would exclude the ids that comments name.
 
 **Test.** `TestNumberSignAfterAnEscapedQuoteStartsNoComment` (directory). `TestKnownBugOptOutAfterANumberSignInACSVNoteIsMissed` shows the rest.
+
+**Later.** The [strict format](opt-out-list.md) closed the rest. `TestInvalidLineIsNamed` and `TestFormatsGiveEqualEntries` have these cases.

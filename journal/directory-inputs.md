@@ -41,3 +41,22 @@ other row had it. Using it whenever a row is missing kept a column that the oper
 
 A broken crawler's second map was compared with its first, and was good. The baseline is now the latest map that was not degraded for missing peers.
 It lapses after 7 days, or a network that has really shrunk would never get a good map again.
+
+## Rules in place of guesses
+
+The reader had grown to 76 regular expressions, and still read a truncated row as port 25. It now has 4. Without tests, the package went from 2,922 to about 1,640 lines,
+or from 2,976 to about 2,450 with its subpackages, which include the new search for addresses in attributes.
+
+| Question | Earlier | Now |
+|---|---|---|
+| The separator | The most frequent one in the first row | The one under which a row has the required columns |
+| Where a comment starts | It depended on the column, the field count and a sample of 1,000 rows | At an unquoted ` # `. A wrong cut changes the field count, so the row is counted as skipped |
+| Whether a document is one page | 38 patterns of field, parameter and header names. client-40 and 45 were pages that they accepted, and client-47 whole lists that they refused | Any query, paging header or further field needs a matching total, or `--directory-complete` |
+
+The second page of a server that counts from 0 has the same bytes as the only page of one that counts from 1, so no pattern could fix both kinds.
+Requiring the flag for every URL was rejected, because a bare list without a query is the documented format.
+
+An attribute with an address at one peer is omitted from all. Omitting only that value would publish the other values of a column of reverse DNS names.
+The cost is that one peer with a version such as `0.15.0.1` removes the column until the operator names it.
+
+Of 50 generated variants of a CSV directory, 11 that the earlier reader accepted now give a skipped entry. Each had replaced an address with other text.

@@ -17,4 +17,7 @@ type Capabilities struct {
 	// GetPeerKey, unless nil, returns the key that the peer at a resolved address must prove. During a
 	// sweep, an entry keeps only the addresses with the key of its first one.
 	GetPeerKey func(address string) string
+	// ParseKey, unless nil, returns one text for all spellings of a peer's key, such as the key and its hash,
+	// and "" for any other text. The opt-out list applies it to its entries, and to the ids and keys of the directory.
+	ParseKey func(text string) string
 }

@@ -13,6 +13,7 @@ import (
 	"gossipmap/internal/cli"
 	"gossipmap/internal/coordinator"
 	"gossipmap/internal/directory"
+	"gossipmap/internal/directory/optout"
 	"gossipmap/internal/leader"
 	"gossipmap/internal/platform/security"
 	"gossipmap/internal/serve/api"
@@ -32,6 +33,7 @@ type coordinatorOptions struct {
 	replica                   replica.Config
 	apiAddress, proberAddress string
 	directory                 directory.Reader
+	optOutFile                optout.File
 	leaderConfig              *leader.Config
 	newPreparer               func() (protocol.Preparer, error)
 	publicRead                bool
@@ -60,7 +62,7 @@ func NewCoordinatorCommand(capabilities protocol.Capabilities, newPreparer func(
 	flags.BoolVar(&o.leaderConfig.Provenance.Simulated, "simulated-network", false, "record in snapshots that the measured network is not a real one")
 	flags.BoolVar(&o.publicRead, "public-read", false, "serve maps without a token")
 	flags.StringVar(&o.directory.Location, "directory-url", "", "URL or path of the peer directory, in JSON or CSV (required)")
-	addDirectoryFlags(flags, &o.directory, capabilities)
+	addDirectoryFlags(flags, &o.directory, &o.optOutFile, capabilities)
 	for _, name := range []string{"data-directory", "members", "directory-url"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
@@ -101,12 +103,13 @@ func (o *coordinatorOptions) run(command *cobra.Command) error {
 }
 
 func (o *coordinatorOptions) resolveConfig() (err error) {
-	if err := o.directory.Validate(); err != nil {
+	if err := cmp.Or(o.directory.Validate(), o.optOutFile.Validate()); err != nil {
 		return err
 	}
 	o.config.Config = *o.leaderConfig
 	o.config.Provenance.SoftwareVersion, o.config.DirectoryLocation = cli.GetVersion(), o.directory.Location
-	o.config.OpenDirectory = func() leader.DirectoryReader { return new(o.directory).ReadListing }
+	o.config.OpenDirectory = func() coordinator.DirectoryReader { return new(o.directory).ReadListing }
+	o.config.ReadOptOutFile = o.optOutFile.ReadEntries
 	if o.newPreparer != nil {
 		o.config.Preparer, err = o.newPreparer()
 	}

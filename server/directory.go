@@ -13,30 +13,37 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/directory"
+	"gossipmap/internal/directory/optout"
 	"gossipmap/protocol"
 )
 
-func addDirectoryFlags(flags *pflag.FlagSet, reader *directory.Reader, capabilities protocol.Capabilities) {
-	reader.ResolveAddress = capabilities.ResolveAddress
+func addDirectoryFlags(flags *pflag.FlagSet, reader *directory.Reader, optOutFile *optout.File, capabilities protocol.Capabilities) {
+	reader.Capabilities, optOutFile.Capabilities = capabilities, capabilities
 	flags.StringVar(&reader.EntriesPath, "directory-entries", "", "`path` of the entries in a JSON object, or . for the object itself (default: peers)")
 	flags.StringToStringVar(&reader.Fields, "directory-fields", nil, "`NAME=PATH` of the id, address, port, region and attributes in an entry")
-	flags.StringVar(&reader.OptOutPath, "opt-out-file", "", "file with the ids, hosts and networks that are never dialed")
+	flags.BoolVar(&reader.IsComplete, "directory-complete", false, "state that a document that could be one page is the whole directory")
+	flags.StringVar(&optOutFile.Path, "opt-out-file", "", "file with the ids, hosts and networks that are never dialed")
 }
 
 // NewDirectoryCommand returns the command that reads a directory as a coordinator would.
 func NewDirectoryCommand(capabilities protocol.Capabilities) *cobra.Command {
 	var reader directory.Reader
+	var optOutFile optout.File
 	command := &cobra.Command{Use: "directory PATH|URL", Short: "Check a peer directory, without a cluster and without dialing a peer", Args: cobra.ExactArgs(1)}
-	addDirectoryFlags(command.Flags(), &reader, capabilities)
+	addDirectoryFlags(command.Flags(), &reader, &optOutFile, capabilities)
 	printsJSON := command.Flags().Bool("json", false, "print the entries as a directory in the default format")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		reader.Location = arguments[0]
-		listing, err := reader.ReadListing(command.Context())
+		optOutEntries, err := optOutFile.ReadEntries()
+		if err != nil {
+			return err
+		}
+		listing, err := reader.ReadListing(command.Context(), optOutEntries)
 		if err != nil {
 			return err
 		}
 		if *printsJSON {
-			err = json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"peers": splitDescriptions(listing.Peers), "omissions": listing.Omissions})
+			err = json.NewEncoder(command.OutOrStdout()).Encode(printedListing{splitDescriptions(listing.Peers), listing.Omissions, listing.UnmatchedOptOuts})
 		} else {
 			_, err = fmt.Fprint(command.OutOrStdout(), formatListing(listing))
 		}
@@ -46,6 +53,12 @@ func NewDirectoryCommand(capabilities protocol.Capabilities) *cobra.Command {
 		return err
 	}
 	return command
+}
+
+type printedListing struct {
+	Peers            []gossip.DirectoryEntry   `json:"peers"`
+	Omissions        gossip.DirectoryOmissions `json:"omissions"`
+	UnmatchedOptOuts []string                  `json:"unmatched_opt_outs,omitempty"`
 }
 
 // splitDescriptions gives each address with its own description an entry, as a directory has it.
@@ -75,7 +88,11 @@ func formatListing(listing *gossip.Directory) string {
 	if addRow("Skipped entries\t%d", omissions.SkippedCount); omissions.SkippedCount > 0 {
 		addRow("First skipped entry\t%s", omissions.SkipReason)
 	}
-	addRow("Opted out\t%d\nOversized attributes\t%d", omissions.OptOutCount, omissions.DroppedAttributeCount)
+	addRow("Merged entries\t%d\nOpted out\t%d", omissions.MergedCount, omissions.OptOutCount)
+	for _, entry := range listing.UnmatchedOptOuts {
+		addRow("Unmatched opt-out\t%q matches no peer", entry)
+	}
+	addRow("Oversized attributes\t%d", omissions.DroppedAttributeCount)
 	for _, name := range omissions.AddressAttributes {
 		addRow("Omitted attribute\t%q contains addresses; naming it in --directory-fields publishes it", name)
 	}

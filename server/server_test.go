@@ -94,7 +94,7 @@ func TestLogLevel(t *testing.T) {
 
 func TestDirectoryCommandReportsWhatSweepWouldUse(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "peers.csv")
-	require.NoError(t, os.WriteFile(path, []byte("key,address,Client\na,h:1,x\nb,h:2\nc,\n"), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte("key,address,Client\na,h:1,x\nb,h:2,\nc,,\n"), 0o600))
 	var output bytes.Buffer
 	command := NewDirectoryCommand(protocol.Capabilities{})
 	command.SetOut(&output)

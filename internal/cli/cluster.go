@@ -36,6 +36,7 @@ func formatCluster(t *table, cluster status.Cluster) {
 	t.addRow("probers", fmt.Sprintf("%d usable; a sweep requires %d", countUsableProbers(cluster.Probers), cluster.MinProberCount))
 	t.addRow("sweep", describeRunningSweep(cluster.Sweep))
 	t.addRow("next sweep", describeSchedule(cluster))
+	addOptOutRows(t, cluster.OptOuts)
 	t.addRow()
 	t.addRow("COORDINATOR", "ADDRESS", "STATE")
 	for _, member := range cluster.Coordinators {

@@ -30,7 +30,7 @@ func NewRootCommand(serverCommands ...*cobra.Command) *cobra.Command {
 	addSection(root, "Maps:", newSweepCommand(), newSnapshotCommand(), newPeerCommand(), newPairCommand(), newUndecidedCommand(), newDiffCommand())
 	addSection(root, "Findings:", newAnalyzeCommand(), newWhatIfCommand(), newRankCommand(), newCutCommand(), newTrendCommand())
 	addSection(root, "Evidence:", newObservationCommand(), newEvidenceCommand(), newVerifyCommand())
-	addSection(root, "Administration:", newClusterCommand(), newMemberCommand(), newCertificatesCommand(), newBackupCommand(), newRestoreCommand())
+	addSection(root, "Administration:", newClusterCommand(), newMemberCommand(), newOptOutCommand(), newCertificatesCommand(), newBackupCommand(), newRestoreCommand())
 	addSection(root, "Servers:", serverCommands...)
 	environment.Bind(root, "GOSSIPMAP")
 	return root

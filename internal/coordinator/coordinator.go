@@ -28,7 +28,9 @@ type Config struct {
 	leader.Config
 	// APIURL is the base URL at which other coordinators reach this one's API.
 	APIURL        string
-	OpenDirectory func() leader.DirectoryReader
+	OpenDirectory func() DirectoryReader
+	// ReadOptOutFile returns the entries of this member's file. It is called concurrently.
+	ReadOptOutFile func() ([]string, error)
 }
 
 // Coordinator is one member of the cluster. It implements status.Controller.
@@ -74,6 +76,7 @@ func (c *Coordinator) Run(ctx context.Context, listener net.Listener) error {
 	background.Go(func() { c.runEventLoop(ctx) })
 	background.Go(func() { c.acceptProbers(ctx, listener) })
 	background.Go(func() { c.watchShortages(ctx) })
+	background.Go(func() { c.watchOptOutFile(ctx) })
 	for {
 		term, err := c.node.AwaitLeadership(ctx)
 		if err != nil {

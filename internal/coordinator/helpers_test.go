@@ -25,12 +25,12 @@ import (
 // newConfig returns a configuration whose directory lists two peers.
 func newConfig(t *testing.T) Config {
 	capabilities := protocol.Capabilities{ExpiresChannels: true}
-	config := Config{Config: *leader.NewConfig(new(pflag.FlagSet), capabilities), OpenDirectory: func() leader.DirectoryReader {
-		return func(context.Context) (*gossip.Directory, error) {
+	config := Config{Config: *leader.NewConfig(new(pflag.FlagSet), capabilities), OpenDirectory: func() DirectoryReader {
+		return func(context.Context, []string) (*gossip.Directory, error) {
 			return &gossip.Directory{Peers: []gossip.DirectoryEntry{{ID: "a", Address: "a.invalid:1"}, {ID: "b", Address: "b.invalid:1"}}}, nil
 		}
 	}}
-	config.SweepInterval = 0
+	config.SweepInterval, config.ReadOptOutFile = 0, func() ([]string, error) { return nil, nil }
 	config.Settings.ReusedChannels = false
 	require.NoError(t, config.Resolve())
 	return config

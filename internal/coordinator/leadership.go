@@ -32,8 +32,9 @@ func (c *Coordinator) runLeadership(ctx context.Context, term *replica.Leadershi
 	}
 	runtime := leader.Runtime{
 		Term: term.Term, RestoreCount: replica.CountRestores(term.Term),
-		Store: NewStore(c.archive, writer, c.metrics.observations.Inc), OpenDirectory: c.config.OpenDirectory, NewEngine: leader.NewSweepEngine,
-		StartJob: func(job *leader.Job) { l.jobs.Go(func() { c.runJob(l, job) }) },
+		Store: NewStore(c.archive, writer, c.metrics.observations.Inc), NewEngine: leader.NewSweepEngine,
+		OpenDirectory: func() leader.DirectoryReader { return c.openDirectory(writer) },
+		StartJob:      func(job *leader.Job) { l.jobs.Go(func() { c.runJob(l, job) }) },
 		ListWallTimes: func(now time.Time) []time.Time {
 			votes := c.wallClock.ReadVotes(now)
 			return votes[:]

@@ -1,8 +1,11 @@
 package directory
 
 import (
+	"errors"
 	"slices"
 	"strings"
+
+	"gossipmap/internal/directory/address"
 )
 
 const addressSeparators = ",;| \t\n"
@@ -26,4 +29,19 @@ func splitAddresses(value string) []string {
 		return []string{value}
 	}
 	return parts
+}
+
+// resolveAddress returns the address to dial. Unless the peer protocol decides, that is a multiaddr, a URL or a node record, or has a host and a port.
+func (r *Reader) resolveAddress(text string) (string, error) {
+	if r.Capabilities.ResolveAddress != nil {
+		return r.Capabilities.ResolveAddress(text)
+	}
+	parsed, err := address.Parse(text)
+	switch {
+	case strings.HasPrefix(text, address.NodeRecordPrefix):
+		return text, nil
+	case err == nil && parsed.Port == 0 && !strings.Contains(text, "/"):
+		return "", errors.New("it has no port")
+	}
+	return text, err
 }

@@ -5,108 +5,89 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
-	"strings"
 
 	"gossipmap/internal/directory/attribute"
+	"gossipmap/internal/directory/table"
 )
 
 // maxAttributeFileSize bounds the memory for a file of attributes.
 const maxAttributeFileSize = 32 << 20
 
-// attributeTable collects the rows of a file of attributes.
-type attributeTable struct {
-	// columns holds the names in header, as results of attribute.Fold.
-	header, columns []string
-	valueCount      int
-	keyColumn       string
-	idColumn        int
-	attributesByID  map[string]map[string]string
-}
+// ErrTooLarge means that a document exceeds its limit of bytes.
+var ErrTooLarge = table.ErrTooLarge
 
 // ReadAttributeFile reads a CSV file whose header has keyColumn, or id if that is empty. It returns the
 // nonempty values of the other columns for each key. Unlike a listing, it fails on any invalid row.
 func ReadAttributeFile(file io.Reader, keyColumn string) (map[string]map[string]string, error) {
-	text, err := readLimited(file, maxAttributeFileSize)
+	text, err := table.ReadLimited(file, maxAttributeFileSize)
 	if err == nil {
-		text, err = decodeText(text, maxAttributeFileSize)
+		text, err = table.DecodeText(text, maxAttributeFileSize)
 	}
 	if err != nil {
 		return nil, err
 	}
-	table := attributeTable{keyColumn: cmp.Or(keyColumn, "id"), attributesByID: map[string]map[string]string{}}
-	keyPath := attribute.Fold(table.keyColumn)
-	text = quoteHeader(text, keyPath, []string{keyPath})
-	reader, header := findHeader(text, keyPath)
-	if header == nil {
-		reader = newCSVReader(text) // its first row gives the error
-	} else if err := table.setHeader(header); err != nil {
+	keyColumn = attribute.Fold(cmp.Or(keyColumn, nameID))
+	document := table.New(text, func(columns []string) bool { return len(columns) > 1 && slices.Contains(columns, keyColumn) })
+	if err := checkAttributeColumns(document.Columns, keyColumn); err != nil {
 		return nil, err
 	}
-	if ambiguities := findAmbiguousRows(text, reader.Comma, header, []string{keyPath}); len(ambiguities) > 0 {
-		line := slices.Min(slices.Collect(maps.Keys(ambiguities)))
-		return nil, fmt.Errorf("line %d %w", line, ambiguities[line])
-	}
-	for {
-		row, line, err := readRow(reader)
-		switch {
-		case err != nil:
-			return nil, err
-		case row == nil && len(table.attributesByID) == 0:
-			return nil, errors.New("the file has no row of attributes")
-		case row == nil:
-			return table.attributesByID, nil
-		case table.columns == nil:
-			err = table.setHeader(row)
-		case !slices.Equal(row, table.header): // concatenated files repeat the header
-			err = table.addRow(row)
-		}
+	attributesByID, idIndex, valueCount := map[string]map[string]string{}, slices.Index(document.Columns, keyColumn), 0
+	for row, err := range document.ReadRows() {
 		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", line, err)
+			return nil, err
+		}
+		if errors.Is(row.Defect, table.ErrNumberSign) && idIndex == 0 {
+			continue // a row that is commented out
+		}
+		if err := addAttributeRow(attributesByID, document.Columns, idIndex, row); err != nil {
+			return nil, fmt.Errorf("line %d %w", row.Line, err)
+		}
+		if valueCount += len(row.Fields) - 1; len(attributesByID) > MaxEntryCount || valueCount > maxAttributeValueCount {
+			return nil, fmt.Errorf("the file exceeds the limit of %d ids or %d values", MaxEntryCount, maxAttributeValueCount)
 		}
 	}
+	if len(attributesByID) == 0 {
+		return nil, errors.New("the file has no row of attributes")
+	}
+	return attributesByID, nil
 }
 
-func (t *attributeTable) setHeader(row []string) error {
-	t.header, t.columns = row, foldNames(row)
-	if t.idColumn = slices.Index(t.columns, attribute.Fold(t.keyColumn)); t.idColumn < 0 || len(row) < 2 || len(row) > 1+maxAttributeNameCount {
-		return fmt.Errorf("%.100q is not a header with the key column %q and 1 to %d attribute names", strings.Join(row, ","), t.keyColumn, maxAttributeNameCount)
+func checkAttributeColumns(columns []string, keyColumn string) error {
+	if columns == nil || len(columns) > 1+maxAttributeNameCount {
+		return fmt.Errorf("the file has no header with the key column %q and 1 to %d attribute names", keyColumn, maxAttributeNameCount)
 	}
-	for index, name := range t.columns {
-		if name != "" && slices.Contains(t.columns[:index], name) {
-			return fmt.Errorf("the header has the column %q twice", row[index])
+	for index, name := range columns {
+		if name != "" && slices.Contains(columns[:index], name) {
+			return fmt.Errorf("the header has the column %q twice", name)
 		}
 	}
 	return nil
 }
 
-// addRow ignores a column without a name, such as the index that pandas writes.
-func (t *attributeTable) addRow(row []string) error {
+// addAttributeRow ignores a column without a name, such as the index that pandas writes. Its error continues the sentence "line 5".
+func addAttributeRow(attributesByID map[string]map[string]string, columns []string, idIndex int, row table.Row) error {
 	switch {
-	case len(row) > len(t.columns):
-		return fmt.Errorf("the row has %d fields, but the header has %d: quote a value that contains the separator", len(row), len(t.columns))
-	case len(row) <= t.idColumn || row[t.idColumn] == "":
-		return errors.New("the row has no id")
-	case slices.ContainsFunc(row, isOversized):
-		return fmt.Errorf("a field exceeds the limit of %d bytes", maxFieldSize)
+	case row.Defect != nil:
+		return row.Defect
+	case row.Fields[idIndex] == "":
+		return errors.New("has no id")
+	case slices.ContainsFunc(row.Fields, isOversized):
+		return fmt.Errorf("has a field over %d bytes", maxFieldSize)
 	}
-	id := row[t.idColumn]
-	if t.attributesByID[id] == nil {
-		t.attributesByID[id] = map[string]string{}
+	id := row.Fields[idIndex]
+	if attributesByID[id] == nil {
+		attributesByID[id] = map[string]string{}
 	}
-	if t.valueCount += len(row) - 1; len(t.attributesByID) > MaxEntryCount || t.valueCount > maxAttributeValueCount {
-		return fmt.Errorf("the file exceeds the limit of %d ids or %d values", MaxEntryCount, maxAttributeValueCount)
-	}
-	for index, value := range row {
-		name := t.columns[index]
-		if index == t.idColumn || name == "" || value == "" {
+	for index, value := range row.Fields {
+		name := columns[index]
+		if index == idIndex || name == "" || value == "" {
 			continue
 		}
-		if previous, exists := t.attributesByID[id][name]; exists && attribute.Fold(previous) != attribute.Fold(value) {
-			return fmt.Errorf("id %q has the %s %q, but an earlier row has %q", id, name, value, previous)
+		if previous, exists := attributesByID[id][name]; exists && attribute.Fold(previous) != attribute.Fold(value) {
+			return fmt.Errorf("gives id %q the %s %q, but an earlier row has %q", id, name, value, previous)
 		}
-		t.attributesByID[id][name] = value
+		attributesByID[id][name] = value
 	}
 	return nil
 }

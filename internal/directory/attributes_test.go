@@ -24,13 +24,13 @@ func TestAttributeFileVariantsAreEqual(t *testing.T) {
 
 func TestInvalidAttributeFileNamesCause(t *testing.T) {
 	for expected, text := range map[string]string{
-		"no row of attributes":          "id,provider\n",
-		`line 1: "a,x" is not a header`: "a,x\n",
-		`the column "ID" twice`:         "id,provider,ID\n",
-		"line 2: the row has 3 fields":  "id,provider\na,A, Inc.\n",
-		"line 2: the row has no id":     "id,provider\n,x\n",
-		`but an earlier row has "x"`:    "id,provider\na,x\na,y\n",
-		"exceeds the limit of 33554432": strings.Repeat("\n", maxAttributeFileSize+1),
+		"no row of attributes":               "id,provider\n",
+		`no header with the key column "id"`: "a,x\n",
+		`the column "id" twice`:              "id,provider,ID\n",
+		"line 2 has 3 fields":                "id,provider\na,A, Inc.\n",
+		"line 2 has no id":                   "id,provider\n,x\n",
+		`but an earlier row has "x"`:         "id,provider\na,x\na,y\n",
+		"exceeds the limit of 33554432":      strings.Repeat("\n", maxAttributeFileSize+1),
 	} {
 		_, err := ReadAttributeFile(strings.NewReader(text), "")
 		require.ErrorContains(t, err, expected)

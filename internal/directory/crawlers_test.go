@@ -106,7 +106,7 @@ func TestNoColumnOrRowVanishes(t *testing.T) {
 	}
 	listing := readListing(t, Reader{Location: writeFile(t, header.String()+"id,address\n"+strings.Repeat(`"#1",`, 100)+"a,h:1")})
 	require.Len(t, listing.Peers[0].Attributes, 100)
-	_, err := (&Reader{Location: writeFile(t, "id\taddress\tclient\na\th:1\t\"x\nb\th:2\tx\"\n")}).ReadListing(t.Context())
+	_, err := (&Reader{Location: writeFile(t, "id\taddress\tclient\na\th:1\t\"x\nb\th:2\tx\"\n")}).ReadListing(t.Context(), nil)
 	require.ErrorContains(t, err, "a quote on line 2 encloses further rows")
 }
 
@@ -120,10 +120,10 @@ func BenchmarkReadListing(b *testing.B) {
 		for index := range MaxEntryCount {
 			content = fmt.Appendf(content, format[1], index, index>>9, index&255, index%50)
 		}
-		reader := Reader{Location: writeFile(b, string(content)), OptOutPath: writeFile(b, "192.0.2.0/24")}
+		location := writeFile(b, string(content))
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				require.Len(b, readListing(b, reader).Peers, MaxEntryCount)
+				require.Len(b, readWithOptOuts(b, location, "192.0.2.0/24").Peers, MaxEntryCount)
 			}
 		})
 	}

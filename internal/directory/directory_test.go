@@ -26,7 +26,7 @@ func writeFile(t testing.TB, content string) string {
 
 func readListing(t testing.TB, reader Reader) gossip.Directory {
 	t.Helper()
-	listing, err := reader.ReadListing(t.Context())
+	listing, err := reader.ReadListing(t.Context(), nil)
 	require.NoError(t, err)
 	return *listing
 }
@@ -44,10 +44,11 @@ func TestFormatsGiveEqualListings(t *testing.T) {
 		"concatenated":    clean + clean,
 		"UTF-16":          utf16,
 		"carriage return": strings.ReplaceAll(clean, "\n", "\r"),
-		"no header":       "007  h:1 europe\nü h:2",
+		"no header":       "007  h:1 europe\nü h:2\n",
 		"index column":    ",id,address,region\n0,007,h:1,europe\n1,ü,h:2,\n",
 		"spreadsheet":     "\ufeffsep=;\r\n# a, \"b, c\r\nRegion; Address ;ID;\r\n;;;\r\n\r\n\"europe\"; \"h:1\";007;\r\n;h:2;ü\r\n",
 	} {
+		expected.Omissions.MergedCount = map[string]int{"concatenated": 2}[name]
 		require.Equal(t, expected, readListing(t, Reader{Location: writeFile(t, content)}), name)
 	}
 }
@@ -65,7 +66,7 @@ func TestInvalidEntriesAreSkippedAndIDsMerged(t *testing.T) {
 	entry.AlternateDescriptions = []gossip.PeerDescription{moved, moved}
 	require.Equal(t, gossip.Directory{
 		Peers:     []gossip.DirectoryEntry{entry},
-		Omissions: gossip.DirectoryOmissions{SkippedCount: 6, SkipReason: "entry 1 has no address", DroppedAttributeCount: 1},
+		Omissions: gossip.DirectoryOmissions{SkippedCount: 6, SkipReason: "entry 1 has no address", MergedCount: 1, DroppedAttributeCount: 1},
 	}, listing)
 	for failureCount, expected := range []string{"h:1", "h:5", "h:6", "h:1"} {
 		require.Equal(t, expected, entry.SelectAddress(failureCount).Address)
@@ -87,35 +88,16 @@ func TestErrorsNameTheCause(t *testing.T) {
 		"invalid CSV":           writeFile(t, "a,h:1\n\"b,h:2"),
 		"line 2 is not UTF-8":   writeFile(t, "a,h:1\n\xfc,h:2"),
 		"expected a header":     writeFile(t, "node,ip\na,h:1"),
-		"line 1 has no address": writeFile(t, "a\nb\n"),
+		"line 2 has no address": writeFile(t, "id,address\na,\nb,\n"),
 		"limit of 125000 ids":   writeFile(t, manyEntries.String()),
 		"limit of 67108864":     oversized,
 		"not a regular file":    t.TempDir(),
 		"no such file":          filepath.Join(t.TempDir(), "\xff"),
 		"expected an http":      "ftp://localhost/peers",
 	} {
-		_, err := (&Reader{Location: location}).ReadListing(t.Context())
+		_, err := (&Reader{Location: location}).ReadListing(t.Context(), nil)
 		require.ErrorContains(t, err, expected)
 		require.True(t, utf8.ValidString(err.Error()))
-	}
-}
-
-func TestOptOutList(t *testing.T) {
-	location := writeFile(t, `a,h:1
-my node,h:2
-c,h:3
-c,Host.example:4
-d,192.0.2.9:5
-e,enode://key@[2001:db8::1]:6?discport=7
-f,198.51.100.1:7
-kept,198.51.100.1:8`)
-	optOut := "\ufeffa # kept\r\nmy node\r\n\r\nhost.example, 192.0.2.0/24\r\n2001:DB8:0::1\r\n\"198.51.100.1:7\""
-	listing := readListing(t, Reader{Location: location, OptOutPath: writeFile(t, optOut)})
-	require.Equal(t, []gossip.DirectoryEntry{{ID: "kept", Address: "198.51.100.1:8"}}, listing.Peers)
-	require.Equal(t, 6, listing.Omissions.OptOutCount)
-	for _, path := range []string{location + "-missing", writeFile(t, "192.0.2.0/99")} {
-		_, err := (&Reader{Location: location, OptOutPath: path}).ReadListing(t.Context())
-		require.ErrorContains(t, err, "opt-out list")
 	}
 }
 
@@ -131,7 +113,7 @@ func TestOnlyChangesAreReturned(t *testing.T) {
 		reader := Reader{Location: location}
 		for index, content := range []string{"a,h:1", "a,h:1", "b,h:1", "b,h:1"} {
 			require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-			listing, err := reader.ReadListing(t.Context())
+			listing, err := reader.ReadListing(t.Context(), nil)
 			require.NoError(t, err)
 			require.Equal(t, index%2 == 0, listing != nil)
 		}

@@ -157,7 +157,11 @@ func (m fieldMapping) joinPort(hosts, ports []field) (addresses []string, _ erro
 				return nil, fmt.Errorf("has the field %q twice", path)
 			}
 			previous = port
-			addresses = append(addresses, net.JoinHostPort(strings.Trim(host.value, "[]"), strings.TrimSuffix(port.value, ".0"))) // pandas can write a column as floats
+			number := strings.TrimSuffix(port.value, ".0") // pandas can write a column as floats
+			if strings.Trim(number, "0123456789") != "" {
+				return nil, fmt.Errorf("has a port in the field %q that is not a number", path)
+			}
+			addresses = append(addresses, net.JoinHostPort(strings.Trim(host.value, "[]"), number))
 		}
 		if previous.value == "" {
 			return nil, fmt.Errorf("has no port in the field %q", path)

@@ -57,7 +57,7 @@ func TestIdentitiesStayWithinTheirNetwork(t *testing.T) {
 		manifest.Provenance.Network = network
 		history.AddMap(manifest, peers)
 	}
-	listing := readListing(t, Reader{Location: writeFile(t, "b,h:2\nc,h:3"), OptOutPath: writeFile(t, "a")})
+	listing := readWithOptOuts(t, writeFile(t, "b,h:2\nc,h:3"), "a")
 	addMap("main", "a b")
 	require.Empty(t, history.FindKnownPeers(listing.Peers, "test"))
 	addMap("test", "c b")

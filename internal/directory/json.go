@@ -36,6 +36,11 @@ func (r *Reader) getEntriesPath() string {
 	return attribute.Fold(cmp.Or(r.EntriesPath, defaultEntriesPath))
 }
 
+// isJSON takes trimmed text. A CSV row can start with a bracket too, that of an IPv6 address.
+func isJSON(text []byte) bool {
+	return text[0] == '{' || text[0] == '[' && (len(text) == 1 || !strings.ContainsRune("0123456789abcdefABCDEF:", rune(text[1])))
+}
+
 // addJSON adds the entries of a JSON or JSON Lines document, and returns the fields around them.
 func (b *listingBuilder) addJSON(text []byte) (envelope []field, err error) {
 	newDecoder := func() *jsontext.Decoder {
@@ -110,22 +115,11 @@ func (p *jsonParser) readEnvelope(path, entriesPath string) {
 		p.readEntries()
 	case kind == '{':
 		p.readMembers(func(name string) { p.readEnvelope(p.joinPath(path, name), entriesPath) })
-	case kind == '[' && strings.HasSuffix(path, "links"):
-		p.readMembers(func(string) { p.readRelation(path) })
 	case kind == '[':
+		p.envelope = append(p.envelope, field{path: path})
 		p.recordError(p.decoder.SkipValue())
 	default:
 		p.envelope = append(p.envelope, field{path: path, value: p.readText()})
-	}
-}
-
-// readRelation reads an element of an array of links, and adds to the envelope that it refers to a next or previous page.
-func (p *jsonParser) readRelation(path string) {
-	value, err := p.decoder.ReadValue()
-	if p.recordError(err); nextRelationPattern.Match(value) {
-		p.envelope = append(p.envelope, field{path: path + ".next", value: "true"})
-	} else if previousRelationPattern.Match(value) && !emptyRelationPattern.Match(value) {
-		p.envelope = append(p.envelope, field{path: path + ".prev", value: "true"})
 	}
 }
 

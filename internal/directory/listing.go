@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"gossipmap/gossip"
+	"gossipmap/internal/directory/optout"
+	"gossipmap/internal/directory/table"
 )
 
 // MaxEntryCount is the limit of distinct ids. It bounds the leader's memory.
@@ -40,10 +42,11 @@ func (p listedPeer) hasAttributes() bool {
 type listingBuilder struct {
 	*Reader
 	mapping   fieldMapping
-	optOut    optOutList
+	optOuts   *optout.List
 	peers     []listedPeer
 	indexByID map[string]int
-	optedOut  map[string]bool
+	// optedOut has the ids, and isMatched the entries of optOuts, of all matches.
+	optedOut, isMatched map[string]bool
 	// skippedOptOuts holds, by id, the addresses of skipped entries that the opt-out list names.
 	skippedOptOuts map[string][]string
 	spellings      spellingCounter
@@ -53,19 +56,17 @@ type listingBuilder struct {
 }
 
 func (r *Reader) newListingBuilder() (b *listingBuilder, err error) {
-	b = &listingBuilder{Reader: r, indexByID: map[string]int{}, optedOut: map[string]bool{}, skippedOptOuts: map[string][]string{}, spellings: spellingCounter{}}
-	if b.mapping, err = newFieldMapping(r.Fields); err != nil {
-		return nil, err
+	b = &listingBuilder{
+		Reader: r, optOuts: optout.NewList(r.optOutEntries, r.Capabilities), indexByID: map[string]int{}, optedOut: map[string]bool{},
+		isMatched: map[string]bool{}, skippedOptOuts: map[string][]string{}, spellings: spellingCounter{},
 	}
-	if b.optOut, err = readOptOutList(r.OptOutPath, r.ResolveAddress); err != nil {
-		return nil, fmt.Errorf("opt-out list: %w", err)
-	}
-	return b, nil
+	b.mapping, err = newFieldMapping(r.Fields)
+	return b, err
 }
 
 // addDocument returns the fields around the entries of a JSON document.
 func (b *listingBuilder) addDocument(document []byte) (envelope []field, err error) {
-	text, err := decodeText(document, maxUncompressedSize)
+	text, err := table.DecodeText(document, maxUncompressedSize)
 	switch trimmed := bytes.TrimSpace(text); {
 	case err != nil:
 		return nil, err
@@ -73,7 +74,7 @@ func (b *listingBuilder) addDocument(document []byte) (envelope []field, err err
 		return nil, errors.New("the document is empty")
 	case trimmed[0] == '<':
 		return nil, errors.New("the document is HTML or XML, expected JSON or CSV")
-	case jsonStartPattern.Match(trimmed):
+	case isJSON(trimmed):
 		return b.addJSON(trimmed)
 	default:
 		return nil, b.addCSV(text)
@@ -112,15 +113,24 @@ func (b *listingBuilder) skipEntry(unit string, position int, reason error) {
 	}
 }
 
+// matchOptOuts records that id has opted out if the list matches name, which is that id or one of its addresses.
+func (b *listingBuilder) matchOptOuts(id, name string) bool {
+	entries := b.optOuts.FindEntries(name)
+	for _, entry := range entries {
+		b.optedOut[id], b.isMatched[entry] = true, true
+	}
+	return len(entries) > 0
+}
+
 // matchSkippedEntry keeps the opt-out of an invalid entry, because its peer can have other rows and aliases.
 func (b *listingBuilder) matchSkippedEntry(id string, addresses []string) {
-	if b.OptOutPath == "" || id == "" || isOversized(id) {
+	if len(b.optOutEntries) == 0 || id == "" || isOversized(id) {
 		return
 	}
-	b.optOut.index.addListedID(id)
+	b.matchOptOuts(id, id)
 	for _, value := range addresses {
 		for _, address := range splitAddresses(strings.TrimSpace(value)) {
-			if address = resolveName(address, b.ResolveAddress); len(b.skippedOptOuts[id]) < maxAddressCount && b.optOut.contains(address) {
+			if !isOversized(address) && b.matchOptOuts(id, address) && len(b.skippedOptOuts[id]) < maxAddressCount {
 				b.skippedOptOuts[id] = append(b.skippedOptOuts[id], address)
 			}
 		}
@@ -128,7 +138,7 @@ func (b *listingBuilder) matchSkippedEntry(id string, addresses []string) {
 }
 
 // addRecord returns an error that continues the sentence "entry 5".
-func (b *listingBuilder) addRecord(r record) (err error) {
+func (b *listingBuilder) addRecord(r record) error {
 	switch {
 	case r.id == "":
 		return errors.New("has no id")
@@ -137,14 +147,15 @@ func (b *listingBuilder) addRecord(r record) (err error) {
 	case isOversized(r.id) || isOversized(r.Region) || slices.ContainsFunc(r.addresses, isOversized):
 		return fmt.Errorf("has an id, address or region over %d bytes", maxFieldSize)
 	}
-	for index := 0; b.ResolveAddress != nil && index < len(r.addresses); index++ {
-		if r.addresses[index], err = b.ResolveAddress(r.addresses[index]); err != nil {
+	for index := range r.addresses {
+		resolved, err := b.resolveAddress(r.addresses[index])
+		if err != nil {
 			return fmt.Errorf("has an invalid address: %w", err)
 		}
+		r.addresses[index] = resolved
+		b.matchOptOuts(r.id, resolved)
 	}
-	if b.optOut.contains(r.id) || slices.ContainsFunc(r.addresses, b.optOut.contains) {
-		b.optedOut[r.id] = true
-	}
+	b.matchOptOuts(r.id, r.id)
 	attributeCount := len(r.Attributes)
 	maps.DeleteFunc(r.Attributes, func(name, value string) bool { return isOversized(name) || isOversized(value) })
 	b.omissions.DroppedAttributeCount += attributeCount - len(r.Attributes)
@@ -170,6 +181,9 @@ func (b *listingBuilder) mergeRecord(r record) error {
 	if !isUsed {
 		return fmt.Errorf("exceeds the limit of %d addresses for one id", maxAddressCount)
 	}
+	if found {
+		b.omissions.MergedCount++
+	}
 	return nil
 }
 
@@ -181,18 +195,16 @@ func (b *listingBuilder) buildListing() (*gossip.Directory, error) {
 		b.omissions.AddressAttributes = removeAddressAttributes(b.peers)
 	}
 	listing, chosen := &gossip.Directory{Omissions: b.omissions}, b.spellings.chooseSpellings()
-	if optOut, optedOut := b.optOut, b.optedOut; b.OptOutPath != "" {
-		listing.IsOptedOut = func(id string) bool { return optedOut[id] || optOut.contains(id) || optOut.index.containsID(id) }
-	}
-	for _, peer := range b.peers {
-		b.optOut.index.addListedID(peer.id)
+	if optOuts, optedOut := b.optOuts, b.optedOut; len(b.optOutEntries) > 0 {
+		listing.IsOptedOut = func(id string) bool { return optedOut[id] || len(optOuts.FindEntries(id)) > 0 }
+		listing.UnmatchedOptOuts = slices.DeleteFunc(slices.Clone(b.optOutEntries), func(entry string) bool { return b.isMatched[entry] })
 	}
 	for _, id := range slices.Sorted(maps.Keys(b.skippedOptOuts)) {
 		addresses := b.skippedOptOuts[id]
-		b.optedOut[id], listing.OptedOut = true, append(listing.OptedOut, gossip.DirectoryEntry{ID: id, Address: addresses[0], AlternateAddresses: addresses[1:]})
+		listing.OptedOut = append(listing.OptedOut, gossip.DirectoryEntry{ID: id, Address: addresses[0], AlternateAddresses: addresses[1:]})
 	}
 	for _, peer := range b.peers {
-		if b.optedOut[peer.id] || b.optOut.index.containsID(peer.id) {
+		if b.optedOut[peer.id] {
 			listing.OptedOut = append(listing.OptedOut, peer.buildEntry(chosen))
 			listing.Omissions.OptOutCount++
 		} else {

@@ -1,219 +1,158 @@
 package directory
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"net/http"
+	"maps"
 	"net/url"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 )
 
+// The names in these lists are results of normalizeName.
 var (
-	nextLinkPattern     = regexp.MustCompile(`(?i)<([^>]*)>[^<]*\brel="?(?:[^",;]* )?next\b`)
-	nextRelationPattern = regexp.MustCompile(`(?i)"rel(ation)?"\s*:\s*"next"`)
-	// These match the paths of fields around the entries of a JSON document.
-	nextURLPattern      = regexp.MustCompile(`(^|\.)next(_?page)?(_?url|_?link|\.href)?$`)
-	continuationPattern = regexp.MustCompile(`(^|\.)(next([_-]?page)?([_-]?(ur[il]|link|token|cursor|key|offset|marker|id))?(\..*)?|(is_?)?truncated)$`)
-	hasMorePattern      = regexp.MustCompile(`(^|\.)(more|has[_-]?(more|next([_-]?page)?))$`)
-	// A last page can have a cursor too, if it also shows that no page follows.
-	cursorPattern    = regexp.MustCompile(`(cursor|continu(e|ation)|(continuation|page|pagination)[_-]?token|scroll_?id|evaluatedkey|(^|\.)(marker|bookmark)|(paging|cursors)\.after)$`)
-	pageCountPattern = regexp.MustCompile(`(^|\.)((total|num)?[_-]?pages|last[_-]?page|page[_-]?count)$`)
-	pagePattern      = regexp.MustCompile(`(^|\.)((current[_-]?)?page([_-]?(number|num|no|index))?|per_?page|page_?size|offset|limit)$`)
-	pageSizePattern  = regexp.MustCompile(`(^|\.)((items[_-]?)?per[_-]?page|page[_-]?size|limit|max[_-]?(results|items|records|rows))$`)
-	// wholeCountPattern matches the name of a total that cannot be the count of one page.
-	wholeCountPattern = regexp.MustCompile(`total|found|match|filtered|hit`)
-	// subsetPattern matches the name of a count of usable peers. Its first group is a negation.
-	subsetPattern = regexp.MustCompile(`(un|in|dis|no[nt][_-]?)?(reach|online|active|a?live|good|healthy|connect|dialable|crawlable|` +
-		`respon(sive|d)|list(ed|ening)|public|succe|valid|available|(^|[_-])(up|ok)($|[_-]))`)
-	// entryCountNamePattern matches the name of a number that can count the entries of one page.
-	entryCountNamePattern = regexp.MustCompile(`^((item|result|row|record)s?[_-]?)?(count|size|length)$|^(items|results|rows|records|to|end|take|top)$|return|show|display|fetched|page|limit`)
-	// These match PATH=VALUE of a flag. Their first group is the path of its object, with a final dot.
-	lastPageFlagPattern = regexp.MustCompile(`^(.*\.|)(?:is[_-]?)?(?:last(?:[_-]?page)?|final[_-]?page|end[_-]?of[_-]?(?:list|results|records|data|stream))=(true|false)$`)
-	partialFlagPattern  = regexp.MustCompile(`^(.*\.|)(?:(?:is|has)[_-]?)?(?:(?:first(?:[_-]?page)?|complete)=false|` +
-		`(?:partial|incomplete|more|prev(?:ious)?)(?:[_-]?(?:results?|items|records|rows|data|pages?|peers|nodes))?(?:[_-]?available)?=true)$`)
-	// backwardCursorPattern matches a cursor of an earlier page.
-	backwardCursorPattern = regexp.MustCompile(`(^|[._-])(prev|before)`)
-	// metadataPathPattern matches the objects that describe the entries beside them.
-	metadataPathPattern = regexp.MustCompile(`^(([_@]?meta(_?data)?|pagination|paging|pager|page|(page|result)?_?info|@odata)\.)*$`)
-	// summaryPathPattern matches an object whose total can count either the entries or a superset of them.
-	summaryPathPattern = regexp.MustCompile(`(^|\.)_?(stats|statistics|summary|counts|totals)\.((peer|node|item|result|record)s\.)?`)
+	nextNames     = []string{"next", "nexturl", "nextlink", "nexthref", "nextpage", "nextpageurl", "nextpagelink"}
+	previousNames = []string{"prev", "prevurl", "prevhref", "prevpageurl", "previous", "previousurl", "previoushref"}
+	hasMoreNames  = []string{"hasmore", "hasnext", "hasnextpage"}
+	totalNames    = []string{"total", "totalcount", "totalitems", "totalresults", "totalelements", "totalrecords", "totalpeers", "totalnodes"}
+	// metadataNames name the objects that describe the entries beside them.
+	metadataNames = []string{"meta", "metadata", "pagination", "paging", "page", "pageinfo", "links"}
+	// pagingHeaderWords are parts of the names of headers that can refer to pages.
+	pagingHeaderWords = []string{"page", "pagin", "next", "more", "cursor", "offset", "total", "continuation", "marker", "content-range"}
 )
 
-// findNextPage returns the location of the page after current, or nil if it names none.
-func findNextPage(current *url.URL, header http.Header, envelope []field) (*url.URL, error) {
-	if match := nextLinkPattern.FindStringSubmatch(strings.Join(header.Values("Link"), ",")); match != nil {
-		return resolvePage(current, match[1])
-	}
-	if index := slices.IndexFunc(envelope, func(f field) bool { return isNextURL(current, f) }); index >= 0 {
-		return resolvePage(current, envelope[index].value)
-	}
-	return nil, nil
-}
+// linkPattern matches the target and the relations of one link in a Link header (RFC 8288).
+var linkPattern = regexp.MustCompile(`(?i)<([^>]*)>[^<]*?\brel=("[^"]*"|[^\s,;]*)`)
 
-func isNextURL(current *url.URL, f field) bool {
-	return nextURLPattern.MatchString(f.path) && current.Scheme != "file" && strings.ContainsAny(f.value, "/?")
-}
-
-// checkLastPage fails if last has a sign of further pages other than a URL. Both counts include the earlier pages.
-// It returns firstPageError, the result of checkFirstPage, unless a total shows that no entry is missing.
-func checkLastPage(last *page, envelope []field, entriesPath string, pageCount, entryCount int, firstPageError error) error {
-	next, _ := findNextPage(last.location, last.header, envelope) // the caller has reported any error
-	isLast, err := checkPageFlags(envelope, entriesPath, pageCount)
-	if err != nil {
-		return err
-	}
-	deniesMore := isLast || pageCount > 1 && next == nil || slices.ContainsFunc(envelope, deniesNextPage)
-	earlierPagePath := findEarlierPageField(envelope, entriesPath, pageCount)
-	for _, name := range []string{"total", "total-count", "total-pages", "next-page", "next-cursor"} {
-		envelope = append(envelope, field{path: name, value: last.header.Get("X-" + name)})
-	}
-	if unit, total, _ := strings.Cut(last.header.Get("Content-Range"), "/"); !strings.HasPrefix(unit, "bytes") {
-		envelope = append(envelope, field{path: "total", value: total})
-	}
-	isPage := slices.ContainsFunc(envelope, func(f field) bool { return pagePattern.MatchString(f.path) })
-	totalPattern, hasEnd, fullPagePath := compileTotalPattern(entriesPath), deniesMore, ""
-	hasAllEntries := false
-	for _, f := range envelope {
-		number := parseCount(f.value)
-		total := totalPattern.FindStringSubmatch(f.path)
-		isTotal := total != nil && (isPage || isBesideEntries(total[1], entriesPath))
-		isAmbiguous := isTotal && !wholeCountPattern.MatchString(f.path[len(total[1]):]) // it can be that of the page
-		hasEnd = hasEnd || number > 0 && (isTotal && !isAmbiguous || pageCountPattern.MatchString(f.path))
-		hasAllEntries = hasAllEntries || isTotal && !isAmbiguous && number == entryCount
-		if number > 0 && number == entryCount && pageSizePattern.MatchString(f.path) {
-			fullPagePath = f.path
+// normalizeName returns the letters of a name in lower case.
+func normalizeName(name string) string {
+	return strings.Map(func(r rune) rune {
+		if !unicode.IsLetter(r) {
+			return -1
 		}
-		switch {
-		case f.value == "" || f.value == "false" || f.value == "0" || isNextURL(last.location, f):
-		case continuationPattern.MatchString(f.path), hasMorePattern.MatchString(f.path),
-			!deniesMore && cursorPattern.MatchString(f.path) && !backwardCursorPattern.MatchString(f.path),
-			number > pageCount && pageCountPattern.MatchString(f.path),
-			number > entryCount && isTotal:
-			return newFurtherEntriesError(f.path, entryCount)
-		}
-	}
-	if firstPageError != nil && !hasAllEntries {
-		return firstPageError
-	}
-	if earlierPagePath != "" && !hasAllEntries {
-		return newPartialDocumentError(earlierPagePath)
-	}
-	if hasEnd {
-		return nil
-	}
-	if fullPagePath != "" {
-		return fmt.Errorf("the field %q shows that the page is full with %d entries, and none shows that it is the last: join all pages in one document without that field", fullPagePath, entryCount)
-	}
-	return cmp.Or(checkSummaryTotals(envelope, totalPattern, entriesPath, entryCount), checkPagingNames(last.header, envelope, entriesPath, pageCount, entryCount))
+		return unicode.ToLower(r)
+	}, name)
 }
 
-func newFurtherEntriesError(path string, entryCount int) error {
-	return fmt.Errorf("the field %q shows that entries follow the first %d, without a URL that can be read: join all pages in one document without that field", path, entryCount)
-}
-
-func newPartialDocumentError(path string) error {
-	return fmt.Errorf("the field %q shows that the document has only some of the entries: join all pages in one document without that field", path)
-}
-
-// findEarlierPageField returns the path of a page number above the pageCount that were read, or "".
-func findEarlierPageField(envelope []field, entriesPath string, pageCount int) string {
-	for _, p := range listPositions("field", envelope, entriesPath) {
-		if p.kind == positionPageNumber && parseCount(p.value) > pageCount {
-			return p.path
+// findLink returns the target of the link in the header of p that has one of relations, or "".
+func (p *page) findLink(relations ...string) string {
+	for _, link := range linkPattern.FindAllStringSubmatch(strings.Join(p.header.Values("Link"), ","), -1) {
+		if slices.ContainsFunc(strings.Fields(link[2]), func(name string) bool { return slices.Contains(relations, normalizeName(name)) }) {
+			return link[1]
 		}
 	}
 	return ""
 }
 
-// parseCount returns 0 unless value is an integer.
-func parseCount(value string) int {
-	count, _ := strconv.Atoi(strings.ReplaceAll(strings.TrimSuffix(value, ".0"), ",", ""))
-	return count
-}
-
-// checkPageFlags fails if a flag beside the entries shows that some are missing. isLast means that a flag marks the last page.
-func checkPageFlags(envelope []field, entriesPath string, pageCount int) (isLast bool, err error) {
-	for _, f := range envelope {
-		matchesFlag := func(pattern *regexp.Regexp) bool {
-			match := pattern.FindStringSubmatch(f.path + "=" + f.value)
-			return match != nil && isBesideEntries(match[1], entriesPath)
-		}
-		switch {
-		case f.value != "true" && f.value != "false":
-		case pageCount > 1 && (strings.Contains(f.path, "first") || strings.Contains(f.path, "prev")): // the earlier pages were read
-		case f.value == "true" && matchesFlag(lastPageFlagPattern):
-			isLast = true
-		case matchesFlag(lastPageFlagPattern), matchesFlag(partialFlagPattern):
-			return false, newPartialDocumentError(f.path)
-		}
-	}
-	return isLast, nil
-}
-
-// checkSummaryTotals fails if a total above entryCount is in a summary such as "stats", or beside the entry count of a page.
-// A summary that also counts the entries as a subset, such as "reachable", describes a complete list.
-func checkSummaryTotals(envelope []field, totalPattern *regexp.Regexp, entriesPath string, entryCount int) error {
-	hasSubsetCount, pageObjects := false, map[string]bool{}
-	for _, f := range envelope {
-		if entryCount == 0 || parseCount(f.value) != entryCount {
-			continue
-		}
-		if nameIndex := strings.LastIndex(f.path, ".") + 1; entryCountNamePattern.MatchString(f.path[nameIndex:]) {
-			pageObjects[f.path[:nameIndex]] = pageObjects[f.path[:nameIndex]] || f.path[nameIndex:] != "count" // a sum has a count and a total too
-		} else if subset := subsetPattern.FindStringSubmatch(f.path[nameIndex:]); subset != nil && subset[1] == "" {
-			hasSubsetCount = true
-		}
-	}
-	for _, f := range envelope {
-		if hasSubsetCount || parseCount(f.value) <= entryCount {
-			continue
-		}
-		if total := totalPattern.FindStringSubmatch(f.path); total != nil &&
-			(pageObjects[total[1]] || isBesideEntries(summaryPathPattern.ReplaceAllString(total[1], "$1"), entriesPath)) {
-			return newFurtherEntriesError(f.path, entryCount)
-		}
-	}
-	return nil
-}
-
-// compileTotalPattern matches the path of a count of entries. The first group is the path of its object, with a final dot.
-func compileTotalPattern(entriesPath string) *regexp.Regexp {
-	nouns := []string{"item|result|element|entr(?:y|ie)|record|row|hit|doc|document|object|matche?|peer|node"}
+// listValues returns the nonempty values of the fields with one of names. A field counts if it is in
+// an object that encloses the entries, or in the metadata of such an object.
+func (p *page) listValues(entriesPath string, names []string) (values []string) {
+	skippedNames := slices.Clone(metadataNames)
 	for name := range strings.SplitSeq(entriesPath, ".") {
-		nouns = append(nouns, regexp.QuoteMeta(strings.ToValidUTF8(strings.TrimSuffix(name, "s"), "")))
+		skippedNames = append(skippedNames, normalizeName(name))
 	}
-	name := strings.NewReplacer("NOUN", "(?:"+strings.Join(nouns, "|")+")s?", "_", "[_ -]?").Replace(
-		`(?:estimated|approximate|grand|NOUN)?_total(?:_(?:num|number_of))?(?:_NOUN)?(?:_(?:count|size|found|available))?|` +
-			`(?:NOUN_)?count(?:_total)?|(?:n|nb|num|number)(?:_of)?_(?:NOUN|found|matched)|NOUN_(?:found|filtered)`)
-	return regexp.MustCompile(`^(.*?\.|)(?:\w+:)?(?:` + name + `)(?:\.value)?$`)
-}
-
-// isBesideEntries reports whether the object at path encloses the entries, or is metadata of one that does. path has a final dot.
-func isBesideEntries(path, entriesPath string) bool {
-	for name := range strings.SplitSeq(entriesPath, ".") {
-		rest, isAncestor := strings.CutPrefix(path, name+".")
-		if !isAncestor {
-			break
+	for _, f := range p.envelope {
+		name := ""
+		for part := range strings.SplitSeq(f.path, ".") {
+			if part = normalizeName(part); name != "" || !slices.Contains(skippedNames, part) {
+				name += part
+			}
 		}
-		path = rest
+		if f.value != "" && f.value != "false" && slices.Contains(names, name) {
+			values = append(values, f.value)
+		}
 	}
-	return metadataPathPattern.MatchString(path)
+	return values
 }
 
-func deniesNextPage(f field) bool {
-	return f.value == "false" && hasMorePattern.MatchString(f.path) || (f.value == "" || f.value == "false") && continuationPattern.MatchString(f.path)
+// findReference returns the URL in a Link header or a field with one of names, or "".
+func (p *page) findReference(entriesPath string, names []string) string {
+	references := slices.DeleteFunc(p.listValues(entriesPath, names), func(value string) bool { return !strings.ContainsAny(value, "/?") })
+	if link := p.findLink(names...); link != "" || len(references) == 0 {
+		return link
+	}
+	return references[0]
 }
 
-// resolvePage stays on the server of current, so that no other gets its credentials.
-func resolvePage(current *url.URL, reference string) (*url.URL, error) {
-	next, err := current.Parse(reference)
-	if err != nil || next.Scheme != current.Scheme || next.Host != current.Host {
+// findNextPage returns nil if p names no next page, or is a file. It stays on the server of p, so that no other gets its credentials.
+func (p *page) findNextPage(entriesPath string) (*url.URL, error) {
+	reference := p.findReference(entriesPath, nextNames)
+	if reference == "" || p.location.Scheme == "file" {
+		return nil, nil
+	}
+	next, err := p.location.Parse(reference)
+	if err != nil || next.Scheme != p.location.Scheme || next.Host != p.location.Host {
 		return nil, errors.New("the URL of the next page is invalid, or has another scheme or host")
 	}
-	next.User = current.User
+	next.User = p.location.User
 	return next, nil
+}
+
+// listPagingHeaders returns each header that can refer to pages as NAME: VALUES, in sorted order.
+func (p *page) listPagingHeaders() (headers []string) {
+	for _, name := range slices.Sorted(maps.Keys(p.header)) {
+		isPaging := slices.ContainsFunc(pagingHeaderWords, func(word string) bool { return strings.Contains(strings.ToLower(name), word) })
+		if isPaging || name == "Link" && p.findLink("next", "prev", "previous", "first", "last") != "" {
+			headers = append(headers, fmt.Sprintf("%s: %s", name, p.header[name]))
+		}
+	}
+	return headers
+}
+
+// findTotal returns the largest entry count that p states for the whole directory, or -1.
+func (p *page) findTotal(entriesPath string) int {
+	lastName := normalizeName(entriesPath[strings.LastIndex(entriesPath, ".")+1:])
+	values := p.listValues(entriesPath, append([]string{"total" + lastName}, totalNames...))
+	values = append(values, p.header.Get("X-Total-Count"), p.header.Get("X-Total"), p.header.Get("Total-Count"))
+	if unit, value, _ := strings.Cut(p.header.Get("Content-Range"), "/"); !strings.HasPrefix(unit, "bytes") {
+		values = append(values, value)
+	}
+	total := -1
+	for _, value := range values {
+		if count, err := strconv.Atoi(strings.TrimSuffix(value, ".0")); err == nil {
+			total = max(total, count)
+		}
+	}
+	return total
+}
+
+// checkComplete fails unless pages, which are consecutive and have entryCount entries, are the whole directory.
+func checkComplete(pages []*page, entriesPath string, entryCount int) error {
+	first, last := pages[0], pages[len(pages)-1]
+	total, reason := last.findTotal(entriesPath), ""
+	if total < 0 {
+		total = first.findTotal(entriesPath)
+	}
+	switch isFile := first.location.Scheme == "file"; {
+	case total > entryCount:
+		reason = fmt.Sprintf("it states a total of %d", total)
+	case len(last.listValues(entriesPath, hasMoreNames)) > 0, isFile && last.findReference(entriesPath, nextNames) != "":
+		reason = "it shows a next page that cannot be read"
+	case total == entryCount:
+	case len(pages) > 1:
+		if first.findReference(entriesPath, previousNames) != "" || hasLaterPosition(first.location, pages[1].location) {
+			reason = "its URL can be that of a later page, and it states no matching total"
+		}
+	case isFile:
+	case first.location.RawQuery != "" || len(first.envelope) > 0 || len(first.listPagingHeaders()) > 0:
+		reason = "it has a query, a paging header or fields beside its entries, and states no matching total"
+	}
+	if reason == "" {
+		return nil
+	}
+	return fmt.Errorf("the %d entries can be only a part of the directory, because %s: if they are all, set --directory-complete", entryCount, reason)
+}
+
+// hasLaterPosition reports whether first has a query parameter that second changes, with a value other than 0 or 1.
+func hasLaterPosition(first, second *url.URL) bool {
+	secondQuery := second.Query()
+	for name, values := range first.Query() {
+		if secondQuery.Has(name) && secondQuery.Get(name) != values[0] && !slices.Contains([]string{"", "0", "1"}, values[0]) {
+			return true
+		}
+	}
+	return false
 }

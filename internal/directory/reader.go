@@ -8,11 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
 
 	"gossipmap/gossip"
+	"gossipmap/internal/directory/table"
+	"gossipmap/protocol"
 )
 
 // pagedReadInterval is the least time between two readings of a directory with several pages.
@@ -29,11 +32,12 @@ type Reader struct {
 	EntriesPath string
 	// Fields maps id, address, port, region and the names of attributes to their paths in an entry.
 	Fields map[string]string
-	// OptOutPath, if not empty, is the file that names the peers to leave out.
-	OptOutPath string
-	// ResolveAddress is that of protocol.Capabilities.
-	ResolveAddress func(address string) (string, error)
+	// IsComplete is the operator's statement that the document, with the pages that it links to, is the whole directory.
+	IsComplete   bool
+	Capabilities protocol.Capabilities
 
+	// optOutEntries are those of the last reading.
+	optOutEntries []string
 	// etag and digest identify the document of the last directory returned, if it had one page.
 	etag       string
 	digest     [sha256.Size]byte
@@ -42,24 +46,21 @@ type Reader struct {
 	etagExpiresAt time.Time
 }
 
-// Validate checks the syntax of Location and Fields, and that OptOutPath is readable.
-// An invalid line of that file fails only ReadListing, so that it keeps no coordinator from starting.
+// Validate checks the syntax of Location and Fields.
 func (r *Reader) Validate() error {
 	if _, err := parseLocation(r.Location); err != nil {
 		return err
-	}
-	if r.OptOutPath != "" {
-		if _, err := readFile(r.OptOutPath); err != nil {
-			return fmt.Errorf("opt-out list: %w", err)
-		}
 	}
 	_, err := newFieldMapping(r.Fields)
 	return err
 }
 
-// ReadListing returns the directory, or nil if it equals the last one returned. The text of an
-// error is valid UTF-8 and has no credential of Location, so that it can be stored and published.
-func (r *Reader) ReadListing(ctx context.Context) (*gossip.Directory, error) {
+// ReadListing returns the directory without the peers that optOutEntries match, or nil if both are as in the last result.
+// The text of an error is valid UTF-8 and has no credential of Location, so that it can be stored and published.
+func (r *Reader) ReadListing(ctx context.Context, optOutEntries []string) (*gossip.Directory, error) {
+	if !slices.Equal(optOutEntries, r.optOutEntries) {
+		r.optOutEntries, r.etag, r.digest, r.nextReadAt = optOutEntries, "", [sha256.Size]byte{}, time.Time{}
+	}
 	location, err := parseLocation(r.Location)
 	if err != nil || time.Now().Before(r.nextReadAt) {
 		return nil, err
@@ -81,8 +82,8 @@ func (r *Reader) readChangedListing(ctx context.Context, location *url.URL) (*go
 		return nil, err
 	}
 	r.etagExpiresAt = time.Now().Add(pagedReadInterval)
-	digest := sha256.Sum256(fmt.Append(nil, sha256.Sum256(first.content), listPagingHeaders(first.header), first.header.Get("Content-Range")))
-	if digest == r.digest && !nextLinkPattern.MatchString(first.header.Get("Link")) {
+	digest := sha256.Sum256(fmt.Append(nil, sha256.Sum256(first.content), first.listPagingHeaders()))
+	if digest == r.digest {
 		return nil, nil
 	}
 	builder, err := r.newListingBuilder()
@@ -105,35 +106,36 @@ func (r *Reader) readChangedListing(ctx context.Context, location *url.URL) (*go
 
 // addPages adds current and the pages after it.
 func (b *listingBuilder) addPages(ctx context.Context, current *page) (pageCount int, err error) {
+	var pages []*page
 	isVisited, size, emptyCount := map[string]bool{}, 0, 0
-	var firstPageError error
 	for {
-		if isVisited[current.location.String()], size = true, size+len(current.content); size > maxDocumentSize {
-			return len(isVisited), newSizeError(maxDocumentSize)
+		pages, isVisited[current.location.String()], size = append(pages, current), true, size+len(current.content)
+		if err := table.CheckSize(size, maxDocumentSize); err != nil {
+			return len(pages), err
 		}
 		previousCount := b.entryCount
-		envelope, err := b.addDocument(current.content)
-		if err != nil {
-			return len(isVisited), err
+		if current.envelope, err = b.addDocument(current.content); err != nil {
+			return len(pages), err
 		}
 		if emptyCount++; b.entryCount > previousCount {
 			emptyCount = 0
 		}
-		next, err := findNextPage(current.location, current.header, envelope)
+		next, err := current.findNextPage(b.getEntriesPath())
 		if err != nil {
-			return len(isVisited), err
-		}
-		if len(isVisited) == 1 {
-			firstPageError = checkFirstPage(current, next, envelope, b.getEntriesPath(), b.entryCount)
+			return len(pages), err
 		}
 		if next == nil || emptyCount == maxEmptyPageCount || emptyCount > 0 && isVisited[next.String()] {
-			return len(isVisited), checkLastPage(current, envelope, b.getEntriesPath(), len(isVisited), b.entryCount, firstPageError)
+			break
 		}
 		if isVisited[next.String()] {
-			return len(isVisited), fmt.Errorf("page %d links to an earlier page", len(isVisited))
+			return len(pages), fmt.Errorf("page %d links to an earlier page", len(pages))
 		}
 		if current, err = readPage(ctx, next, ""); err != nil {
-			return 1 + len(isVisited), fmt.Errorf("page %d: %w", 1+len(isVisited), err)
+			return 1 + len(pages), fmt.Errorf("page %d: %w", 1+len(pages), err)
 		}
 	}
+	if b.IsComplete {
+		return len(pages), nil
+	}
+	return len(pages), checkComplete(pages, b.getEntriesPath(), b.entryCount)
 }

@@ -1,21 +1,16 @@
 package directory
 
 import (
-	"bytes"
-	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"net/http"
 	"net/url"
-	"os"
 	"strings"
 	"time"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"gossipmap/internal/directory/table"
 )
 
 const (
@@ -39,6 +34,8 @@ type page struct {
 	location *url.URL
 	header   http.Header
 	content  []byte
+	// envelope holds the fields around the entries of a JSON document.
+	envelope []field
 }
 
 func parseLocation(location string) (*url.URL, error) {
@@ -72,7 +69,7 @@ func removeCredentials(message string, location *url.URL) string {
 // readPage returns nil if the server reports that the page still has etag. Errors name only the host of location.
 func readPage(ctx context.Context, location *url.URL, etag string) (*page, error) {
 	if location.Scheme == "file" {
-		content, err := readFile(location.Path)
+		content, err := table.ReadFile(location.Path, maxDocumentSize)
 		if pathError, hasPath := errors.AsType[*fs.PathError](err); hasPath { // the path can be a URL without its scheme
 			err = fmt.Errorf("directory-url does not start with http:// or https://, so it names a file: %w", pathError.Err)
 		}
@@ -95,50 +92,6 @@ func readPage(ctx context.Context, location *url.URL, etag string) (*page, error
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("GET from %s returned %d %s", location.Host, response.StatusCode, http.StatusText(response.StatusCode))
 	}
-	content, err := readLimited(response.Body, maxDocumentSize)
+	content, err := table.ReadLimited(response.Body, maxDocumentSize)
 	return &page{location: response.Request.URL, header: response.Header, content: content}, err
-}
-
-func readFile(path string) ([]byte, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, err
-	}
-	if !info.Mode().IsRegular() { // opening a pipe would block
-		return nil, fmt.Errorf("%s is not a regular file", path)
-	}
-	if info.Size() > maxDocumentSize {
-		return nil, newSizeError(maxDocumentSize)
-	}
-	return os.ReadFile(path)
-}
-
-// ErrTooLarge means that a document exceeds its limit of bytes.
-var ErrTooLarge = errors.New("the size exceeds the limit")
-
-func newSizeError(limit int) error {
-	return fmt.Errorf("%w of %d bytes", ErrTooLarge, limit)
-}
-
-func readLimited(source io.Reader, limit int) ([]byte, error) {
-	content, err := io.ReadAll(io.LimitReader(source, int64(limit)+1))
-	if len(content) > limit {
-		return nil, newSizeError(limit)
-	}
-	return content, err
-}
-
-// decodeText decompresses gzip to at most maxSize bytes, removes a byte order mark, converts UTF-16
-// and makes every line end a line feed.
-func decodeText(document []byte, maxSize int) ([]byte, error) {
-	if archive, err := gzip.NewReader(bytes.NewReader(document)); err == nil {
-		if document, err = readLimited(archive, maxSize); err != nil {
-			return nil, fmt.Errorf("decompress gzip: %w", err)
-		}
-	}
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), document)
-	if err != nil || !bytes.ContainsRune(text, '\r') {
-		return text, err
-	}
-	return bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n")), nil
 }

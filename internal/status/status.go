@@ -76,6 +76,7 @@ type Cluster struct {
 	SchedulePaused bool `json:"schedule_paused"`
 	// DialErrors counts the probers' missing peer connections by cause.
 	DialErrors map[string]int `json:"dial_errors,omitempty"`
+	OptOuts    OptOutSummary  `json:"opt_outs"`
 	// Sweep is nil unless a sweep is running.
 	Sweep *Sweep `json:"sweep,omitempty"`
 }

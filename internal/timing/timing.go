@@ -25,6 +25,8 @@ const (
 	CommandInterval   = 500 * time.Millisecond
 	// DirectoryPollInterval is how often a running sweep reads the directory.
 	DirectoryPollInterval = time.Second
+	// OptOutPollInterval is how often every coordinator reads its opt-out file.
+	OptOutPollInterval = 500 * time.Millisecond
 	// ReplanInterval is how often an engine without work is asked again, if no event arrives.
 	ReplanInterval = 250 * time.Millisecond
 )

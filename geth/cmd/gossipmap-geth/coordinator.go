@@ -29,6 +29,7 @@ const defaultMaxGas = 60_000_000
 func getCapabilities() protocol.Capabilities {
 	return protocol.Capabilities{
 		Receipts: true, RelayModel: "push-or-announce", MaxLinkDelay: maxLinkDelay, ResolveAddress: devp2p.ResolveAddress, GetPeerKey: devp2p.GetPeerKey,
+		ParseKey: devp2p.ParseKey,
 	}
 }
 

@@ -27,9 +27,10 @@ type Address struct {
 }
 
 // Parse accepts [SCHEME://][KEY@]HOST[:PORT], with a path or a query after a scheme, and a libp2p multiaddr.
+// With an error it returns the parts before the invalid one.
 func Parse(text string) (Address, error) {
 	if strings.HasPrefix(text, "/") {
-		return parseMultiaddr(text), nil
+		return parseMultiaddr(text)
 	}
 	key, endpoint, hasKey := strings.Cut(text, "@")
 	if strings.Contains(text, "://") {
@@ -52,15 +53,18 @@ func Parse(text string) (Address, error) {
 }
 
 // parseMultiaddr returns the first host, port and key. It accepts any other component, because their set is open.
-func parseMultiaddr(text string) Address {
+func parseMultiaddr(text string) (Address, error) {
 	components := strings.Split(text, "/")
 	findValue := func(names ...string) string {
 		index := slices.IndexFunc(components[:len(components)-1], func(name string) bool { return slices.Contains(names, name) })
 		return components[index+1] // components[0] is empty
 	}
-	key := findValue("p2p", "ipfs")
-	parsed, _ := newAddress(key, findValue("ip4", "ip6", "dns", "dns4", "dns6", "dnsaddr"), findValue("tcp", "udp")) // it keeps the valid parts
-	return parsed
+	host := findValue("ip4", "ip6", "dns", "dns4", "dns6", "dnsaddr")
+	parsed, _ := newAddress(findValue("p2p", "ipfs"), host, findValue("tcp", "udp")) // it keeps the valid parts
+	if host != "" && parsed.Host == "" {
+		return parsed, errInvalidHost
+	}
+	return parsed, nil
 }
 
 func newAddress(key, host, port string) (Address, error) {
@@ -112,7 +116,7 @@ func isHostName(name string) bool {
 	if slices.Contains(labels, "") || len(labels) > 1 && (len(last) < 2 || unicode.IsDigit(rune(last[0]))) {
 		return false
 	}
-	return !strings.ContainsFunc(name, func(r rune) bool { return !isAlphanumeric(r) && !strings.ContainsRune("._-", r) })
+	return strings.ContainsFunc(name, isAlphanumeric) && !strings.ContainsFunc(name, func(r rune) bool { return !isAlphanumeric(r) && !strings.ContainsRune("._-", r) })
 }
 
 func isAlphanumeric(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) }

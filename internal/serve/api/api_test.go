@@ -99,7 +99,7 @@ func TestInvalidRequests(t *testing.T) {
 	s.requireResponse("GET /v1/snapshots/1/what-if?attribute=region", "", 400, "not NAME=VALUE")
 	s.requireResponse("GET /v1/snapshots/1/what-if?attribute=region=europa", "", 400, "the values are")
 	s.requireResponse("GET /v1/snapshots/1/cut?from_peer=a&to_attribute=region=europe", "", 400, "in both groups")
-	s.requireResponse("POST /v1/snapshots/1/ranking", "a,x", 400, "is not a header")
+	s.requireResponse("POST /v1/snapshots/1/ranking", "a,x", 400, "has no header with the key column")
 	s.requireResponse("POST /v1/snapshots/1/ranking", "id,host\nA,x", 400, "no id of the attributes is a peer")
 	s.requireResponse("PUT /v1/snapshots/latest/withdrawal", `{"reason":"r"}`, 400, "not a positive integer")
 	s.requireResponse("PUT /v1/snapshots/1/withdrawal", "", 400, "invalid reason")

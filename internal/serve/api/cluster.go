@@ -50,7 +50,11 @@ func (s *server) getCluster(r *http.Request, _ []byte) (any, error) {
 		return nil, err
 	}
 	cluster, err := s.Controller.GetCluster(r.Context())
+	if err != nil {
+		return nil, err
+	}
 	cluster.Coordinators = s.Node.GetStatus().Members
+	cluster.OptOuts, err = s.getOptOutSummary(r)
 	return cluster, err
 }
 

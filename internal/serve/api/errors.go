@@ -48,7 +48,7 @@ func getStatusCode(err error) int {
 		return http.StatusForbidden
 	case isAny(archive.ErrNotFound, query.ErrUnknownPeer, status.ErrUnknownProber, replica.ErrUnknownMember):
 		return http.StatusNotFound
-	case isAny(status.ErrSweepRunning, status.ErrSweepNotRunning, archive.ErrSweepEnded):
+	case isAny(status.ErrSweepRunning, status.ErrSweepNotRunning, archive.ErrSweepEnded, status.ErrOptOutListed):
 		return http.StatusConflict
 	case isAny(export.ErrUnrepresentable):
 		return http.StatusUnprocessableEntity

@@ -94,6 +94,38 @@ paths:
       responses:
         "204": {description: The address is saved.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/opt-outs:
+    get:
+      operationId: listOptOuts
+      summary: Every opt-out entry that a coordinator has read, and that was not removed.
+      x-permission: admin
+      responses:
+        "200":
+          description: The list.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        entry: {type: string}
+                        listed_by: {type: array, items: {type: string}, description: The coordinators whose files still have the entry.}
+                        unmatched: {type: boolean, description: The entry matched no peer in the latest reading of the directory.}
+                  file_errors: {$ref: "#/components/schemas/OptOutFileErrors"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/opt-outs/{entry}:
+    delete:
+      operationId: removeOptOut
+      summary: Remove an opt-out entry. The status is 409 while a coordinator's file has it.
+      x-permission: admin
+      parameters: [{name: entry, in: path, required: true, schema: {type: string}}]
+      responses:
+        "204": {description: The entry is removed.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/backup:
     get:
       operationId: getBackup
@@ -481,7 +513,18 @@ components:
         schedule_pending: {type: boolean, description: True until a new leader has decided next_sweep_at.}
         schedule_paused: {type: boolean, description: True from a restore until a client requests a sweep.}
         dial_errors: {type: object, additionalProperties: {type: integer}, description: Missing peer connections by cause.}
+        opt_outs:
+          type: object
+          properties:
+            entry_count: {type: integer}
+            unmatched_count: {type: integer, description: The entries that matched no peer in the latest reading of the directory.}
+            unmatched_entries: {type: array, items: {type: string}, description: Only with the admin token.}
+            file_errors: {$ref: "#/components/schemas/OptOutFileErrors"}
         sweep: {$ref: "#/components/schemas/Sweep"}
+    OptOutFileErrors:
+      type: object
+      additionalProperties: {type: string}
+      description: The error in each coordinator's opt-out file, by name. Any error refuses sweeps.
     Prober:
       type: object
       properties:
@@ -555,6 +598,7 @@ components:
           properties:
             skipped_count: {type: integer}
             skip_reason: {type: string}
+            merged_count: {type: integer, description: The entries with the id of an earlier one.}
             opt_out_count: {type: integer}
             dropped_attribute_count: {type: integer}
             address_attributes: {type: array, items: {type: string}, description: The attributes that are omitted because they contain addresses.}

@@ -45,6 +45,8 @@ func (s *server) listRoutes() []route {
 		{http.MethodPut, "/v1/probers/{name}/drain", admin, s.writeOnLeader(s.setProberDrained)},
 		{http.MethodDelete, "/v1/probers/{name}/drain", admin, s.writeOnLeader(s.setProberDrained)},
 		{http.MethodPut, "/v1/members/{name}", admin, s.writeOnLeader(s.setMemberAddress)},
+		{http.MethodGet, "/v1/opt-outs", admin, s.listOptOuts},
+		{http.MethodDelete, "/v1/opt-outs/{entry}", admin, s.writeOnLeader(s.removeOptOut)},
 		{http.MethodGet, "/v1/backup", admin, s.getBackup},
 
 		{http.MethodGet, "/v1/sweeps", read, s.listSweeps},

@@ -10,18 +10,20 @@ import (
 
 // The key space. A NUMBER has 20 decimal digits, so that keys sort numerically.
 const (
-	keyLeader         = "leader"       // leaderRecord
-	keyAdmission      = "admission"    // admissionRecord
-	keyShortage       = "shortage"     // Shortage
-	keyResumedRestore = "resumed"      // time of the last restore that a requested sweep has followed
-	prefixState       = "state/"       // NAME -> bytes
-	prefixSweep       = "sweep/"       // NUMBER -> measurement.Sweep
-	prefixManifest    = "manifest/"    // NUMBER -> snapshot.Manifest
-	prefixWithdrawal  = "withdrawal/"  // NUMBER -> snapshot.Withdrawal
-	prefixPart        = "part/"        // sweep NUMBER, "/", SHA-256 of a value, "/", index NUMBER -> part of that value
-	prefixEvent       = "event/"       // sweep NUMBER, "/", sequence NUMBER -> eventRecord
-	prefixChunk       = "chunk/"       // sweep NUMBER, "/", byte offset NUMBER -> part of the JSON document
-	prefixObservation = "observation/" // sweep NUMBER, "/", observation ID -> measurement.Observation
+	keyLeader           = "leader"             // leaderRecord
+	keyAdmission        = "admission"          // admissionRecord
+	keyShortage         = "shortage"           // Shortage
+	keyResumedRestore   = "resumed"            // time of the last restore that a requested sweep has followed
+	keyUnmatchedOptOuts = "unmatched-opt-outs" // sorted entries
+	prefixOptOut        = "opt-out/"           // coordinator NAME -> optOutRecord
+	prefixState         = "state/"             // NAME -> bytes
+	prefixSweep         = "sweep/"             // NUMBER -> measurement.Sweep
+	prefixManifest      = "manifest/"          // NUMBER -> snapshot.Manifest
+	prefixWithdrawal    = "withdrawal/"        // NUMBER -> snapshot.Withdrawal
+	prefixPart          = "part/"              // sweep NUMBER, "/", SHA-256 of a value, "/", index NUMBER -> part of that value
+	prefixEvent         = "event/"             // sweep NUMBER, "/", sequence NUMBER -> eventRecord
+	prefixChunk         = "chunk/"             // sweep NUMBER, "/", byte offset NUMBER -> part of the JSON document
+	prefixObservation   = "observation/"       // sweep NUMBER, "/", observation ID -> measurement.Observation
 )
 
 func makeKey[N ~uint64](prefix string, number N) string {

@@ -142,7 +142,7 @@ func (l *loop) allowsExchange(id uint64, message *raftpb.Message) bool {
 }
 
 func (l *loop) stepMessage(message *raftpb.Message) error {
-	if !l.allowsExchange(message.GetFrom(), message) || !l.admitMessage(message) {
+	if !l.allowsExchange(message.GetFrom(), message) || !l.admitMessage(message) || message.GetType() == raftpb.MsgProp && !l.hasLeadership() {
 		return nil
 	}
 	if err := l.raiseTerm(getPreVoteTerm(message)); err != nil {

@@ -31,7 +31,7 @@ type operation struct {
 // command is the payload of a log entry.
 type command struct {
 	_ struct{} `cbor:",toarray"`
-	// ID is unique within the entry's term.
+	// ID is unique within the entry's term. Each process counts from a random value.
 	ID         uint64
 	Operations []operation
 }

@@ -46,7 +46,7 @@ func (k *link) sendMessage(message *raftpb.Message) bool {
 		return false
 	}
 	queue := k.queue
-	if message.GetType() == raftpb.MsgApp {
+	if message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgProp {
 		queue = k.appendQueue
 	}
 	payload, err := proto.Marshal(message)

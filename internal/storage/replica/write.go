@@ -25,13 +25,9 @@ func (n *Node) Write(ctx context.Context, term uint64, transaction *Transaction)
 	if leadership == nil || leadership.Term != term || leadership.Context.Err() != nil {
 		return fmt.Errorf("%w in term %d", ErrNotLeader, term)
 	}
-	id := n.lastCommandID.Add(1)
-	payload, err := codec.Marshal(command{ID: id, Operations: transaction.operations})
+	id, payload, err := n.encodeCommand(transaction)
 	if err != nil {
 		return err
-	}
-	if len(payload) > MaxTransactionBytes {
-		return fmt.Errorf("%w: a transaction has %d bytes, the limit is %d", ErrTooLarge, len(payload), MaxTransactionBytes)
 	}
 	writeContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -43,6 +39,42 @@ func (n *Node) Write(ctx context.Context, term uint64, transaction *Transaction)
 		}
 		l.writes[id] = result
 	})
+}
+
+func (n *Node) encodeCommand(transaction *Transaction) (id uint64, payload []byte, err error) {
+	id = n.lastCommandID.Add(1)
+	payload, err = codec.Marshal(command{ID: id, Operations: transaction.operations})
+	if len(payload) > MaxTransactionBytes {
+		err = fmt.Errorf("%w: a transaction has %d bytes, the limit is %d", ErrTooLarge, len(payload), MaxTransactionBytes)
+	}
+	return id, payload, err
+}
+
+// Submit sends transaction to the leader, from any member that has caught up, and does not wait. The transaction
+// can be lost, or commit at any later time in any term, so it must Require the values from which it was derived.
+func (n *Node) Submit(ctx context.Context, transaction *Transaction) error {
+	_, payload, err := n.encodeCommand(transaction)
+	if err != nil {
+		return err
+	}
+	return n.current.Load().postEvent(ctx, func(l *loop) error {
+		status := l.raft.BasicStatus()
+		switch {
+		case !l.isCaughtUp || status.Lead == raft.None:
+		case status.Lead != status.ID:
+			l.sendMessage(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &status.ID, To: &status.Lead, Entries: []*raftpb.Entry{{Data: payload}}})
+		case l.hasLeadership():
+			_ = l.raft.Propose(payload) // the caller repeats a lost transaction
+		}
+		return nil
+	})
+}
+
+// hasLeadership reports whether this member may write in its current term.
+func (l *loop) hasLeadership() bool {
+	leadership, _ := l.shared.getLeadership()
+	status := l.raft.BasicStatus()
+	return leadership != nil && leadership.Term == status.GetTerm() && leadership.Context.Err() == nil
 }
 
 func (l *loop) proposeCommand(term uint64, payload []byte) error {

@@ -71,7 +71,8 @@ func StartCluster(t testing.TB, credentials *security.Credentials) *Cluster {
 // GetFollowerURL returns the URL of a coordinator that forwards to the leader.
 func (c *Cluster) GetFollowerURL() string { return c.Servers[1].URL }
 
-func (c *Cluster) newWriter() *archive.Writer {
+// NewWriter returns a writer of the current leadership.
+func (c *Cluster) NewWriter() *archive.Writer {
 	leader, leadership := c.replicas.AwaitLeader()
 	return archive.New(leader.GetNode()).NewWriter(leadership)
 }
@@ -95,7 +96,7 @@ func (c *Cluster) Withdraw(number uint64, reason string) {
 // Publish stores a sweep, whose ID must be the next, and publishes its snapshot.
 func (c *Cluster) Publish(sweep *evidencetest.Sweep) snapshot.Manifest {
 	c.t.Helper()
-	ctx, writer := c.t.Context(), c.newWriter()
+	ctx, writer := c.t.Context(), c.NewWriter()
 	record, err := writer.CreateSweep(ctx, sweep.Record)
 	require.NoError(c.t, err)
 	for _, event := range sweep.Events {

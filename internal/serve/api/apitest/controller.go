@@ -35,7 +35,7 @@ func (c *controller) findRunningSweep(ctx context.Context) *status.Sweep {
 
 func (c *controller) RunWrite(ctx context.Context, attempt status.WriteAttempt, operation func(context.Context) (any, error)) (any, error) {
 	if c.isLeader {
-		if _, err := c.cluster.newWriter().AdmitWrite(ctx, attempt); err != nil {
+		if _, err := c.cluster.NewWriter().AdmitWrite(ctx, attempt); err != nil {
 			return nil, err
 		}
 	}
@@ -52,7 +52,7 @@ func (c *controller) StartSweep(ctx context.Context, request status.SweepRequest
 	case request.Budget == refusedBudget:
 		record.Outcome, record.Reason = measurement.OutcomeRefused, "budget is too low"
 	}
-	return c.cluster.newWriter().CreateSweep(ctx, record)
+	return c.cluster.NewWriter().CreateSweep(ctx, record)
 }
 
 func (c *controller) CancelSweep(ctx context.Context, id measurement.SweepID) error {
@@ -64,7 +64,7 @@ func (c *controller) CancelSweep(ctx context.Context, id measurement.SweepID) er
 		return status.ErrSweepNotRunning
 	}
 	running.Outcome = measurement.OutcomeCancelled
-	return c.cluster.newWriter().UpdateSweep(ctx, running.Sweep)
+	return c.cluster.NewWriter().UpdateSweep(ctx, running.Sweep)
 }
 
 func (c *controller) SetProberDrained(_ context.Context, name string, drained bool) error {

@@ -53,6 +53,7 @@ function createProgressCard(sweep, budget) {
       ["Started", formatTime(sweep.started_at)],
       ["Budget", `${budget.credits_in_use} of ${budget.limit} message credits in use, ${budget.layers_per_batch} layers per batch`],
       ["Invalid entries", directory.skipped_count && `${formatNumber(directory.skipped_count)} in the directory; the first: ${directory.skip_reason}`],
+      ["Entries with a repeated id", directory.merged_count],
       ["Opted-out peers", directory.opt_out_count],
       ["Dropped attributes", directory.dropped_attribute_count],
       ["Attributes omitted for their addresses", directory.address_attributes?.join(", ")],
