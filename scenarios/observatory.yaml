@@ -49,6 +49,7 @@ mapper:
   coordinators: 3
   probers: 60
   sweeps: 1
+  sweep_interval: 0s          # unless 0s, the coordinators' schedule starts the sweeps
   flood_limit: null           # null configures the network's value
   replace_bump_percent: null
   max_link_delay: 3s          # the link delay that the operator assumes

@@ -12,8 +12,8 @@ import (
 func newServeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "serve DIR",
-		Short: "Serve the web page and the API on the maps of a finished run",
-		Long:  "Restart the coordinators of the run or demo whose output directory is DIR, without a network or probers.",
+		Short: "Serve the web page and the API on the maps of a finished run or simulation",
+		Long:  "Start coordinators, without a network or probers, on DIR: the output directory of run, demo or simulate.",
 		Args:  cobra.ExactArgs(1),
 	}
 	flags := addLaunchFlags(command)

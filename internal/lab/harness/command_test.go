@@ -136,3 +136,21 @@ func TestNoProcessOutlivesTheHarness(t *testing.T) {
 		})
 	}
 }
+
+func TestServeOpensASimulationWithItsEvidence(t *testing.T) {
+	programs, outputPath := prepareClusterTest(t)
+	summary, err := exec.CommandContext(t.Context(), programs.Lab, "simulate", writeSmallScenario(t, "[]"),
+		"--set", "mapper={sweeps: 2, sweep_interval: 10s}", "--output", outputPath).CombinedOutput()
+	require.NoError(t, err, "%s", summary)
+	serve := exec.CommandContext(t.Context(), programs.Lab, "serve", outputPath)
+	session, err := measure.NewSession(client.Config{URLs: []string{startAndWaitForOutput(t, serve, `http://[\d.:]+`)}})
+	require.NoError(t, err)
+	defer session.Close()
+	expected, err := os.ReadFile(filepath.Join(outputPath, "snapshots", "2.json"))
+	require.NoError(t, err)
+	verification, err := session.VerifySnapshot(t.Context(), 2, expected)
+	require.NoError(t, err)
+	require.True(t, verification.Verified, verification.Reason)
+	require.NoError(t, serve.Process.Signal(syscall.SIGINT))
+	require.NoError(t, serve.Wait())
+}

@@ -148,6 +148,7 @@ func (e *experiment) connectToCluster(ctx context.Context, endpoints Endpoints) 
 // sweep as refused, with the error as the reason.
 func (e *experiment) runSweeps(ctx context.Context, options measure.SweepOptions) error {
 	defer e.session.ReadLatestFromAll(ctx)
+	options.Interval = e.scenario.Mapper.SweepInterval
 	options.ExtraTimeout += max(0, e.getLongestExpiry()-gossip.ChannelExpiry)
 	if e.sharesNetwork {
 		options.ExtraTimeout += contentionTimeout

@@ -9,6 +9,7 @@ import (
 	"gossipmap/client"
 	"gossipmap/internal/lab/harness/cluster"
 	"gossipmap/internal/lab/harness/process"
+	"gossipmap/internal/lab/scenario"
 )
 
 func TestMeasureToleratesAnUnreachableCoordinator(t *testing.T) {
@@ -19,7 +20,7 @@ func TestMeasureToleratesAnUnreachableCoordinator(t *testing.T) {
 	})
 	require.NoError(t, err)
 	defer local.Stop()
-	require.NoError(t, local.StartAll(writeSmallScenario(t, "[]")))
+	require.NoError(t, local.StartAll(t.Context(), writeSmallScenario(t, "[]")))
 	closedPort, err := process.ReservePort()
 	require.NoError(t, err)
 	defer closedPort.Close()
@@ -32,4 +33,14 @@ func TestMeasureToleratesAnUnreachableCoordinator(t *testing.T) {
 	requirePublished(t, report)
 	require.Positive(t, report.AcknowledgedObservations)
 	require.FileExists(t, filepath.Join(outputPath, "snapshots", "1.json"))
+}
+
+func TestRunFollowsScheduledSweeps(t *testing.T) {
+	config, err := scenario.Parse([]byte(smallScenario), ".", "mapper={sweeps: 2, sweep_interval: 10s, exclusive_channels: false}")
+	require.NoError(t, err)
+	report, err := runCluster(t, config, cluster.Launch{})
+	require.NoError(t, err)
+	requirePublished(t, report)
+	require.Len(t, report.Sweeps, 2)
+	require.Greater(t, report.Sweeps[1].ID, report.Sweeps[0].ID+1, "only a schedule records missed slots")
 }

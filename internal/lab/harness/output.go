@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"gossipmap/internal/lab/scenario"
+	"gossipmap/internal/lab/sweeplog"
 	"gossipmap/internal/lab/timeline"
 )
 
@@ -75,7 +76,7 @@ func lockOutputDirectory(path string, openFlags int) (*outputDirectory, error) {
 
 func (o *outputDirectory) resetEntries() error {
 	for _, pattern := range []string{
-		reportFile, truthFile, historyFile, timeline.FileName, stateDirectory, snapshotDirectory + "/*.json", logDirectory + "/*.log",
+		reportFile, truthFile, historyFile, timeline.FileName, sweeplog.FileName, stateDirectory, snapshotDirectory + "/*.json", logDirectory + "/*.log",
 	} {
 		names, _ := fs.Glob(os.DirFS(o.path), pattern) // the patterns are well formed
 		for _, name := range names {

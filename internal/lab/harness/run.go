@@ -87,7 +87,7 @@ func (e *experiment) startCluster(ctx context.Context, local *cluster.Cluster) e
 	s := e.scenario
 	e.console.printLine("Starting %q with seed %d: %d peers, %d links, %d coordinators, %d probers. Logs: %s",
 		s.Name, s.Seed, s.Network.Peers, s.Network.Links, s.Mapper.Coordinators, s.Mapper.Probers, e.output.getPath(logDirectory))
-	if err := local.StartAll(e.output.getPath(scenarioFile)); err != nil {
+	if err := local.StartAll(ctx, e.output.getPath(scenarioFile)); err != nil {
 		return err
 	}
 	return e.connectToProcesses(ctx, local)

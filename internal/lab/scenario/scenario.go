@@ -104,9 +104,11 @@ type Churn struct {
 
 // Mapper describes the measuring cluster and its settings.
 type Mapper struct {
-	Coordinators  int           `yaml:"coordinators"`
-	Probers       int           `yaml:"probers"`
-	Sweeps        int           `yaml:"sweeps"`
+	Coordinators int `yaml:"coordinators"`
+	Probers      int `yaml:"probers"`
+	Sweeps       int `yaml:"sweeps"`
+	// SweepInterval, unless 0, makes the coordinators' schedule start the sweeps.
+	SweepInterval time.Duration `yaml:"sweep_interval"`
 	MaxLinkDelay  time.Duration `yaml:"max_link_delay"`
 	MaxFalseLinks float64       `yaml:"max_false_links"`
 	// FloodLimit and ReplaceBumpPercent are nil if the operator configures the

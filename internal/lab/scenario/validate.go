@@ -154,6 +154,9 @@ func (m *Mapper) validate(v *validator) {
 	checkRange(v, "mapper.coordinators", m.Coordinators, 1, maxCoordinatorCount)
 	checkRange(v, "mapper.probers", m.Probers, 1, maxProberCount)
 	checkRange(v, "mapper.sweeps", m.Sweeps, 1, maxSweepCount)
+	if m.SweepInterval != 0 {
+		checkRange(v, "mapper.sweep_interval", m.SweepInterval, time.Second, 7*24*time.Hour)
+	}
 	validateRules(v, "mapper", PeerClass{FloodLimit: m.FloodLimit, ReplaceBumpPercent: m.ReplaceBumpPercent})
 	checkRange(v, "mapper.max_link_delay", m.MaxLinkDelay, time.Millisecond, 30*time.Second)
 	checkRange(v, "mapper.max_false_links", m.MaxFalseLinks, 0, 1e18)

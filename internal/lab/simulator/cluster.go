@@ -53,11 +53,15 @@ type leaderProcess struct {
 // StartCluster starts a leader with a resolved config, and a prober in each of regions.
 func StartCluster(network *virtual.Network, config leader.Config, regions []scenario.Region, random *rand.Rand, logger *slog.Logger) *Cluster {
 	c := &Cluster{Store: memory.NewStore(), config: config, network: network, random: random, logger: logger}
+	c.startProcesses(regions)
+	return c
+}
+
+func (c *Cluster) startProcesses(regions []scenario.Region) {
 	c.startLeader()
 	for index, region := range regions {
 		c.probers = append(c.probers, c.startProber(fmt.Sprintf("p%d", index), region))
 	}
-	return c
 }
 
 // GetLeader returns the core of the latest term.

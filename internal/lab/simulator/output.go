@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"gossipmap/internal/lab/score"
+	"gossipmap/internal/lab/sweeplog"
 	"gossipmap/internal/lab/timeline"
 	"gossipmap/snapshot"
 )
@@ -50,7 +51,7 @@ func (r *Result) WriteSummary(writer io.Writer) error {
 	return nil
 }
 
-// WriteFiles writes report.json, truth.jsonl, timeline.txt and snapshots/N.json under outputDirectory.
+// WriteFiles writes report.json, truth.jsonl, timeline.txt, sweeps.zst and snapshots/N.json under outputDirectory.
 func (r *Result) WriteFiles(outputDirectory string) error {
 	if err := os.MkdirAll(filepath.Join(outputDirectory, "snapshots"), 0o755); err != nil {
 		return err
@@ -78,5 +79,20 @@ func (r *Result) WriteFiles(outputDirectory string) error {
 		return err
 	}
 	report, err := json.MarshalIndent(r, "", "  ")
-	return cmp.Or(writeFile("report.json", append(report, '\n'), err), writeFile(timeline.FileName, tables.Bytes(), nil))
+	return cmp.Or(writeFile("report.json", append(report, '\n'), err), writeFile(timeline.FileName, tables.Bytes(), nil),
+		sweeplog.WriteFile(filepath.Join(outputDirectory, sweeplog.FileName), r.listLoggedSweeps()))
+}
+
+func (r *Result) listLoggedSweeps() []sweeplog.Sweep {
+	var logged []sweeplog.Sweep
+	for _, record := range r.records {
+		entry := sweeplog.Sweep{Record: record}
+		for _, sweep := range r.Sweeps {
+			if sweep.Snapshot != nil && sweep.SnapshotNumber == record.Snapshot {
+				entry.Events = sweep.Events
+			}
+		}
+		logged = append(logged, entry)
+	}
+	return logged
 }

@@ -64,6 +64,8 @@ type Result struct {
 	Sweeps    []*Sweep       `json:"sweeps"`
 	Network   truth.Counters `json:"network"`
 	Truth     *truth.Truth   `json:"-"`
+	// records holds those of Sweeps, and those of missed schedule slots.
+	records []measurement.Sweep
 }
 
 // Sweep is the state of one sweep. Durations are in virtual time.
@@ -96,7 +98,9 @@ type simulation struct {
 	// faults have not been applied yet.
 	faults []scenario.Fault
 	config *scenario.Scenario
-	tasks  map[measurement.SweepID][]timeline.Task
+	// sweepID is that of the latest sweep that the simulation has followed.
+	sweepID measurement.SweepID
+	tasks   map[measurement.SweepID][]timeline.Task
 }
 
 // Run simulates the sweeps of config. Equal arguments give an equal result.
@@ -111,8 +115,11 @@ func Run(ctx context.Context, config *scenario.Scenario, options Options) (*Resu
 	}
 	network.SetMachines(options.Machines)
 	s := &simulation{options: options, network: network, faults: slices.Clone(config.Faults), config: config, tasks: map[measurement.SweepID][]timeline.Task{}}
-	s.cluster = StartCluster(network, *mapperConfig, config.Network.AssignRegions(config.Mapper.Probers), rand.New(rand.NewPCG(config.Seed, 2)), s.newLogger())
-	s.cluster.EditDirectory = options.EditDirectory
+	s.cluster = &Cluster{
+		Store: newStore(config), EditDirectory: options.EditDirectory,
+		config: *mapperConfig, network: network, random: rand.New(rand.NewPCG(config.Seed, 2)), logger: s.newLogger(),
+	}
+	s.cluster.startProcesses(config.Network.AssignRegions(config.Mapper.Probers))
 	s.cluster.handleTask = func(id measurement.SweepID, task timeline.Task) { s.tasks[id] = append(s.tasks[id], task) }
 	if network.AdvanceTime(startupTime); options.HandleCluster != nil {
 		options.HandleCluster(s.cluster)
@@ -131,7 +138,9 @@ func Run(ctx context.Context, config *scenario.Scenario, options Options) (*Resu
 			sweep.Score = score.Evaluate(sweep.Snapshot, result.Truth, score.Options{Counters: &result.Network, Scenario: config})
 		}
 	}
-	return result, nil
+	records, err := s.cluster.Store.ListSweeps(ctx)
+	result.records = slices.DeleteFunc(records, func(record measurement.Sweep) bool { return record.ID > s.sweepID })
+	return result, err
 }
 
 func buildMapperConfig(config *scenario.Scenario, options Options) (*leader.Config, error) {
@@ -140,6 +149,8 @@ func buildMapperConfig(config *scenario.Scenario, options Options) (*leader.Conf
 	switch {
 	case config.Mapper.Probers < mapper.MinProbers:
 		return nil, fmt.Errorf("mapper.probers is %d; a sweep needs at least %d", config.Mapper.Probers, mapper.MinProbers)
+	case options.Gap > 0 && config.Mapper.SweepInterval > 0:
+		return nil, fmt.Errorf("gap is %v; expected 0 with mapper.sweep_interval", options.Gap)
 	case min(options.Gap, options.TimeLimit, options.MaxWindow) < 0:
 		return nil, fmt.Errorf("gap (%v), time limit (%v) and max window (%v) must not be negative", options.Gap, options.TimeLimit, options.MaxWindow)
 	}
@@ -147,7 +158,7 @@ func buildMapperConfig(config *scenario.Scenario, options Options) (*leader.Conf
 	s.Rules, s.MaxLinkDelay, s.MaxFalseLinks = config.GetMapperRules(), config.Mapper.MaxLinkDelay, config.Mapper.MaxFalseLinks
 	s.MaxWindow, s.Planner, s.ExclusiveChannels = cmp.Or(options.MaxWindow, s.MaxWindow), config.Mapper.Planner, config.Mapper.ExclusiveChannels
 	s.ReusedChannels = s.ReusedChannels && config.Mapper.ReusedChannels
-	mapper.Provenance.Network, mapper.Provenance.Simulated, mapper.SweepInterval = config.Name, true, 0
+	mapper.Provenance.Network, mapper.Provenance.Simulated, mapper.SweepInterval = config.Name, true, config.Mapper.SweepInterval
 	return mapper, cmp.Or(flags.Parse(options.MapperFlags), mapper.Resolve(), config.Validate())
 }
 

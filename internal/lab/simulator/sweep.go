@@ -16,13 +16,18 @@ import (
 // pollInterval is how often a simulation reads the progress of its sweep.
 const pollInterval = 100 * time.Millisecond
 
-// runSweep requests a sweep as a client would, and advances the time until it has ended.
+// runSweep requests a sweep as a client would, or waits for a scheduled one, and advances the time until it has ended.
 func (s *simulation) runSweep(ctx context.Context) (*Sweep, error) {
+	startSweep, isScheduled := s.requestSweep, s.config.Mapper.SweepInterval > 0
+	if isScheduled {
+		startSweep = func() (measurement.SweepID, error) { return s.waitForScheduledSweep(ctx) }
+	}
 	s.network.BeginSweep()
-	id, err := s.requestSweep()
+	id, err := startSweep()
 	if err != nil {
 		return nil, err
 	}
+	s.sweepID = id
 	// afterFirstResult and afterLastResult are copies of state, for extrapolation.
 	var state, afterFirstResult, afterLastResult Sweep
 	s.cluster.HandleEvent = func(event measurement.Event) {
@@ -39,7 +44,7 @@ func (s *simulation) runSweep(ctx context.Context) (*Sweep, error) {
 	var stages timeline.StageChanges
 	for record.EndedAt.IsZero() {
 		s.network.AdvanceTime(pollInterval)
-		record, err = s.cluster.Store.GetLatestSweep(ctx)
+		record, err = s.getRecord(ctx, id)
 		if err = cmp.Or(err, ctx.Err(), s.cluster.GetLeader().Err()); err != nil {
 			return nil, err
 		}
@@ -64,7 +69,10 @@ func (s *simulation) runSweep(ctx context.Context) (*Sweep, error) {
 		state.ExtrapolatedSeconds = extrapolateDuration(&afterFirstResult, &afterLastResult)
 	case measurement.OutcomeRunning, measurement.OutcomeRefused:
 	}
-	s.network.AdvanceTime(timing.SettleTimeout)
+	s.cluster.HandleEvent = nil
+	if !isScheduled { // otherwise the next sweep may be running
+		s.network.AdvanceTime(timing.SettleTimeout)
+	}
 	state.Timeline = s.buildTimeline(record, stages)
 	return &state, err
 }
@@ -82,6 +90,15 @@ func (s *simulation) requestSweep() (id measurement.SweepID, err error) {
 		}
 	}
 	return id, err
+}
+
+// getRecord returns the zero value if a test has replaced the store by one without the sweep.
+func (s *simulation) getRecord(ctx context.Context, id measurement.SweepID) (measurement.Sweep, error) {
+	records, err := s.cluster.Store.ListSweeps(ctx)
+	if int(id) > len(records) {
+		return measurement.Sweep{}, err
+	}
+	return records[id-1], err
 }
 
 func (s *simulation) readProgress(state *Sweep) {

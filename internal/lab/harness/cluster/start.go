@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -18,9 +19,15 @@ const coordinatorDelay = time.Millisecond
 
 // StartAll starts the emulator, the coordinators and the probers. The file at
 // scenarioPath holds Config.Scenario.
-func (c *Cluster) StartAll(scenarioPath string) error {
+func (c *Cluster) StartAll(ctx context.Context, scenarioPath string) error {
 	if err := c.startEmulator(scenarioPath); err != nil {
 		return err
+	}
+	if c.config.Scenario.Mapper.SweepInterval > 0 { // otherwise the first scheduled sweep would find no directory
+		err := c.Emulator.WaitUntilRunning(ctx)
+		if err != nil {
+			return err
+		}
 	}
 	return c.StartOnEmulatorOf(c)
 }
@@ -66,7 +73,7 @@ func (c *Cluster) StartCoordinators() error {
 		c.directoryURL = "http://" + addresses[3*count] + "/" // refuses connections
 	}
 	for index := range count {
-		c.addNode(fmt.Sprint("c", index), RoleCoordinator).region = scenario.CoordinatorRegion
+		c.addNode(GetCoordinatorName(index), RoleCoordinator).region = scenario.CoordinatorRegion
 	}
 	coordinators := c.listNodes(RoleCoordinator)
 	for index, n := range coordinators {
@@ -86,11 +93,17 @@ func (c *Cluster) StartCoordinators() error {
 	return startNodes(c.listNodes(RoleCoordinator)...)
 }
 
+// GetCoordinatorName returns the member name of a coordinator, which is also that of its disk in Config.StateDirectory.
+func GetCoordinatorName(index int) string { return fmt.Sprint("c", index) }
+
 // buildSettingFlags returns all that the mapper learns of the scenario.
 func (c *Cluster) buildSettingFlags() []string {
 	rules, mapper := c.config.Scenario.GetMapperRules(), c.config.Scenario.Mapper
+	if c.Emulator == nil {
+		mapper.SweepInterval = 0
+	}
 	flags := []string{
-		"--directory-url", c.directoryURL, "--sweep-interval", "0", "--simulated-network", "--network-name", c.config.Scenario.Name,
+		"--directory-url", c.directoryURL, "--sweep-interval", mapper.SweepInterval.String(), "--simulated-network", "--network-name", c.config.Scenario.Name,
 		"--flood-limit", fmt.Sprint(rules.FloodLimit), "--replace-bump-percent", fmt.Sprint(rules.ReplaceBumpPercent),
 		"--max-link-delay", mapper.MaxLinkDelay.String(), "--max-false-links", fmt.Sprint(mapper.MaxFalseLinks),
 	}

@@ -10,6 +10,7 @@ import (
 
 	"gossipmap/client"
 	"gossipmap/internal/lab/history"
+	"gossipmap/internal/measurement"
 	"gossipmap/internal/status"
 )
 
@@ -31,6 +32,8 @@ type Session struct {
 
 	coordinators []coordinator
 	readerCount  atomic.Int32
+	// scheduledID is that of the latest scheduled sweep that the session has followed.
+	scheduledID measurement.SweepID
 }
 
 // NewSession validates config. It opens no connection.

@@ -33,6 +33,8 @@ type SweepOptions struct {
 	// ExtraTimeout extends the timeouts behind ErrUnavailable and ErrStalled by the
 	// duration of planned faults.
 	ExtraTimeout time.Duration
+	// Interval, unless 0, is that of the coordinators' schedule. RunSweep then requests no sweep.
+	Interval time.Duration
 	// HandleProgress receives each state of the sweep, the final one included.
 	HandleProgress func(status.Sweep)
 }
@@ -60,12 +62,17 @@ type Advance struct {
 	OutageSeconds float64 `json:"outage_seconds,omitempty"`
 }
 
-// RunSweep requests a sweep and follows it to its end. After an error, the
-// result holds the last known state.
+// RunSweep requests a sweep, or waits for a scheduled one, and follows it to its end. After
+// an error, the result holds the last known state.
 func (s *Session) RunSweep(ctx context.Context, options SweepOptions) (SweepResult, error) {
 	result := SweepResult{RequestedAt: time.Now()}
 	var err error
-	if result.Record, err = s.startSweep(ctx); err != nil {
+	if options.Interval > 0 {
+		result.Record, result.RequestedAt, err = s.waitForScheduledSweep(ctx, options)
+	} else {
+		result.Record, err = s.startSweep(ctx)
+	}
+	if err != nil {
 		err = fmt.Errorf("start a sweep: %w", err)
 	} else {
 		err = s.followSweep(ctx, &result, options)
