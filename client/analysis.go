@@ -8,7 +8,8 @@ import (
 
 // encodeParameters returns a query with parameters and the nonzero options.
 func encodeParameters(parameters url.Values, options AnalysisOptions) string {
-	for name, value := range map[string]any{"seed": options.Seed, "source_count": options.SourceCount, "trial_count": options.TrialCount} {
+	values := map[string]any{"seed": options.Seed, "source_count": options.SourceCount, "trial_count": options.TrialCount, "random_graph_count": options.RandomGraphCount}
+	for name, value := range values {
 		if text := fmt.Sprint(value); text != "0" {
 			parameters.Set(name, text)
 		}
@@ -21,13 +22,13 @@ func (c *Client) GetAnalysis(ctx context.Context, number uint64, options Analysi
 	return fetchComputed[*Analysis](ctx, c, number, "/analysis"+encodeParameters(url.Values{}, options))
 }
 
-// GetWhatIf compares a snapshot with and without the peers of removed. options.TrialCount must be 0.
+// GetWhatIf compares a snapshot with and without the peers of removed. options.TrialCount and options.RandomGraphCount must be 0.
 func (c *Client) GetWhatIf(ctx context.Context, number uint64, removed Selection, options AnalysisOptions) (*WhatIf, error) {
 	parameters := url.Values{"peer": removed.Peers, "attribute": removed.Attributes}
 	return fetchComputed[*WhatIf](ctx, c, number, "/what-if"+encodeParameters(parameters, options))
 }
 
-// GetRanking ranks the values of an attribute by the damage of removing their peers. options.TrialCount must be 0.
+// GetRanking ranks the values of an attribute by the damage of removing their peers. options.TrialCount and options.RandomGraphCount must be 0.
 func (c *Client) GetRanking(ctx context.Context, number uint64, attribute string, options AnalysisOptions) (*Ranking, error) {
 	return fetchComputed[*Ranking](ctx, c, number, "/ranking"+encodeParameters(url.Values{"by": {attribute}}, options))
 }
@@ -38,7 +39,7 @@ func (c *Client) GetCut(ctx context.Context, number uint64, from, to Selection) 
 	return fetchComputed[*Cut](ctx, c, number, "/cut?"+parameters.Encode())
 }
 
-// GetTrend returns the metric series, churn and link lifetimes of the snapshots from first to last.
+// GetTrend returns the metric series, churn and link lifetimes of the snapshots from first to last. options.RandomGraphCount must be 0.
 func (c *Client) GetTrend(ctx context.Context, first, last uint64, options AnalysisOptions) (*Trend, error) {
 	r, err := c.prepareSlowRequest(ctx, first, "/trend/"+formatNumber(last)+encodeParameters(url.Values{}, options))
 	if err != nil {

@@ -76,6 +76,11 @@ type (
 	Clustering        = finding.Clustering
 	Betweenness       = finding.Betweenness
 	CentralPeer       = finding.CentralPeer
+	Distances         = finding.Distances
+	Communities       = finding.Communities
+	Ensemble          = finding.Ensemble
+	Comparison        = finding.Comparison
+	Relation          = finding.Relation
 	Broadcast         = finding.Broadcast
 	Removal           = finding.Removal
 	RemovalCurve      = finding.RemovalCurve
@@ -112,6 +117,9 @@ const (
 	BoundAtMost         = finding.BoundAtMost
 	BoundAtLeast        = finding.BoundAtLeast
 	BoundMapOnly        = finding.BoundMapOnly
+	RelationBelow       = finding.RelationBelow
+	RelationWithin      = finding.RelationWithin
+	RelationAbove       = finding.RelationAbove
 	FormatJSON          = export.FormatJSON
 	FormatCSV           = export.FormatCSV
 	FormatGraphML       = export.FormatGraphML

@@ -67,7 +67,9 @@ type Coverage struct {
 	AbsentPairCount       int64   `json:"absent_pair_count"`
 	UndecidedPairCount    int64   `json:"undecided_pair_count"`
 	EstimatedHiddenRelays float64 `json:"estimated_hidden_relays"`
-	ExpectedFalseLinks    float64 `json:"expected_false_links"`
+	// HiddenRelayBounds is nil in maps of earlier releases, whose estimate can be far too low.
+	HiddenRelayBounds  *CountBounds `json:"hidden_relay_bounds,omitempty"`
+	ExpectedFalseLinks float64      `json:"expected_false_links"`
 	// AbsenceHorizonMs is the link delay up to which every absence holds. It is 0 in maps of
 	// earlier releases, whose absences hold up to Settings.MaxLinkDelay.
 	AbsenceHorizonMs float64 `json:"absence_horizon_ms,omitempty"`
@@ -75,6 +77,13 @@ type Coverage struct {
 	// number of ids that the opt-out list removed. Neither kind is in Snapshot.Peers.
 	SkippedEntryCount int `json:"skipped_entry_count,omitempty"`
 	OptOutCount       int `json:"opt_out_count,omitempty"`
+}
+
+// CountBounds is a 95% interval.
+type CountBounds struct {
+	Lower int `json:"lower"`
+	// Upper is nil if the sweep could not tell.
+	Upper *int `json:"upper"`
 }
 
 // Grade states whether a map has a weakness that a study must consider.

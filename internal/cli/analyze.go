@@ -14,19 +14,23 @@ import (
 func newAnalyzeCommand() *cobra.Command {
 	var flags analysisFlags
 	compute := func(ctx context.Context, a *analysis.Analyzer) (*finding.Report, error) { return a.ComputeReport(ctx) }
-	command := newFindingCommand("analyze", "Compare a map's robustness with a random graph's; --json adds the curves", &flags, compute, formatAnalysis)
+	command := newFindingCommand("analyze", "Compare a map's robustness with that of random graphs; --json adds the curves and every peer's centrality", &flags, compute, formatAnalysis)
 	flags.addSampleFlags(command)
 	flags.addTrialFlag(command)
+	command.Flags().IntVar(&flags.options.RandomGraphCount, "random-graph-count", analysis.DefaultRandomGraphCount, "random graphs with the same degrees to compare with")
 	return command
 }
 
 func formatAnalysis(t *table, report *finding.Report) {
 	formatBasis(t, report.Basis)
 	t.addRow()
-	t.addRow("METRIC", "MAP", "RANDOM GRAPH")
-	random := listMetrics(&report.Random, nil)
-	for i, measured := range listMetrics(&report.Map, report.Bounds) {
-		t.addRow(measured.name, measured.text, random[i].text)
+	t.addRow("METRIC", "MAP", fmt.Sprintf("%d RANDOM GRAPHS: MEAN (95%% INTERVAL)", report.Options.RandomGraphCount), "MAP IS")
+	for _, row := range listMetrics(&report.Map, report.Bounds) {
+		if random, isCompared := report.Ensemble.Metrics[row.key]; isCompared {
+			t.addRow(row.name, row.text, fmt.Sprintf("%.4g (%.4g to %.4g)", random.Mean, random.Lower, random.Upper), random.Relation)
+		} else {
+			t.addRow(row.name, row.text, "-", "-")
+		}
 	}
 	t.addRow()
 	method := "exact"
@@ -36,46 +40,61 @@ func formatAnalysis(t *table, report *finding.Report) {
 	if len(report.Bounds) > 0 {
 		method += ", map only"
 	}
-	t.addRow("CENTRAL PEER", "REGION", "DEGREE", "BETWEENNESS ("+method+")")
+	t.addRow("CENTRAL PEER", "REGION", "DEGREE", "CORE", "ECCENTRICITY", "CLOSENESS", "BETWEENNESS ("+method+")")
 	for _, peer := range report.Map.Betweenness.Top {
-		t.addRow(peer.ID, peer.Region, peer.Degree, fmt.Sprintf("%.4g", peer.Betweenness))
+		t.addRow(peer.ID, peer.Region, peer.Degree, peer.CoreNumber, peer.Eccentricity, fmt.Sprintf("%.4g", peer.Closeness), fmt.Sprintf("%.4g", peer.Betweenness))
 	}
 }
 
-type metric struct{ name, text string }
+// metric is a row of a table. key selects its bound and its comparison with random graphs.
+type metric struct{ key, name, text string }
+
+func newMetric(bounds map[string]finding.Bound, key, name string, value any) metric {
+	return metric{key, name, formatBounded(bounds[key], value)}
+}
 
 func listMetrics(m *finding.Metrics, bounds map[string]finding.Bound) []metric {
-	assortativity := "undefined"
+	assortativity := metric{"assortativity", "assortativity", "undefined"}
 	if m.Assortativity != nil {
-		assortativity = formatBounded(bounds["assortativity"], *m.Assortativity)
+		assortativity.text = formatBounded(bounds["assortativity"], *m.Assortativity)
+	}
+	unit := "(hops)"
+	if !m.Distances.Exact {
+		unit = "(hops, from sampled sources)"
 	}
 	return slices.Concat([]metric{
-		{"degree min/median/max", formatBounded(bounds["max_degree"], fmt.Sprintf("%d/%d/%d", m.Degrees.Min, m.Degrees.Median, m.Degrees.Max))},
-		{"mean degree", formatBounded(bounds["mean_degree"], m.Degrees.Mean)},
+		newMetric(bounds, "max_degree", "degree min/median/max", fmt.Sprintf("%d/%d/%d", m.Degrees.Min, m.Degrees.Median, m.Degrees.Max)),
+		newMetric(bounds, "mean_degree", "mean degree", m.Degrees.Mean),
 	}, listComponentMetrics(m.Components, bounds), []metric{
-		{"bridges among measured peers", formatBounded(bounds["bridge_count"], len(m.Bridges))},
-		{"articulation points among measured peers", formatBounded(bounds["articulation_point_count"], len(m.ArticulationPoints))},
-		{"max core number", formatBounded(bounds["max_core_number"], m.Cores.MaxCoreNumber)},
-		{"average clustering", formatBounded(bounds["average_clustering"], m.Clustering.Average)},
-		{"assortativity", assortativity},
-		{"max betweenness", formatBounded(bounds["mean_betweenness"], m.Betweenness.Max)},
-		{"robustness, random removal", formatBounded(bounds["robustness_random"], m.Removal.Random.Robustness)},
-		{"robustness, removal by degree", formatBounded(bounds["robustness_by_degree"], m.Removal.ByDegree.Robustness)},
-		{"robustness, removal by region", formatBounded(bounds["robustness_by_region"], m.Removal.ByRegion.Robustness)},
+		newMetric(bounds, "bridge_count", "bridges among measured peers", len(m.Bridges)),
+		newMetric(bounds, "articulation_point_count", "articulation points among measured peers", len(m.ArticulationPoints)),
+		newMetric(bounds, "max_core_number", "max core number", m.Cores.MaxCoreNumber),
+		newMetric(bounds, "diameter", "diameter "+unit, m.Distances.Diameter),
+		newMetric(bounds, "radius", "radius "+unit, m.Distances.Radius),
+		newMetric(bounds, "mean_hop_count", "mean distance "+unit, m.Distances.MeanHopCount),
+		newMetric(bounds, "average_clustering", "average clustering", m.Clustering.Average),
+		newMetric(bounds, "modularity", "modularity", m.Communities.Modularity),
+		assortativity,
+		newMetric(bounds, "mean_betweenness", "mean betweenness", m.Betweenness.Mean),
+		newMetric(bounds, "centrality", "max betweenness", m.Betweenness.Max),
+		newMetric(bounds, "robustness_random", "robustness, random removal", m.Removal.Random.Robustness),
+		newMetric(bounds, "robustness_by_degree", "robustness, removal by degree", m.Removal.ByDegree.Robustness),
+		newMetric(bounds, "robustness_by_region", "robustness, removal by region", m.Removal.ByRegion.Robustness),
 	}, listBroadcastMetrics(m.Broadcast, bounds))
 }
 
 func listComponentMetrics(components finding.Components, bounds map[string]finding.Bound) []metric {
 	return []metric{
-		{"components", formatBounded(bounds["component_count"], components.Count)},
-		{"largest component", formatBounded(bounds["largest_component_size"], components.LargestSize)},
-		{"isolated peers", formatBounded(bounds["isolated_peer_count"], components.IsolatedPeerCount)},
+		newMetric(bounds, "component_count", "components", components.Count),
+		newMetric(bounds, "largest_component_size", "largest component", components.LargestSize),
+		newMetric(bounds, "isolated_peer_count", "isolated peers", components.IsolatedPeerCount),
 	}
 }
 
 func listBroadcastMetrics(times []finding.Broadcast, bounds map[string]finding.Bound) (metrics []metric) {
 	for _, broadcast := range times {
-		metrics = append(metrics, metric{fmt.Sprintf("broadcast to %d%% (ms)", broadcast.ReachedPercent), formatBroadcast(bounds, broadcast)})
+		percent := broadcast.ReachedPercent
+		metrics = append(metrics, metric{fmt.Sprintf("broadcast_%d_ms", percent), fmt.Sprintf("broadcast to %d%% (ms)", percent), formatBroadcast(bounds, broadcast)})
 	}
 	return metrics
 }

@@ -111,17 +111,21 @@ func TestClusterAndFilesGiveEqualResults(t *testing.T) {
 func TestTablesStateBoundsAndWeaknesses(t *testing.T) {
 	source := snapshottest.New([]string{"a", "b", "c", "d"}, [][2]string{{"a", "c"}, {"a", "b"}, {"b", "c"}, {"c", "d"}}...)
 	snapshottest.WithholdLinks(source, 1)
-	source.Coverage.SkippedEntryCount = 7
+	source.Coverage.SkippedEntryCount, source.Coverage.HiddenRelayBounds = 7, &snapshot.CountBounds{Lower: 2}
 	source.Quality = snapshot.Quality{Grade: snapshot.GradeDegraded, Reasons: []string{"reason"}, Weakens: []snapshot.ResultKind{snapshot.ResultChurn}}
 	startCluster(t).Publish(&evidencetest.Sweep{Snapshot: source})
 	requireOutput(t, "analyze", `(?s)weakened results +peer counts.*7 invalid entries.*1 of them uncertain.*`+
 		`largest component +at least 4 .*bridges among measured peers +at most 3 .*90% \(ms\) +at most `)
 	requireOutput(t, "what-if --peer b", `disconnected peers +1 \(map only\) \(undecided pairs may connect 1\)`)
+	requireOutput(t, "analyze --random-graph-count 3", `(?s)3 RANDOM GRAPHS.*diameter \(hops\) +3 \(map only\) +3 \(3 to 3\) +within.*modularity.*CLOSENESS`)
+	requireOutput(t, "what-if --peer b", `90% \(ms\) +at most .* no bound \(\S+ within the largest component, 2 of 3 peers\)`)
+	requireOutput(t, "what-if --peer a --peer b --peer c --peer d", `50% \(ms\) +at most .* no peers`)
+	requireOutput(t, "peer d", `(?s)instant +2027.*degraded.*hidden peers +unknown \(at least 2\).*the degree is at least 1: links to hidden`)
 	requireOutput(t, "rank", `\nasia +1 +1 \(map only\) \(undecided pairs may connect 1\) +at least 2 `)
 	requireOutput(t, "cut --from-peer a --to-peer c", `link cut among measured peers +at least 1`)
 	requireOutput(t, "diff 1 1", `weakened results +peer counts, comparisons`)
 	requireOutput(t, "undecided", `uncertain link +a +c`)
-	requireOutput(t, "pair c a", `(?s)undecided.*uncertain link.*strict`)
+	requireOutput(t, "pair c a", `(?s)instant +2027.*undecided.*uncertain link.*strict`)
 }
 
 func TestAttributesFileReachesFindingsAndExports(t *testing.T) {

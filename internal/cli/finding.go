@@ -85,11 +85,21 @@ func formatBasis(t *table, b finding.Basis) {
 	if b.SkippedEntryCount+b.OptOutCount > 0 {
 		t.addRow("directory", fmt.Sprintf("%d invalid entries skipped, %d opted out", b.SkippedEntryCount, b.OptOutCount))
 	}
-	t.addRow("hidden peers", fmt.Sprintf("%.0f estimated", b.EstimatedHiddenRelays))
+	t.addRow("hidden peers", formatHiddenPeers(b.EstimatedHiddenRelays, b.HiddenRelayBounds))
 	t.addRow("links", fmt.Sprintf("%d (%d pairs undecided, %d of them uncertain links)", b.LinkCount, b.UndecidedPairCount, b.UncertainLinkCount))
 	if len(b.Bounds) > 0 {
 		t.addRow("scope", "findings are about the mapped peers and links; the network can have more of both")
 	}
+}
+
+func formatHiddenPeers(estimate float64, bounds *snapshot.CountBounds) string {
+	switch {
+	case bounds == nil:
+		return fmt.Sprintf("%.0f estimated (no interval recorded; can be far more)", estimate)
+	case bounds.Upper == nil:
+		return fmt.Sprintf("unknown (at least %d)", bounds.Lower)
+	}
+	return fmt.Sprintf("%.0f estimated (95%% interval: %d to %d)", estimate, bounds.Lower, *bounds.Upper)
 }
 
 func formatAssumption(t *table, assumption string) {
@@ -138,11 +148,18 @@ func describeNetwork(provenance snapshot.Provenance) string {
 	return name
 }
 
+// formatBroadcast returns the time to reach a share of all analyzed peers.
 func formatBroadcast(bounds map[string]finding.Bound, b finding.Broadcast) string {
-	if bounds["broadcast"] == finding.BoundAtMost {
-		return fmt.Sprintf("at most %.1f (%.1f over mapped links)", b.MeanUpperMilliseconds, b.MeanMilliseconds)
+	switch all := b.AllPeers; {
+	case b.PeerCount == 0:
+		return "no peers"
+	case all == nil:
+		return fmt.Sprintf("no bound (%.1f within the largest component, %d of %d peers)", b.MeanMilliseconds, b.ComponentSize, b.PeerCount)
+	case bounds["broadcast"] == finding.BoundAtMost:
+		return fmt.Sprintf("at most %.1f (%.1f over mapped links)", all.Upper, all.Estimate)
+	default:
+		return formatBounded(bounds["broadcast"], fmt.Sprintf("%.1f (%.1f to %.1f)", all.Estimate, all.Lower, all.Upper))
 	}
-	return formatBounded(bounds["broadcast"], fmt.Sprintf("%.1f (%.1f to %.1f)", b.MeanMilliseconds, b.MeanLowerMilliseconds, b.MeanUpperMilliseconds))
 }
 
 func formatHeadlineBroadcast(bounds map[string]finding.Bound, times []finding.Broadcast) string {

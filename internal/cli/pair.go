@@ -28,6 +28,7 @@ func newPairCommand() *cobra.Command {
 
 func formatPair(t *table, pair query.Pair) {
 	t.addRow("snapshot", pair.Snapshot)
+	t.addRow("instant", formatTime(pair.Instant.Time()))
 	t.addRow("state", pair.State)
 	formatAssumption(t, pair.Assumption)
 	link := cmp.Or(pair.Link, pair.UncertainLink)

@@ -32,17 +32,19 @@ func formatNeighborhood(t *table, n query.Neighborhood) {
 	t.addRow("SNAPSHOT", "PEER", "REGION", "STATUS", "PROVED LINKS")
 	t.addRow(n.Snapshot, n.Peer.ID, n.Peer.Region, n.Peer.Status, len(n.Neighbors))
 	t.addRow()
+	t.addRow("instant", formatTime(n.Instant.Time()))
+	formatQuality(t, n.Quality)
 	formatAssumption(t, n.Assumption)
+	t.addRow("hidden peers", formatHiddenPeers(n.EstimatedHiddenRelays, n.HiddenRelayBounds))
+	t.addRow("scope", fmt.Sprintf("the degree is at least %d: links to hidden or unmeasured peers are not listed", len(n.Neighbors)))
 	for _, alias := range n.Peer.Aliases {
 		t.addRow("alias", alias)
 	}
 	for _, name := range slices.Sorted(maps.Keys(n.Peer.Attributes)) {
 		t.addRow("attribute", name+"="+n.Peer.Attributes[name])
 	}
-	if len(n.Peer.Aliases)+len(n.Peer.Attributes) > 0 || n.Assumption != "" {
-		t.addRow()
-	}
-	t.addRow("NEIGHBOR", "REGION", "DELAY")
+	t.addRow()
+	t.addRow("NEIGHBOR", "REGION", "DELAY (95% INTERVAL)")
 	for _, neighbor := range n.Neighbors {
 		t.addRow(neighbor.ID, neighbor.Region, formatDelay(neighbor.Delay))
 	}

@@ -61,7 +61,7 @@ func simulateSweeps(t *testing.T, scenarioText string, options simulator.Options
 }
 
 func analyzeSnapshot(t *testing.T, source *snapshot.Snapshot) (*analysis.Analyzer, finding.Metrics) {
-	analyzer, err := analysis.NewAnalyzer(query.NewIndex(source), finding.Options{})
+	analyzer, err := analysis.NewAnalyzer(query.NewIndex(source), finding.Options{RandomGraphCount: 2})
 	require.NoError(t, err)
 	report, err := analyzer.ComputeReport(t.Context())
 	require.NoError(t, err)
@@ -135,6 +135,8 @@ func listFindings(metrics finding.Metrics) map[string]float64 {
 	findings := metrics.ListScalars()
 	delete(findings, "assortativity")
 	findings["max_core_size"], findings["max_betweenness"] = float64(metrics.Cores.MaxCoreSize), metrics.Betweenness.Max
+	findings["diameter"], findings["mean_hop_count"] = float64(metrics.Distances.Diameter), metrics.Distances.MeanHopCount
+	findings["modularity"] = metrics.Communities.Modularity
 	for _, broadcast := range metrics.Broadcast {
 		findings[fmt.Sprintf("broadcast to %d%%", broadcast.ReachedPercent)] = broadcast.MeanMilliseconds
 	}

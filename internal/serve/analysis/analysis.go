@@ -24,6 +24,9 @@ const (
 	DefaultSourceCount = 256
 	DefaultTrialCount  = 20
 	maxTrialCount      = 10_000
+	// DefaultRandomGraphCount keeps the ensemble of a full-size map about as expensive as the rest of its report.
+	DefaultRandomGraphCount = 12
+	maxRandomGraphCount     = 1000
 )
 
 // ErrInvalidOptions is wrapped by the error for an option that is out of range.
@@ -37,9 +40,12 @@ func applyDefaults(o finding.Options) (finding.Options, error) {
 		return o, fmt.Errorf("%w: worker count %d is negative", ErrInvalidOptions, o.WorkerCount)
 	case o.TrialCount < 0 || o.TrialCount > maxTrialCount:
 		return o, fmt.Errorf("%w: trial count %d is outside [0, %d]", ErrInvalidOptions, o.TrialCount, maxTrialCount)
+	case o.RandomGraphCount != 0 && (o.RandomGraphCount < 2 || o.RandomGraphCount > maxRandomGraphCount):
+		return o, fmt.Errorf("%w: random graph count %d is outside [2, %d]", ErrInvalidOptions, o.RandomGraphCount, maxRandomGraphCount)
 	}
 	o.SourceCount = cmp.Or(o.SourceCount, DefaultSourceCount)
 	o.TrialCount = cmp.Or(o.TrialCount, DefaultTrialCount)
+	o.RandomGraphCount = cmp.Or(o.RandomGraphCount, DefaultRandomGraphCount)
 	o.WorkerCount = cmp.Or(o.WorkerCount, runtime.GOMAXPROCS(0))
 	return o, nil
 }
@@ -81,26 +87,53 @@ func NewAnalyzer(index *query.Index, options finding.Options) (*Analyzer, error)
 // GetBasis describes the snapshot.
 func (a *Analyzer) GetBasis() finding.Basis { return a.basis }
 
-// ComputeReport returns the metrics of the snapshot and of a random graph with the same degrees.
+// ComputeReport returns the metrics of the snapshot, and compares them with those of random graphs with the same degrees.
 func (a *Analyzer) ComputeReport(ctx context.Context) (*finding.Report, error) {
 	report := &finding.Report{FormatVersion: finding.FormatVersion, Basis: a.basis, Options: a.options}
-	random, err := rewireGraph(ctx, a.graph, a.options.Seed)
+	random, err := rewireGraph(ctx, a.graph, a.options.Seed, 0)
 	if err != nil {
 		return nil, err
 	}
-	for g, metrics := range map[*graph]*finding.Metrics{a.graph: &report.Map, random: &report.Random} {
-		if *metrics, err = computeMetrics(ctx, g, a.options); err != nil {
-			return nil, err
-		}
-		if metrics.Betweenness, err = computeBetweenness(ctx, g, selectBetweennessSources(g, a.options), a.options); err != nil {
-			return nil, err
-		}
+	if report.Map, report.Centrality, err = analyzeGraph(ctx, a.graph, a.options); err != nil {
+		return nil, err
+	}
+	if report.Random, _, err = analyzeGraph(ctx, random, a.options); err != nil {
+		return nil, err
+	}
+	if report.Ensemble, err = computeEnsemble(ctx, a.graph, report); err != nil {
+		return nil, err
 	}
 	return report, nil
 }
 
-// computeMetrics returns all metrics but betweenness.
-func computeMetrics(ctx context.Context, g *graph, options finding.Options) (metrics finding.Metrics, err error) {
+// analyzeGraph returns all metrics of g, and the centrality of each peer.
+func analyzeGraph(ctx context.Context, g *graph, options finding.Options) (finding.Metrics, []finding.CentralPeer, error) {
+	metrics, hops, err := computeComparedMetrics(ctx, g, options, withDelayBounds)
+	if err != nil {
+		return metrics, nil, err
+	}
+	sources := selectBetweennessSources(g, options)
+	dependencies, err := sumDependencies(ctx, g, sources, options)
+	if err != nil {
+		return metrics, nil, err
+	}
+	ranking := rankPeers(g, sources, dependencies, hops)
+	metrics.Betweenness = summarizeBetweenness(ranking, len(sources))
+	return metrics, ranking, nil
+}
+
+// computeComparedMetrics returns all metrics, but only the mean of the betweenness.
+func computeComparedMetrics(ctx context.Context, g *graph, options finding.Options, delays delaySelection) (finding.Metrics, []peerHops, error) {
+	metrics, err := computeBasicMetrics(ctx, g, options, delays)
+	sources := selectBetweennessSources(g, options)
+	hops := countHops(ctx, g, sources)
+	metrics.Distances, metrics.Betweenness.Mean = summarizeDistances(g, hops, len(sources)), computeMeanBetweenness(hops, len(sources))
+	metrics.Communities = summarizeCommunities(g, findCommunities(g, g.shufflePeers(options.Seed, 0)))
+	return metrics, hops, cmp.Or(err, ctx.Err())
+}
+
+// computeBasicMetrics omits the distances, the communities and the betweenness.
+func computeBasicMetrics(ctx context.Context, g *graph, options finding.Options, delays delaySelection) (metrics finding.Metrics, err error) {
 	order := g.shufflePeers(options.Seed, 0)
 	tasks := []func(){
 		func() { metrics.Removal = computeRemoval(ctx, g, order, options) },
@@ -113,6 +146,6 @@ func computeMetrics(ctx context.Context, g *graph, options finding.Options) (met
 	if err = runTasks(ctx, options.WorkerCount, len(tasks), func(index int) { tasks[index]() }); err != nil {
 		return metrics, err
 	}
-	metrics.Broadcast, err = computeBroadcast(ctx, g, order, options)
+	metrics.Broadcast, err = computeBroadcast(ctx, g, order, options, delays)
 	return metrics, err
 }

@@ -38,9 +38,9 @@ func TestUnmeasuredPeersAreNotIsolated(t *testing.T) {
 	source.UndecidedPairs = [][2]string{{"a", "partial"}, {"a", "isolated"}}
 	source.Coverage.EstimatedHiddenRelays, source.Quality.Grade = 2.5, snapshot.GradeDegraded
 	report := mustAnalyze(t, source, finding.Options{})
-	assert.Equal(t, finding.Components{Count: 3, LargestSize: 2, IsolatedPeerCount: 2}, report.Map.Components)
+	assert.Equal(t, finding.Components{Count: 2, LargestSize: 2, IsolatedPeerCount: 1}, report.Map.Components)
 	assert.Equal(t, finding.Basis{
-		Snapshot: 1, Instant: source.Window.Instant, PeerCount: 4, LinkCount: 1, ExcludedPeerCount: 1, AliasCount: 1, PartialPeerCount: 2,
+		Snapshot: 1, Instant: source.Window.Instant, PeerCount: 3, LinkCount: 1, ExcludedPeerCount: 2, AliasCount: 1, PartialPeerCount: 1,
 		MappedPeerCount: 4, UndecidedPairCount: 4, Bounds: report.Bounds, EstimatedHiddenRelays: 2.5, Quality: source.Quality,
 		Assumption: snapshot.NoRelayAssumption,
 	}, report.Basis)
@@ -56,10 +56,13 @@ func TestBetweennessIsSampledOnlyForLargeGraphs(t *testing.T) {
 
 	a := newTestAnalyzer(t, snapshottest.NewRandom(400, 2000, 1), finding.Options{})
 	order := a.graph.shufflePeers(0, 0)
-	exact, err := computeBetweenness(t.Context(), a.graph, order, a.options)
-	require.NoError(t, err)
-	sampled, err := computeBetweenness(t.Context(), a.graph, order[:100], a.options)
-	require.NoError(t, err)
+	computeBetweenness := func(sources []int32) finding.Betweenness {
+		dependencies, err := sumDependencies(t.Context(), a.graph, sources, a.options)
+		require.NoError(t, err)
+		return summarizeBetweenness(rankPeers(a.graph, sources, dependencies, countHops(t.Context(), a.graph, sources)), len(sources))
+	}
+	exact, sampled := computeBetweenness(order), computeBetweenness(order[:100])
+	assert.InEpsilon(t, exact.Top[0].Closeness, sampled.Top[0].Closeness, 0.1)
 	assert.Equal(t, []any{true, false, 100}, []any{exact.Exact, sampled.Exact, sampled.SourceCount})
 	assert.InEpsilon(t, exact.Mean, sampled.Mean, 0.03)
 }
@@ -73,6 +76,7 @@ func TestReportIsIndependentOfInputOrderAndWorkerCount(t *testing.T) {
 	actual := mustAnalyze(t, source, finding.Options{WorkerCount: 5})
 	assert.Equal(t, expected.Map, actual.Map)
 	assert.Equal(t, expected.Random, actual.Random)
+	assert.Equal(t, expected.Ensemble, actual.Ensemble)
 	assert.NotEqual(t, expected.Random, mustAnalyze(t, source, finding.Options{Seed: 2}).Random)
 }
 
@@ -87,6 +91,11 @@ func TestRandomGraphHasNoLocalStructure(t *testing.T) {
 	assert.InDelta(t, 0.6, report.Map.Clustering.Average, 1e-9)
 	assert.Less(t, report.Random.Clustering.Average, 0.02)
 	assert.Nil(t, report.Map.Assortativity, "all degrees are equal")
+	assert.Equal(t, []int{84, 84}, []int{report.Map.Distances.Diameter, report.Map.Distances.Radius})
+	for _, name := range []string{"average_clustering", "diameter", "modularity"} {
+		assert.Equal(t, finding.RelationAbove, report.Ensemble.Metrics[name].Relation, name)
+	}
+	assert.NotContains(t, report.Ensemble.Metrics, "assortativity")
 }
 
 func TestSmallGraphs(t *testing.T) {
@@ -113,7 +122,7 @@ func TestSmallGraphs(t *testing.T) {
 			require.Equal(check, expected, slices.Contains(report.Map.ArticulationPoints, g.peers[peer].ID))
 		}
 
-		random, err := rewireGraph(t.Context(), g, 1)
+		random, err := rewireGraph(t.Context(), g, 1, 0)
 		require.NoError(check, err)
 		for peer := range g.getPeerCount() {
 			neighbors := slices.Compact(slices.Sorted(slices.Values(random.getNeighbors(peer))))
@@ -125,7 +134,7 @@ func TestSmallGraphs(t *testing.T) {
 
 func TestInvalidInputIsRejected(t *testing.T) {
 	source := snapshottest.NewRandom(10, 20, 1)
-	for _, options := range []finding.Options{{SourceCount: -1}, {WorkerCount: -1}, {TrialCount: -1}, {TrialCount: maxTrialCount + 1}} {
+	for _, options := range []finding.Options{{SourceCount: -1}, {WorkerCount: -1}, {TrialCount: -1}, {TrialCount: maxTrialCount + 1}, {RandomGraphCount: 1}, {RandomGraphCount: maxRandomGraphCount + 1}} {
 		_, err := NewAnalyzer(query.NewIndex(source), options)
 		require.ErrorIs(t, err, ErrInvalidOptions)
 	}

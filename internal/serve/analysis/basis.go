@@ -14,9 +14,9 @@ func newBasis(index *query.Index, g *graph) finding.Basis {
 		Snapshot: source.Number, Instant: source.Window.Instant, PeerCount: len(g.peers), LinkCount: len(g.edges),
 		MappedPeerCount: source.CountMappedPeers(), UndecidedPairCount: index.ListUndecided().PairCount, UncertainLinkCount: len(source.UncertainLinks),
 		SkippedEntryCount: source.Coverage.SkippedEntryCount, OptOutCount: source.Coverage.OptOutCount,
-		EstimatedHiddenRelays: source.Coverage.EstimatedHiddenRelays,
-		Assumption:            source.GetAssumption(),
-		Quality:               source.Quality, Provenance: source.Provenance, Withdrawal: index.Withdrawal,
+		EstimatedHiddenRelays: source.Coverage.EstimatedHiddenRelays, HiddenRelayBounds: source.Coverage.HiddenRelayBounds,
+		Assumption: source.GetAssumption(),
+		Quality:    source.Quality, Provenance: source.Provenance, Withdrawal: index.Withdrawal,
 	}
 	for _, peer := range source.Peers {
 		if peer.AliasOf != "" {
@@ -44,6 +44,7 @@ var incompleteMapBounds = map[finding.Bound][]string{
 	// They can also make any remaining part the largest, which disconnects all others.
 	finding.BoundMapOnly: {
 		"average_clustering", "transitivity", "assortativity", "mean_betweenness", "robustness_random", "robustness_by_degree", "robustness_by_region", "disconnection",
+		"diameter", "radius", "mean_hop_count", "modularity", "centrality",
 	},
 }
 

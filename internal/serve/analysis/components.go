@@ -51,19 +51,22 @@ func (s *subgraph) joinRoots(root, other int32) int32 {
 	return root
 }
 
-// joinUndecidedPairs returns a copy of s in which every undecided pair of its peers is a link.
+// joinUndecidedPairs returns a copy of s in which every undecided pair of its peers, and of the partial peers without a link, is a link.
 func (s *subgraph) joinUndecidedPairs() *subgraph {
 	joined := &subgraph{graph: s.graph, parents: slices.Clone(s.parents), sizes: slices.Clone(s.sizes)}
+	for range s.graph.unlinkedPartialCount {
+		joined.parents, joined.sizes = append(joined.parents, int32(len(joined.parents))), append(joined.sizes, 1)
+	}
 	joinPair := func(a, b int32) {
-		if s.sizes[a] > 0 && s.sizes[b] > 0 {
+		if joined.sizes[a] > 0 && joined.sizes[b] > 0 {
 			joined.joinRoots(joined.findRoot(a), joined.findRoot(b))
 		}
 	}
 	for _, pair := range s.graph.undecidedPairs {
 		joinPair(pair[0], pair[1])
 	}
-	if index := slices.IndexFunc(s.graph.defaultPeers, func(peer int32) bool { return s.sizes[peer] > 0 }); index >= 0 {
-		for peer := range s.graph.getPeerCount() {
+	if index := slices.IndexFunc(s.graph.defaultPeers, func(peer int32) bool { return joined.sizes[peer] > 0 }); index >= 0 {
+		for peer := range int32(len(joined.parents)) {
 			joinPair(s.graph.defaultPeers[index], peer)
 		}
 	}

@@ -61,8 +61,8 @@ func computeAssortativity(g *graph) *float64 {
 	return &correlation
 }
 
-// findCores removes, for each k in ascending order, all peers of remaining degree k.
-func findCores(g *graph) finding.Cores {
+// listCoreNumbers removes, for each k in ascending order, all peers of remaining degree k.
+func listCoreNumbers(g *graph) []int {
 	degrees := listDegrees(g) // ends as the core numbers
 	var stack []int32
 	for k, remaining := 0, len(degrees); remaining > 0; k++ {
@@ -83,7 +83,11 @@ func findCores(g *graph) finding.Cores {
 			}
 		}
 	}
-	cores := finding.Cores{Histogram: buildHistogram(degrees)}
+	return degrees
+}
+
+func findCores(g *graph) finding.Cores {
+	cores := finding.Cores{Histogram: buildHistogram(listCoreNumbers(g))}
 	if count := len(cores.Histogram); count > 0 {
 		cores.MaxCoreNumber, cores.MaxCoreSize = cores.Histogram[count-1].Value, cores.Histogram[count-1].PeerCount
 	}

@@ -108,9 +108,17 @@ func (s *floodSearch) expandPeer(peer int32) {
 	}
 }
 
-// selectTime returns when percent of the reached peers have the message. It sorts only one bucket.
+// countPercent returns the fewest peers that are at least percent of peerCount.
+func countPercent(peerCount, percent int) int { return (peerCount*percent + 99) / 100 }
+
+// selectTime returns when percent of the reached peers have the message.
 func (s *floodSearch) selectTime(percent int) float64 {
-	reachedCount, start := (len(s.order)*percent+99)/100, 0
+	return s.selectArrival(countPercent(len(s.order), percent))
+}
+
+// selectArrival returns when reachedCount peers have the message. It sorts only one bucket.
+func (s *floodSearch) selectArrival(reachedCount int) float64 {
+	start := 0
 	bucket, _ := slices.BinarySearch(s.bucketEnds, reachedCount)
 	if bucket > 0 {
 		start = s.bucketEnds[bucket-1]

@@ -37,16 +37,18 @@ type graph struct {
 	delays    [delayKindCount][]float64
 	maxDelays [delayKindCount]float64
 	// defaultPeers are undecided by default, and undecidedPairs are the other undecided pairs. Only buildGraph sets them.
-	defaultPeers   []int32
-	undecidedPairs [][2]int32
+	// Their indexes from len(peers) on are those of the unlinkedPartialCount partial peers without a link, which are not analyzed.
+	unlinkedPartialCount int
+	defaultPeers         []int32
+	undecidedPairs       [][2]int32
 }
 
-// buildGraph returns the graph of source over those of listedPeers that are mapped or have a link.
+// buildGraph returns the graph of source over those of listedPeers that are measured or have a link.
 func buildGraph(listedPeers []snapshot.Peer, source *snapshot.Snapshot) (*graph, error) {
 	sorted := slices.SortedFunc(slices.Values(listedPeers), func(a, b snapshot.Peer) int { return cmp.Compare(a.ID, b.ID) })
 	indexes, isExcluded := make(map[string]int32, len(sorted)), make([]bool, len(sorted))
 	for index := range sorted {
-		indexes[sorted[index].ID], isExcluded[index] = int32(index), sorted[index].Status == snapshot.StatusUnknown
+		indexes[sorted[index].ID], isExcluded[index] = int32(index), sorted[index].Status != snapshot.StatusMeasured
 	}
 	edges := make([]edge, len(source.Links))
 	for index, link := range source.Links {
@@ -59,15 +61,23 @@ func buildGraph(listedPeers []snapshot.Peer, source *snapshot.Snapshot) (*graph,
 	}
 	slices.SortFunc(edges, func(x, y edge) int { return cmp.Compare(packPair(x.a, x.b), packPair(y.a, y.b)) })
 	g := (&graph{peers: sorted, edges: edges}).removePeers(isExcluded)
-	for peer := range g.getPeerCount() {
-		if g.peers[peer].UndecidedByDefault {
-			g.defaultPeers = append(g.defaultPeers, peer)
+	mappedPeers := slices.Clip(g.peers)
+	for index, peer := range sorted {
+		if isExcluded[index] && peer.Status == snapshot.StatusPartial {
+			mappedPeers = append(mappedPeers, peer)
+		}
+	}
+	g.unlinkedPartialCount = len(mappedPeers) - len(g.peers)
+	clear(indexes)
+	for index := range mappedPeers {
+		if indexes[mappedPeers[index].ID] = int32(index); mappedPeers[index].UndecidedByDefault {
+			g.defaultPeers = append(g.defaultPeers, int32(index))
 		}
 	}
 	for _, pair := range source.UndecidedPairs {
-		a, hasA := g.findPeer(pair[0])
-		if b, hasB := g.findPeer(pair[1]); hasA && hasB {
-			g.undecidedPairs = append(g.undecidedPairs, [2]int32{int32(a), int32(b)})
+		a, hasA := indexes[pair[0]]
+		if b, hasB := indexes[pair[1]]; hasA && hasB {
+			g.undecidedPairs = append(g.undecidedPairs, [2]int32{a, b})
 		}
 	}
 	return g, nil

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -22,9 +23,11 @@ var referenceDirectory = flag.String("reference-directory", "testdata",
 	"directory with snapshot.json, and networkx.json from testdata/reference.py with --source-count 50")
 
 type reference struct {
-	Map    finding.Metrics
-	WhatIf map[string]finding.WhatIf `json:"what_if"`
-	Cuts   []struct {
+	Map               finding.Metrics
+	Centrality        []finding.CentralPeer
+	LouvainModularity float64                   `json:"louvain_modularity"`
+	WhatIf            map[string]finding.WhatIf `json:"what_if"`
+	Cuts              []struct {
 		From, To  []string
 		LinkCount int  `json:"link_count"`
 		PeerCount *int `json:"peer_count"`
@@ -52,7 +55,13 @@ func TestMetricsEqualNetworkX(t *testing.T) {
 	analyzer, expected := loadReference(t)
 	report, err := analyzer.ComputeReport(t.Context())
 	require.NoError(t, err)
+	assert.InDelta(t, expected.LouvainModularity, report.Map.Communities.Modularity, 0.02)
+	expected.Map.Communities = report.Map.Communities // the partition depends on the order of the peers
 	assertApproximatelyEqual(t, expected.Map, report.Map)
+	for _, peers := range [][]finding.CentralPeer{expected.Centrality, report.Centrality} { // rounding errors order equal values
+		slices.SortFunc(peers, func(a, b finding.CentralPeer) int { return strings.Compare(a.ID, b.ID) })
+	}
+	assertApproximatelyEqual(t, expected.Centrality, report.Centrality)
 }
 
 func TestWhatIfAndRankingEqualNetworkX(t *testing.T) {

@@ -11,30 +11,38 @@ const swapRoundCount = 10
 
 // rewireGraph returns a random simple graph with the degrees of g, by double edge
 // swaps: a-b and c-d become a-d and c-b. The multiset of delays is unchanged.
-func rewireGraph(ctx context.Context, g *graph, seed uint64) (*graph, error) {
-	edges := slices.Clone(g.edges)
-	isLinked := make(map[uint64]bool, len(edges))
-	for _, link := range edges {
-		isLinked[packPair(link.a, link.b)] = true
+func rewireGraph(ctx context.Context, g *graph, seed, graphIndex uint64) (*graph, error) {
+	edges, neighbors, nextArcs := slices.Clone(g.edges), make([]int32, len(g.neighbors)), slices.Clone(g.offsets)
+	// arcs holds, for each edge, the indexes in neighbors of its ends a and b.
+	arcs := make([][2]int32, len(edges))
+	for index, link := range edges {
+		arcs[index] = [2]int32{nextArcs[link.a], nextArcs[link.b]}
+		neighbors[nextArcs[link.a]], neighbors[nextArcs[link.b]] = link.b, link.a
+		nextArcs[link.a]++
+		nextArcs[link.b]++
 	}
-	random := rand.New(rand.NewPCG(seed, 0))
+	canLink := func(a, b int32) bool {
+		if g.getDegree(a) > g.getDegree(b) {
+			a, b = b, a
+		}
+		return a != b && !slices.Contains(neighbors[g.offsets[a]:g.offsets[a+1]], b)
+	}
+	random := rand.New(rand.NewPCG(seed, graphIndex))
 	for range swapRoundCount {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
 		for index := range edges {
-			first, second := &edges[index], &edges[random.IntN(len(edges))]
+			otherIndex := random.IntN(len(edges))
+			first, second, firstArcs, secondArcs := &edges[index], &edges[otherIndex], &arcs[index], &arcs[otherIndex]
 			if random.IntN(2) == 0 {
-				second.a, second.b = second.b, second.a
+				second.a, second.b, secondArcs[0], secondArcs[1] = second.b, second.a, secondArcs[1], secondArcs[0]
 			}
-			firstKey, secondKey := packPair(first.a, second.b), packPair(second.a, first.b)
-			if first.a == second.b || second.a == first.b || isLinked[firstKey] || isLinked[secondKey] {
-				continue
+			if canLink(first.a, second.b) && canLink(second.a, first.b) {
+				first.b, second.b, firstArcs[1], secondArcs[1] = second.b, first.b, secondArcs[1], firstArcs[1]
+				neighbors[firstArcs[0]], neighbors[firstArcs[1]] = first.b, first.a
+				neighbors[secondArcs[0]], neighbors[secondArcs[1]] = second.b, second.a
 			}
-			delete(isLinked, packPair(first.a, first.b))
-			delete(isLinked, packPair(second.a, second.b))
-			first.b, second.b = second.b, first.b
-			isLinked[firstKey], isLinked[secondKey] = true, true
 		}
 	}
 	return newGraph(g.peers, edges), nil

@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"slices"
@@ -86,9 +87,10 @@ func analyzeSnapshot(ctx context.Context, index *query.Index, options finding.Op
 	if err != nil {
 		return analyzedSnapshot{}, err
 	}
-	metrics, err := computeMetrics(ctx, g, options)
+	metrics, err := computeBasicMetrics(ctx, g, options, withDelayBounds)
 	sources := selectBetweennessSources(g, options)
-	metrics.Betweenness.Mean = computeMeanBetweenness(g, sources[:min(len(sources), max(hopSourceCount, options.SourceCount))])
+	sources = sources[:min(len(sources), max(hopSourceCount, options.SourceCount))]
+	metrics.Betweenness.Mean = computeMeanBetweenness(countHops(ctx, g, sources), len(sources))
 	point := finding.TrendPoint{Basis: newBasis(index, g), Metrics: metrics.ListScalars(), Broadcast: metrics.Broadcast}
-	return analyzedSnapshot{index, point, measureShape(g, metrics.Clustering.Transitivity)}, err
+	return analyzedSnapshot{index, point, measureShape(g, metrics.Clustering.Transitivity)}, cmp.Or(err, ctx.Err())
 }

@@ -16,7 +16,7 @@ import (
 	"gossipmap/snapshot/snapshottest"
 )
 
-func TestPartialPeerWithoutLinkCountsInBounds(t *testing.T) {
+func TestPartialPeerWithoutLinkIsNoComponentButMayConnectOthers(t *testing.T) {
 	source := snapshottest.New(strings.Split("abcdp", ""), parsePairs("ab bc cd")...)
 	source.Peers[4].Status, source.UndecidedPairs = snapshot.StatusPartial, parsePairs("ap dp")
 	analyzer, err := NewAnalyzer(query.NewIndex(source), finding.Options{})
@@ -24,8 +24,8 @@ func TestPartialPeerWithoutLinkCountsInBounds(t *testing.T) {
 	report, err := analyzer.ComputeReport(t.Context())
 	require.NoError(t, err)
 	assert.Equal(t, finding.BoundAtMost, report.Bounds["isolated_peer_count"])
-	assert.Equal(t, finding.Components{Count: 2, LargestSize: 4, IsolatedPeerCount: 1}, report.Map.Components)
-	assert.InDelta(t, 6.0/5, report.Map.Degrees.Mean, 1e-9)
+	assert.Equal(t, finding.Components{Count: 1, LargestSize: 4}, report.Map.Components)
+	assert.InDelta(t, 6.0/4, report.Map.Degrees.Mean, 1e-9)
 
 	whatIf, err := analyzer.ComputeWhatIf(t.Context(), finding.Selection{Peers: []string{"c"}})
 	require.NoError(t, err)

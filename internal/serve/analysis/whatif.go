@@ -17,7 +17,7 @@ const (
 
 func computeConnectivity(ctx context.Context, g *graph, options finding.Options) (finding.Connectivity, error) {
 	components, _ := findComponents(g)
-	broadcast, err := computeBroadcast(ctx, g, g.shufflePeers(options.Seed, 0), options)
+	broadcast, err := computeBroadcast(ctx, g, g.shufflePeers(options.Seed, 0), options, withDelayBounds)
 	return finding.Connectivity{Components: components, Broadcast: broadcast}, err
 }
 

@@ -21,8 +21,9 @@ import (
 
 // The bounds on one analysis on a coordinator. A downloaded file has none.
 const (
-	maxSourceCount = 1024
-	maxTrialCount  = 100
+	maxSourceCount      = 1024
+	maxTrialCount       = 100
+	maxRandomGraphCount = 40
 	// maxTrendLength exceeds a year of the default schedule.
 	maxTrendLength = 2000
 	// coresPerAnalysisWorker leaves three quarters of the leader's cores to a running sweep.
@@ -147,8 +148,9 @@ func parseOptions(r *http.Request) (finding.Options, error) {
 	seed, seedErr := parseParameter(r, "seed", math.MaxUint64)
 	sourceCount, sourceErr := parseParameter(r, "source_count", maxSourceCount)
 	trialCount, trialErr := parseParameter(r, "trial_count", maxTrialCount)
-	if err := errors.Join(seedErr, sourceErr, trialErr); err != nil {
+	graphCount, graphErr := parseParameter(r, "random_graph_count", maxRandomGraphCount)
+	if err := errors.Join(seedErr, sourceErr, trialErr, graphErr); err != nil {
 		return finding.Options{}, newStatusError(http.StatusBadRequest, "%w (analyze a downloaded file for larger counts)", err)
 	}
-	return finding.Options{Seed: seed, SourceCount: int(sourceCount), TrialCount: int(trialCount)}, nil
+	return finding.Options{Seed: seed, SourceCount: int(sourceCount), TrialCount: int(trialCount), RandomGraphCount: int(graphCount)}, nil
 }

@@ -306,13 +306,14 @@ paths:
   /v1/snapshots/{number}/analysis:
     get:
       operationId: getAnalysis
-      summary: Robustness metrics of the map and of a random graph with the same degrees.
+      summary: Robustness metrics of the map and of random graphs with the same degrees.
       x-permission: read
       parameters:
         - {$ref: "#/components/parameters/Number"}
         - {$ref: "#/components/parameters/Seed"}
         - {$ref: "#/components/parameters/SourceCount"}
         - {$ref: "#/components/parameters/TrialCount"}
+        - {$ref: "#/components/parameters/RandomGraphCount"}
       responses:
         "200": {description: The report., content: {application/json: {schema: {$ref: "#/components/schemas/Analysis"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -447,6 +448,7 @@ components:
     SweepID: {name: id, in: path, required: true, schema: {type: integer, minimum: 1}}
     Seed: {name: seed, in: query, schema: {type: integer, minimum: 0, default: 0}}
     SourceCount: {name: source_count, in: query, schema: {type: integer, minimum: 0, maximum: 1024, default: 256}}
+    RandomGraphCount: {name: random_graph_count, in: query, schema: {type: integer, minimum: 0, maximum: 40, default: 12}}
     TrialCount: {name: trial_count, in: query, schema: {type: integer, minimum: 0, maximum: 100, default: 20}}
     Since: {name: since, in: query, description: "The earliest instant of a snapshot, or start of a sweep: an RFC 3339 time or a date in UTC.", schema: {type: string}}
     Until: {name: until, in: query, description: The latest one. A date is included as a whole., schema: {type: string}}
@@ -662,10 +664,15 @@ components:
         absent_pair_count: {type: integer, format: int64}
         undecided_pair_count: {type: integer, format: int64}
         estimated_hidden_relays: {type: number}
+        hidden_relay_bounds: {$ref: "#/components/schemas/CountBounds"}
         expected_false_links: {type: number}
         absence_horizon_ms: {type: number, description: The link delay up to which every absence holds.}
         skipped_entry_count: {type: integer, description: Invalid directory entries.}
         opt_out_count: {type: integer, description: IDs that the opt-out list removed.}
+    CountBounds:
+      type: object
+      description: A 95% interval. upper is null if the sweep could not tell. Maps of earlier releases have no interval.
+      properties: {lower: {type: integer}, upper: {type: integer, nullable: true}}
     Withdrawal:
       type: object
       description: Present only if an operator has withdrawn the snapshot.
@@ -776,8 +783,13 @@ components:
         snapshot: {type: integer}
         withdrawal: {$ref: "#/components/schemas/Withdrawal"}
         assumption: {type: string, description: What a map without exclusive or reused channels assumes about hidden peers.}
+        instant: {$ref: "#/components/schemas/Time"}
+        quality: {$ref: "#/components/schemas/Quality"}
+        estimated_hidden_relays: {type: number}
+        hidden_relay_bounds: {$ref: "#/components/schemas/CountBounds"}
         peer: {$ref: "#/components/schemas/Peer"}
         neighbors:
+          description: The proved links. Those to hidden or unmeasured peers are missing, whatever the peer's status.
           type: array
           items:
             type: object
@@ -790,6 +802,7 @@ components:
         assumption: {type: string, description: What a map without exclusive or reused channels assumes about hidden peers.}
         a: {type: string}
         b: {type: string}
+        instant: {$ref: "#/components/schemas/Time"}
         state: {type: string, enum: [linked, absent, undecided]}
         link: {$ref: "#/components/schemas/Link"}
         uncertain_link: {$ref: "#/components/schemas/Link"}
@@ -864,6 +877,7 @@ components:
         partial_peer_count: {type: integer}
         undecided_pair_count: {type: integer, format: int64}
         estimated_hidden_relays: {type: number}
+        hidden_relay_bounds: {$ref: "#/components/schemas/CountBounds"}
         quality: {$ref: "#/components/schemas/Quality"}
         provenance: {$ref: "#/components/schemas/Provenance"}
         withdrawal: {$ref: "#/components/schemas/Withdrawal"}
@@ -874,9 +888,34 @@ components:
         format_version: {type: integer}
         options:
           type: object
-          properties: {seed: {type: integer}, source_count: {type: integer}, trial_count: {type: integer}}
+          properties: {seed: {type: integer}, source_count: {type: integer}, trial_count: {type: integer}, random_graph_count: {type: integer}}
         map: {$ref: "#/components/schemas/Metrics"}
         random: {$ref: "#/components/schemas/Metrics"}
+        ensemble:
+          type: object
+          properties:
+            metrics: {type: object, additionalProperties: {$ref: "#/components/schemas/Comparison"}}
+            largest_component: {type: object, additionalProperties: {type: array, items: {type: number}}}
+        centrality: {type: array, items: {$ref: "#/components/schemas/CentralPeer"}}
+    Comparison:
+      type: object
+      description: The map's value, and the mean and the 95% interval of random graphs with the same degrees.
+      properties:
+        map: {type: number}
+        mean: {type: number}
+        lower: {type: number}
+        upper: {type: number}
+        relation: {type: string, enum: [below, within, above]}
+    CentralPeer:
+      type: object
+      properties:
+        id: {type: string}
+        region: {type: string}
+        degree: {type: integer}
+        betweenness: {type: number}
+        closeness: {type: number}
+        eccentricity: {type: integer}
+        core_number: {type: integer}
     Metrics:
       type: object
       description: docs/analysis.md defines each metric.
@@ -893,6 +932,8 @@ components:
           properties: {exact: {type: boolean, description: False for a sample of source_count peers.}, source_count: {type: integer}}
         broadcast: {type: array, items: {$ref: "#/components/schemas/Broadcast"}}
         removal: {type: object}
+        distances: {type: object}
+        communities: {type: object}
     Components:
       type: object
       properties:
@@ -909,6 +950,13 @@ components:
         max_ms: {type: number}
         max_lower_ms: {type: number}
         max_upper_ms: {type: number}
+        component_size: {type: integer, description: The peers of the largest component. The fields above are about these.}
+        peer_count: {type: integer}
+        all_peers_mean_ms:
+          type: object
+          nullable: true
+          description: The mean time to reach reached_percent of peer_count. Null if the largest component has fewer peers.
+          properties: {estimate: {type: number}, lower: {type: number}, upper: {type: number}}
     Connectivity:
       type: object
       properties:

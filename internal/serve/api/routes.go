@@ -22,7 +22,7 @@ var queryParameters = map[string][]string{
 	"GET /v1/sweeps":                           {"since", "until"},
 	"GET /v1/snapshots":                        {"since", "until"},
 	"GET /v1/snapshots/{number}":               {"format", "table", "compression"},
-	"GET /v1/snapshots/{number}/analysis":      {"seed", "source_count", "trial_count"},
+	"GET /v1/snapshots/{number}/analysis":      {"seed", "source_count", "trial_count", "random_graph_count"},
 	"GET /v1/snapshots/{number}/what-if":       {"peer", "attribute", "seed", "source_count"},
 	"POST /v1/snapshots/{number}/what-if":      {"peer", "attribute", "seed", "source_count", "key_column"},
 	"GET /v1/snapshots/{number}/ranking":       {"by", "seed", "source_count"},

@@ -6,13 +6,15 @@ import "gossipmap/snapshot"
 
 // Options configures an analysis. A zero field selects its default.
 type Options struct {
-	// Seed selects the sampled peers, the removal orders and the random graph.
+	// Seed selects the sampled peers, the removal orders and the random graphs.
 	Seed uint64 `json:"seed"`
 	// SourceCount is the number of peers from which broadcast time is computed, and the
 	// minimum for betweenness. A value of at least the peer count makes both exact.
 	SourceCount int `json:"source_count"`
 	// TrialCount is the number of random removal orders that are averaged.
 	TrialCount int `json:"trial_count"`
+	// RandomGraphCount is the size of the ensemble.
+	RandomGraphCount int `json:"random_graph_count"`
 	// WorkerCount is the largest number of goroutines that compute concurrently.
 	// The default is GOMAXPROCS. It does not affect the report.
 	WorkerCount int `json:"-"`
@@ -34,8 +36,8 @@ type Basis struct {
 	// PeerCount and LinkCount are the size of the analyzed graph.
 	PeerCount int `json:"peer_count"`
 	LinkCount int `json:"link_count"`
-	// ExcludedPeerCount counts the unknown entries without a link, but no alias. They
-	// are not known to be isolated, or to exist, so they are not in the analyzed graph.
+	// ExcludedPeerCount counts the unknown entries and partial peers without a link, but no alias. They
+	// are not known to be isolated, so they are not in the analyzed graph.
 	ExcludedPeerCount int `json:"excluded_peer_count"`
 	AliasCount        int `json:"alias_count"`
 	// PartialPeerCount counts the analyzed peers whose degree is a lower bound.
@@ -49,10 +51,11 @@ type Basis struct {
 	// Bounds states, by quantity, what a value computed on the map implies for the network.
 	Bounds map[string]Bound `json:"bounds,omitempty"`
 	// EstimatedHiddenRelays estimates the peers that relay but are not in the graph.
-	EstimatedHiddenRelays float64             `json:"estimated_hidden_relays"`
-	Quality               snapshot.Quality    `json:"quality,omitzero"`
-	Provenance            snapshot.Provenance `json:"provenance,omitzero"`
-	Withdrawal            snapshot.Withdrawal `json:"withdrawal,omitzero"`
+	EstimatedHiddenRelays float64               `json:"estimated_hidden_relays"`
+	HiddenRelayBounds     *snapshot.CountBounds `json:"hidden_relay_bounds,omitempty"`
+	Quality               snapshot.Quality      `json:"quality,omitzero"`
+	Provenance            snapshot.Provenance   `json:"provenance,omitzero"`
+	Withdrawal            snapshot.Withdrawal   `json:"withdrawal,omitzero"`
 	// Assumption is the result of Snapshot.GetAssumption.
 	Assumption string `json:"assumption,omitempty"`
 }

@@ -1,17 +1,48 @@
 package finding
 
+import "gossipmap/snapshot"
+
 // FormatVersion is the version of the report's JSON form.
 const FormatVersion = 1
 
-// Report holds the metrics of a snapshot and of a random graph.
+// Report holds the metrics of a snapshot and of random graphs.
 type Report struct {
 	FormatVersion int `json:"format_version"`
 	Basis
 	Options Options `json:"options"`
-	// Map describes the snapshot, and Random a random graph in which each peer has the same degree.
-	Map    Metrics `json:"map"`
-	Random Metrics `json:"random"`
+	// Map describes the snapshot, and Random the first graph of Ensemble.
+	Map      Metrics  `json:"map"`
+	Random   Metrics  `json:"random"`
+	Ensemble Ensemble `json:"ensemble"`
+	// Centrality lists every analyzed peer, by descending betweenness.
+	Centrality []CentralPeer `json:"centrality"`
 }
+
+// Ensemble describes Options.RandomGraphCount random graphs in which each peer has the same degree as in the map.
+type Ensemble struct {
+	Metrics map[string]Comparison `json:"metrics"`
+	// LargestComponent holds the mean of each RemovalCurve, by its JSON name in Removal.
+	LargestComponent map[string][]float64 `json:"largest_component"`
+}
+
+// Comparison relates the map's value of a metric to the interval from Lower to Upper, which holds that of 95% of the random graphs.
+type Comparison struct {
+	Map      float64  `json:"map"`
+	Mean     float64  `json:"mean"`
+	Lower    float64  `json:"lower"`
+	Upper    float64  `json:"upper"`
+	Relation Relation `json:"relation"`
+}
+
+// Relation is the position of the map's value relative to the interval of a Comparison.
+type Relation string
+
+// The relations.
+const (
+	RelationBelow  Relation = "below"
+	RelationWithin Relation = "within"
+	RelationAbove  Relation = "above"
+)
 
 // Metrics describes one graph.
 type Metrics struct {
@@ -27,6 +58,8 @@ type Metrics struct {
 	// It is nil if those degrees are all equal.
 	Assortativity *float64    `json:"assortativity"`
 	Betweenness   Betweenness `json:"betweenness"`
+	Distances     Distances   `json:"distances"`
+	Communities   Communities `json:"communities"`
 	Broadcast     []Broadcast `json:"broadcast"`
 	Removal       Removal     `json:"removal"`
 }
@@ -81,12 +114,33 @@ type Betweenness struct {
 	Top []CentralPeer `json:"top"`
 }
 
-// CentralPeer is an entry of Betweenness.Top.
+// Distances describes the hop counts within the largest component.
+type Distances struct {
+	// Exact is false if the sources are sampled, as for Betweenness. Diameter and Radius can then be too low.
+	Exact        bool    `json:"exact"`
+	Diameter     int     `json:"diameter"`
+	Radius       int     `json:"radius"`
+	MeanHopCount float64 `json:"mean_hop_count"`
+}
+
+// Communities describes the partition that the Louvain method finds.
+type Communities struct {
+	Modularity  float64 `json:"modularity"`
+	Count       int     `json:"count"`
+	LargestSize int     `json:"largest_size"`
+}
+
+// CentralPeer holds the centralities of one peer.
 type CentralPeer struct {
 	ID          string  `json:"id"`
 	Region      string  `json:"region"`
 	Degree      int     `json:"degree"`
 	Betweenness float64 `json:"betweenness"`
+	// Closeness is the inverse of the mean hop count to the peers of its component, times their share of all other peers.
+	Closeness float64 `json:"closeness"`
+	// Eccentricity is the highest hop count to a peer of its component.
+	Eccentricity int `json:"eccentricity"`
+	CoreNumber   int `json:"core_number"`
 }
 
 // Broadcast is the time that a flooded message needs to reach ReachedPercent of
@@ -100,6 +154,12 @@ type Broadcast struct {
 	MaxMilliseconds       float64 `json:"max_ms"`
 	MaxLowerMilliseconds  float64 `json:"max_lower_ms"`
 	MaxUpperMilliseconds  float64 `json:"max_upper_ms"`
+	// ComponentSize is the number of peers in the largest component, and PeerCount that in the graph.
+	ComponentSize int `json:"component_size"`
+	PeerCount     int `json:"peer_count"`
+	// AllPeers is the mean time to reach ReachedPercent of PeerCount. It is nil if the largest
+	// component has fewer peers: the map then gives no bound on that time.
+	AllPeers *snapshot.Delay `json:"all_peers_mean_ms"`
 }
 
 // Removal describes the largest component after peers are removed.

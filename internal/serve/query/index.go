@@ -28,14 +28,19 @@ const (
 	StateUnlisted State = "unlisted"
 )
 
-// Neighborhood is a peer and its proved links. The list can be incomplete unless
-// the peer's status is measured.
+// Neighborhood is a peer and its proved links. Whatever the peer's status, the list lacks
+// its links to hidden and unmeasured peers.
 type Neighborhood struct {
-	Snapshot   uint64              `json:"snapshot"`
-	Peer       snapshot.Peer       `json:"peer"`
-	Neighbors  []Neighbor          `json:"neighbors"`
-	Withdrawal snapshot.Withdrawal `json:"withdrawal,omitzero"`
-	Assumption string              `json:"assumption,omitempty"`
+	Snapshot uint64           `json:"snapshot"`
+	Instant  snapshot.Time    `json:"instant"`
+	Quality  snapshot.Quality `json:"quality,omitzero"`
+	// EstimatedHiddenRelays and HiddenRelayBounds are those of snapshot.Coverage.
+	EstimatedHiddenRelays float64               `json:"estimated_hidden_relays"`
+	HiddenRelayBounds     *snapshot.CountBounds `json:"hidden_relay_bounds,omitempty"`
+	Peer                  snapshot.Peer         `json:"peer"`
+	Neighbors             []Neighbor            `json:"neighbors"`
+	Withdrawal            snapshot.Withdrawal   `json:"withdrawal,omitzero"`
+	Assumption            string                `json:"assumption,omitempty"`
 }
 
 // Neighbor is the other end of a link.
@@ -48,6 +53,7 @@ type Neighbor struct {
 // Pair is the state of two peers. Link is nil unless State is StateLinked.
 type Pair struct {
 	Snapshot uint64         `json:"snapshot"`
+	Instant  snapshot.Time  `json:"instant"`
 	A        string         `json:"a"`
 	B        string         `json:"b"`
 	State    State          `json:"state"`
@@ -166,7 +172,12 @@ func (x *Index) GetNeighborhood(id string) (Neighborhood, error) {
 		}
 		neighbors = append(neighbors, Neighbor{ID: other, Region: x.Peers[x.peerIndexes[other]].Region, Delay: link.Delay})
 	}
-	return Neighborhood{Snapshot: x.Snapshot.Number, Peer: x.Peers[index], Neighbors: neighbors, Withdrawal: x.Withdrawal, Assumption: x.Snapshot.GetAssumption()}, nil
+	source := x.Snapshot
+	return Neighborhood{
+		Snapshot: source.Number, Instant: source.Window.Instant, Quality: source.Quality,
+		EstimatedHiddenRelays: source.Coverage.EstimatedHiddenRelays, HiddenRelayBounds: source.Coverage.HiddenRelayBounds,
+		Peer: x.Peers[index], Neighbors: neighbors, Withdrawal: x.Withdrawal, Assumption: source.GetAssumption(),
+	}, nil
 }
 
 // GetPair returns the state of the peers with IDs a and b, in either order.
@@ -184,7 +195,7 @@ func (x *Index) GetPair(a, b string) (Pair, error) {
 		return Pair{}, fmt.Errorf("%w, but both are %q", ErrSamePeer, a)
 	}
 	match := x.matchPair(indexA, indexB)
-	pair := Pair{Snapshot: x.Snapshot.Number, A: a, B: b, State: match.State, Withdrawal: x.Withdrawal, Assumption: x.Snapshot.GetAssumption()}
+	pair := Pair{Snapshot: x.Snapshot.Number, Instant: x.Snapshot.Window.Instant, A: a, B: b, State: match.State, Withdrawal: x.Withdrawal, Assumption: x.Snapshot.GetAssumption()}
 	if match.State == StateLinked {
 		pair.Link = &x.Snapshot.Links[match.LinkIndex]
 	}

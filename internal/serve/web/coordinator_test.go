@@ -108,6 +108,7 @@ func newAnnotatedSnapshot() *snapshot.Snapshot {
 	dead.Status, dead.UndecidedByDefault = snapshot.StatusUnknown, true
 	alias.Status, alias.UndecidedByDefault, alias.AliasOf = snapshot.StatusUnknown, true, hub.ID
 	s.Coverage = snapshot.Coverage{EstimatedHiddenRelays: 7.2, AbsenceHorizonMs: 10_000, ExpectedFalseLinks: 0.000123, UndecidedPairCount: 10, SkippedEntryCount: 3}
+	s.Coverage.HiddenRelayBounds = &snapshot.CountBounds{Lower: 3, Upper: new(19)}
 	s.Quality = snapshot.Quality{Grade: snapshot.GradeDegraded, Reasons: []string{"delay bounds are wide"}, Weakens: []snapshot.ResultKind{snapshot.ResultDelays}}
 	s.Provenance = snapshot.Provenance{SoftwareVersion: "v9.9", Network: "testnet", Simulated: true}
 	return s

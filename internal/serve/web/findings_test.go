@@ -26,13 +26,14 @@ func (p *page) waitForBasis(id string, expected ...string) {
 }
 
 func TestFindingsStateTheirUncertainty(t *testing.T) {
-	const labels, hiddenPeers = "simulated · degraded", "7 hidden peers estimated"
+	const labels, hiddenPeers = "simulated · degraded", "7 hidden peers estimated (95%: 3 to 19)"
 	c := startCoordinator(t, newAnnotatedSnapshot())
 	p := openPage(t, c.URL+"/#robustness")
 	p.waitForText("snapshot-header", "simulated degraded testnet at 2027-01-15 08:02:00 UTC", "gossipmap v9.9",
 		"degraded: delay bounds are wide. This weakens link delays and broadcast times.")
-	p.waitForText("analysis", "Components at most 1 1", "Mean degree at least 2.0 2.0", "clustering 0.5833 (map only)",
-		"90% at most 22.8 ms (17.5 over mapped links) 17.5 ms (14.0 to 22.8)", "256 sampled sources", "Exact betweenness",
+	p.waitForText("analysis", "Components at most 1 within 1.0 to 1.0 (mean 1.0)", "Mean degree at least 2.0 –", "clustering 0.5833 (map only)",
+		"90% at most 22.8 ms (17.5 over mapped links) within 17.5 to 17.5", "12 random graphs", "Diameter (hops) 2 (map only)", "Modularity 0.000 (map only)",
+		"hub 3 1.0000 0.6667", "256 sampled sources", "Exact betweenness",
 		"at most 1 bridge", "hub leaf Evidence", "at most 1 articulation point", "Peer hub Snapshot 1")
 	p.waitForBasis("analysis", labels, hiddenPeers)
 
@@ -69,7 +70,8 @@ func TestWhatIf(t *testing.T) {
 	p.selectOption("ranked-attribute", "provider")
 	p.waitForText("ranking", "acme 1 1 (map only) at least 2", "Peers without this attribute: 3", "256 sampled sources")
 	p.clickControl("ranking", "acme")
-	p.waitForText("removal", "Components at most 1 at most 2", "90% at most 22.8 ms (17.5 over mapped links) at most 13.0 ms (10.0 over",
+	p.waitForText("removal", "Components at most 1 at most 2", "90% at most 22.8 ms (17.5 over mapped links) no bound (10.0 ms within the largest component, 2 of 3 peers)",
+		"50% at most 13.0 ms (10.0 over mapped links) at most 13.0 ms (10.0 over",
 		"Disconnected among measured peers: 1 (map only) An undecided pair may still connect these: Peer leaf")
 	p.waitForBasis("what-if-view", "degraded", "7 hidden peers estimated")
 
@@ -78,7 +80,7 @@ func TestWhatIf(t *testing.T) {
 	p.waitForText("removal", "Removal of 2 peers left, provider=acme", "256 sampled sources")
 	p.typeText("removed-peers", "left, right leaf,")
 	p.clickControl("what-if-form", "Simulate")
-	p.waitForText("removal", "Removal of 4 peers")
+	p.waitForText("removal", "Removal of 4 peers", "over mapped links) no peers")
 	p.typeText("removed-peers", "missing")
 	p.selectOption("ranked-attribute", "region") // The typed text outlasts this change of the address.
 	p.waitForText("ranking", "Removal of each region")
@@ -151,4 +153,12 @@ func TestWhatIfKeepsSpacesOfIDsBetweenCommas(t *testing.T) {
 	p.typeText("removed-peers", "relay one, relay two")
 	p.clickControl("what-if-form", "Simulate")
 	p.waitForText("what-if-view", "Removal of 2 peers")
+}
+
+func TestHiddenPeersWithoutUpperBoundAreUnknown(t *testing.T) {
+	series := newSeries()
+	series[1].Coverage.HiddenRelayBounds = &snapshot.CountBounds{Lower: 2}
+	p := openPage(t, startCoordinator(t, series...).URL+"/#trends")
+	p.waitForText("snapshot-header", "0 hidden peers estimated (can be far more)")
+	p.waitForText("trend", "ungraded · hidden peers unknown (at least 2)")
 }

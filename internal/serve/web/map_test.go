@@ -2,6 +2,7 @@ package web_test
 
 import (
 	"flag"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -131,4 +132,26 @@ func TestRunningCluster(t *testing.T) {
 	observationID := evaluateScript[string](p, `document.querySelector(".proof button").textContent`)
 	p.clickControl("inspector", observationID)
 	assert.Contains(t, p.readDownload("observation-"+observationID+".json"), `"hits"`)
+}
+
+func TestAddressKeepsLayout(t *testing.T) {
+	p := openPage(t, startCoordinator(t, newAnnotatedSnapshot()).URL+"/#map?peer=hub")
+	p.waitForText("inspector", "95% interval", "further links to hidden or unmeasured peers")
+	p.selectOption("layout-select", "distance")
+	waitForValue(p, `document.querySelector("#inspector td a").href`, func(collect *assert.CollectT, address string) {
+		assert.Contains(collect, address, "layout=distance")
+	})
+	p.clickControl("inspector", "leaf")
+	p.runActions(chromedp.Reload())
+	p.waitForText("inspector", "leaf partial")
+	assert.Equal(t, "distance", evaluateScript[string](p, `document.getElementById("layout-select").value`))
+}
+
+func TestHistoryOffersTablesWithSizes(t *testing.T) {
+	p := openPage(t, startCoordinator(t, newAnnotatedSnapshot()).URL+"/#history")
+	p.clickControl("snapshots", "Undecided CSV")
+	table := p.readDownload("snapshot-1-undecided.csv")
+	assert.Contains(t, table, "leaf,left")
+	p.clickControl("snapshots", "Show sizes")
+	p.waitForText("snapshots", fmt.Sprintf("Undecided CSV (%.1f kB)", float64(len(table))/1000), "Peers CSV (", "Parquet (")
 }

@@ -37,7 +37,7 @@ def build_graph(snapshot):
     graph = nx.Graph()
     graph.add_edges_from((link["a"], link["b"], link["delay_ms"]) for link in snapshot["links"])
     for peer in snapshot["peers"]:
-        if peer["status"] != "unknown" or peer["id"] in graph:
+        if peer["status"] == "measured" or peer["id"] in graph:
             graph.add_node(peer["id"], region=peer["region"])
     return graph
 
@@ -50,14 +50,30 @@ def build_histogram(values):
     return [{"value": value, "peer_count": count} for value, count in sorted(collections.Counter(values).items())]
 
 
-def compute_betweenness(graph):
-    values = nx.betweenness_centrality(graph)
-    top = [
-        {"id": peer, "region": graph.nodes[peer]["region"], "degree": graph.degree[peer], "betweenness": values[peer]}
-        for peer in sorted(values, key=lambda peer: (-values[peer], peer))[:10]
+def compute_centrality(graph):
+    betweenness, closeness, core_numbers = nx.betweenness_centrality(graph), nx.closeness_centrality(graph), nx.core_number(graph)
+    return [
+        {
+            "id": peer,
+            "region": graph.nodes[peer]["region"],
+            "degree": graph.degree[peer],
+            "betweenness": betweenness[peer],
+            "closeness": closeness[peer],
+            "eccentricity": max(nx.shortest_path_length(graph, peer).values()),
+            "core_number": core_numbers[peer],
+        }
+        for peer in sorted(graph, key=lambda peer: (-betweenness[peer], peer))
     ]
-    summary = {"mean": statistics.fmean(values.values()), "max": max(values.values()), "top": top}
-    return summary | {"exact": True, "source_count": len(graph)}
+
+
+def summarize_betweenness(centrality):
+    values = [peer["betweenness"] for peer in centrality]
+    return {"mean": statistics.fmean(values), "max": max(values), "top": centrality[:10], "exact": True, "source_count": len(values)}
+
+
+def compute_distances(graph):
+    largest = graph.subgraph(max(nx.connected_components(graph), key=len)).copy()
+    return {"exact": True, "diameter": nx.diameter(largest), "radius": nx.radius(largest), "mean_hop_count": nx.average_shortest_path_length(largest)}
 
 
 def compute_broadcast(graph, sources):
@@ -67,6 +83,10 @@ def compute_broadcast(graph, sources):
         for row in rows:
             values = [times[(len(times) * row["reached_percent"] + 99) // 100 - 1] for times in arrivals]
             row["mean" + suffix], row["max" + suffix] = statistics.fmean(values), max(values)
+            row["component_size"], row["peer_count"] = len(arrivals[0]), len(graph)
+            reached_count = (len(graph) * row["reached_percent"] + 99) // 100
+            if reached_count <= len(arrivals[0]):
+                row.setdefault("all_peers_mean_ms", {})[weight] = statistics.fmean(times[reached_count - 1] for times in arrivals)
     return rows
 
 
@@ -133,7 +153,7 @@ def compute_removal(graph, order):
     }
 
 
-def compute_metrics(graph, source_count):
+def compute_metrics(graph, centrality, source_count):
     order = shuffle_peers(graph, 0)
     degrees = [degree for _, degree in graph.degree]
     cores = build_histogram(nx.core_number(graph).values())
@@ -156,7 +176,8 @@ def compute_metrics(graph, source_count):
         },
         # nx.degree_pearson_correlation_coefficient, without its dependency on SciPy.
         "assortativity": statistics.correlation(*zip(*nx.node_degree_xy(graph))),
-        "betweenness": compute_betweenness(graph),
+        "betweenness": summarize_betweenness(centrality),
+        "distances": compute_distances(graph),
         "removal": compute_removal(graph, order),
     }
 
@@ -185,8 +206,11 @@ def analyze_snapshot(arguments):
     graph, generator = build_graph(json.load(arguments.snapshot)), random.Random(1)
     regions = sorted({region for _, region in graph.nodes("region")})
     samples = [generator.sample(sorted(graph), size) for size in [2, 4, 8, 16] * 6]
+    centrality = compute_centrality(graph)
     return {
-        "map": compute_metrics(graph, arguments.source_count),
+        "map": compute_metrics(graph, centrality, arguments.source_count),
+        "centrality": centrality,
+        "louvain_modularity": nx.community.modularity(graph, nx.community.louvain_communities(graph, weight=None, seed=1), weight=None),
         "what_if": {region: compute_what_if(graph, region, arguments.source_count) for region in regions},
         "cuts": [compute_cut_sizes(graph, sample[::2], sample[1::2]) for sample in samples],
     }

@@ -24,9 +24,9 @@ export function removeToken() {
 }
 
 /** Returns the successful response for a path below /v1. signal is an optional AbortSignal. */
-export async function sendRequest(path, signal) {
+export async function sendRequest(path, signal, method = "GET") {
   const headers = hasToken() ? { Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}` } : {};
-  const response = await fetch(`v1/${path}`, { headers, signal });
+  const response = await fetch(`v1/${path}`, { method, headers, signal });
   if (!response.ok) {
     const body = await response.json().catch(() => ({}));
     throw new ApiError(response.status, body.error ?? `HTTP status ${response.status}`);

@@ -1,6 +1,6 @@
 // What a finding rests on: a snapshot's grade, hidden peers, provenance and withdrawal.
 import { createCard, createElement, createNotice, createWarning } from "./dom.js";
-import { formatCount, formatTime } from "./format.js";
+import { formatCount, formatNumber, formatTime } from "./format.js";
 import { createBadge } from "./terms.js";
 
 /** Takes a manifest or a point of a trend. */
@@ -14,8 +14,12 @@ export function createLabelBadges(manifest) {
   return createElement("span.toolbar", ...listLabels(manifest).map(createBadge));
 }
 
-export function formatHiddenPeers(estimate) {
-  return `${formatCount(Math.round(estimate), "hidden peer")} estimated`;
+/** Takes a coverage or a finding. */
+export function formatHiddenPeers({ estimated_hidden_relays, hidden_relay_bounds: bounds }) {
+  const estimate = `${formatCount(Math.round(estimated_hidden_relays), "hidden peer")} estimated`;
+  if (!bounds) return `${estimate} (can be far more)`;
+  if (bounds.upper === null) return `hidden peers unknown (at least ${formatNumber(bounds.lower)})`;
+  return `${estimate} (95%: ${formatNumber(bounds.lower)} to ${formatNumber(bounds.upper)})`;
 }
 
 /** Returns three lines of text. */
@@ -23,7 +27,7 @@ export function describeBasis(manifest) {
   return [
     `Snapshot ${manifest.number} · ${formatTime(manifest.window.instant)}`,
     listLabels(manifest).join(" · "),
-    formatHiddenPeers(manifest.coverage.estimated_hidden_relays),
+    formatHiddenPeers(manifest.coverage),
   ];
 }
 

@@ -12,6 +12,10 @@ export function clearDownloadError() {
   setContent("download-error");
 }
 
+export function showDownloadError(message) {
+  setContent("download-error", createNotice(`${message} `, createLinkButton("Dismiss", clearDownloadError)));
+}
+
 /** Creates a button that saves the response for path. A plain link could not send the token. */
 export function createDownloadButton(label, path, defaultFileName = label) {
   return createLinkButton(label, async ({ target }) => {
@@ -22,7 +26,7 @@ export function createDownloadButton(label, path, defaultFileName = label) {
       const fileName = /filename="?([^";]+)/.exec(response.headers.get("Content-Disposition"))?.[1];
       saveFile(await response.blob(), fileName ?? defaultFileName);
     } catch (error) {
-      setContent("download-error", createNotice(`Could not download ${label}: ${error.message} `, createLinkButton("Dismiss", clearDownloadError)));
+      showDownloadError(`Could not download ${label}: ${error.message}`);
     }
     target.disabled = false;
   });

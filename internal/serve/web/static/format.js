@@ -20,6 +20,10 @@ export function formatMilliseconds(value) {
   return `${formatNumber(value, 1)}\u00a0ms`;
 }
 
+export function formatSize(bytes) {
+  return bytes < 1e6 ? `${formatNumber(bytes / 1e3, 1)}\u00a0kB` : `${formatNumber(bytes / 1e6, 1)}\u00a0MB`;
+}
+
 export function formatBounds(delay) {
   return `${formatNumber(delay.lower, 1)}\u00a0to\u00a0${formatNumber(delay.upper, 1)}`;
 }

@@ -23,6 +23,7 @@ export class GraphView {
   #selection = [];
   #clickedPeers = [];
   #frameRequest = 0;
+  #isRadial = false;
 
   /** onSelect receives no peer, a clicked peer, or both ends of a clicked link. */
   constructor(onSelect) {
@@ -32,7 +33,6 @@ export class GraphView {
       onSelect(...this.#clickedPeers);
     };
     getElement("all-links").onchange = () => this.#sampleLinks();
-    getElement("layout-select").onchange = () => this.#applyLayout();
     new ResizeObserver(() => {
       const { clientWidth, clientHeight } = this.#element;
       if (clientWidth > 0 && (clientWidth !== this.#size.width || clientHeight !== this.#size.height)) this.#applyLayout();
@@ -50,6 +50,14 @@ export class GraphView {
     this.#applyLayout();
   }
 
+  setLayout(name) {
+    const isRadial = name === "distance";
+    getElement("layout-select").value = isRadial ? "distance" : "region";
+    if (isRadial === this.#isRadial) return;
+    this.#isRadial = isRadial;
+    this.#applyLayout();
+  }
+
   /** Highlights the mapped ones of up to two peers, and moves to them unless they were clicked. */
   setSelection(peers) {
     const selection = peers.filter((peer) => this.#positions[peer]);
@@ -57,7 +65,7 @@ export class GraphView {
     this.#clickedPeers = [];
     if (String(selection) === String(this.#selection)) return;
     this.#selection = selection;
-    if (selection.length > 0 && getElement("layout-select").value === "distance") this.#applyLayout();
+    if (selection.length > 0 && this.#isRadial) this.#applyLayout();
     else if (!wasClicked) this.#moveToSelection();
     this.#scheduleDrawing();
   }
@@ -87,7 +95,7 @@ export class GraphView {
 
   #applyLayout() {
     const root = this.#selection[0] ?? this.#topology.mappedPeers[0];
-    const isRadial = getElement("layout-select").value === "distance" && root !== undefined;
+    const isRadial = this.#isRadial && root !== undefined;
     const layout = isRadial ? computeDistanceLayout(this.#topology, root) : computeRegionLayout(this.#topology);
     this.#size = { width: this.#element.clientWidth, height: this.#element.clientHeight };
     this.#positions = fitLayout(layout, this.#size.width, this.#size.height);
@@ -99,8 +107,7 @@ export class GraphView {
     let transform = zoomIdentity;
     if (this.#selection.length === 1) {
       const { x, y } = this.#positions[this.#selection[0]];
-      const isRadial = getElement("layout-select").value === "distance";
-      const scale = isRadial ? 1 : Math.max(1, Math.sqrt(this.#topology.mappedPeers.length / maxLegiblePeerCount));
+      const scale = this.#isRadial ? 1 : Math.max(1, Math.sqrt(this.#topology.mappedPeers.length / maxLegiblePeerCount));
       transform = zoomIdentity.translate(this.#size.width / 2, this.#size.height / 2).scale(scale).translate(-x, -y);
     }
     this.#zoom.transform(select(this.#element), transform);

@@ -35,7 +35,7 @@ function createFacts(manifest) {
   const { window, coverage, provenance = {} } = manifest;
   const facts = [
     `${provenance.network || "The network"} at ${formatTime(window.instant)}`,
-    formatHiddenPeers(coverage.estimated_hidden_relays),
+    formatHiddenPeers(coverage),
     provenance.software_version && `gossipmap ${provenance.software_version}`,
   ];
   return [createLabelBadges(manifest), createElement("span.muted", facts.filter(Boolean).join(" · "))];

@@ -12,9 +12,9 @@ import { createBadge, getDefinition } from "./terms.js";
 const minVisibleHeight = 200;
 const panel = new Panel("inspector", "the selection");
 
-export async function showInspector(manifest, topology, { peer, other, search = "", status, list }) {
+export async function showInspector(manifest, topology, { peer, other, search = "", status, list, layout }) {
   const snapshot = manifest.number;
-  const context = { topology, listParameters: { snapshot, search, status, list } };
+  const context = { topology, listParameters: { snapshot, search, status, list, layout } };
   let isNewSelection = false;
   await panel.load([manifest.sha256, context.listParameters, peer, other], async (signal) => {
     isNewSelection = Boolean(peer || list);
@@ -83,7 +83,7 @@ function createPeerDetails(context, { snapshot, peer: { id, region, status, alia
     createTable(neighbors.toSorted((a, b) => a.delay_ms.estimate - b.delay_ms.estimate), [
       createTextColumn("Neighbor", (neighbor) => createPeerLabel(context, neighbor.id)),
       createNumberColumn("Delay", (neighbor) => formatMilliseconds(neighbor.delay_ms.estimate)),
-      createNumberColumn("Bounds", (neighbor) => formatBounds(neighbor.delay_ms)),
+      createNumberColumn("95% interval", (neighbor) => formatBounds(neighbor.delay_ms)),
       createNumberColumn("", (neighbor) => createRouteLink("Evidence", "map", { ...context.listParameters, peer: id, other: neighbor.id })),
     ], { emptyText: status === "measured" ? "The peer has no link to a measured peer." : "No link was proved. The peer is not known to be isolated." }),
     ...createSection("Undecided pairs", context.topology.listUndecidedPartners(id), (ids) => createPeerTable(snapshot, ids)),
@@ -101,7 +101,7 @@ function createPairDetails(context, { a, b, state, uncertain_link, link = uncert
     uncertain_link ? createNote(getDefinition("uncertain link")) : "",
     createElement("dl.figures", ...createFigures([
       ["One-way delay", formatMilliseconds(link.delay_ms.estimate)],
-      ["Bounds (ms)", formatBounds(link.delay_ms)],
+      ["95% interval (ms)", formatBounds(link.delay_ms)],
     ])),
     ...link.evidence.map((evidence, index) => createProof(link, evidence, index)),
   ];

@@ -51,6 +51,7 @@ function renderSummary({ number, window, coverage }) {
 function showSelection(manifest) {
   const { parameters } = getRoute();
   const [peer, other] = [parameters.peer, parameters.other].flatMap((text = "") => (topology.peerIndexes.has(text) ? text : topology.parseIds(text)));
+  graphView.setLayout(parameters.layout);
   graphView.setSelection([peer, other].map((id) => topology.peerIndexes.get(id)));
   showInspector(manifest, topology, { ...parameters, peer, other });
 }
@@ -65,6 +66,7 @@ function updateSearch() {
   updateRoute(changes, { replacesHistoryEntry: !getRoute().parameters.peer });
 }
 
+getElement("layout-select").onchange = ({ target }) => updateRoute({ layout: target.value });
 getElement("search").oninput = getElement("status-filter").onchange = updateSearch;
 getElement("search-form").onsubmit = (event) => {
   event.preventDefault();

@@ -1,10 +1,21 @@
 // The scalar metrics that both an analysis and a trend report.
-import { applyBound, formatCount, formatInterval, formatNumber } from "./format.js";
+import { applyBound, formatCount, formatInterval, formatMilliseconds, formatNumber } from "./format.js";
 
-/** Returns the {estimate, lower, upper} of the mean time to reach percent, if finding has broadcast times. */
+/**
+ * Returns the {estimate, lower, upper} of the mean time to reach percent of the analyzed peers, if finding has broadcast times.
+ * If the largest component has fewer peers, the result has only the entry of the finding.
+ */
 export function getBroadcastTime(finding, percent = 90) {
   const entry = finding.broadcast?.find(({ reached_percent }) => reached_percent === percent);
-  return entry && { estimate: entry.mean_ms, lower: entry.mean_lower_ms, upper: entry.mean_upper_ms };
+  return entry && { ...entry.all_peers_mean_ms, entry };
+}
+
+/** Takes a result of getBroadcastTime. */
+export function formatBroadcastTime(time, bound) {
+  if (!time || time.entry.all_peers_mean_ms) return formatInterval(time, bound);
+  const { mean_ms, component_size, peer_count } = time.entry;
+  if (peer_count === 0) return "no peers";
+  return `no bound (${formatMilliseconds(mean_ms)} within the largest component, ${formatNumber(component_size)} of ${formatCount(peer_count, "peer")})`;
 }
 
 export function describeSources(sourceCount) {
@@ -15,6 +26,7 @@ function defineMetric(name, label, fractionDigits, getValue) {
   return {
     name,
     label,
+    fractionDigits,
     readReport: (report) => ({ estimate: getValue(report) }),
     readTrendPoint: (point) => ({ estimate: point.metrics[name] }),
     formatValue: ({ estimate }, bound) => applyBound(bound, formatNumber(estimate, fractionDigits)),
@@ -23,7 +35,7 @@ function defineMetric(name, label, fractionDigits, getValue) {
 
 /** readReport takes the field map or random of an analysis. Both readers return the first argument of formatValue. */
 export const metrics = [
-  { name: "broadcast", label: "Broadcast to 90%", unit: "ms", readReport: getBroadcastTime, readTrendPoint: getBroadcastTime, formatValue: formatInterval },
+  { name: "broadcast", label: "Broadcast to 90%", unit: "ms", readReport: getBroadcastTime, readTrendPoint: getBroadcastTime, formatValue: formatBroadcastTime },
   defineMetric("mean_degree", "Mean degree", 1, (report) => report.degrees.mean),
   defineMetric("component_count", "Components", 0, (report) => report.components.count),
   defineMetric("largest_component_size", "Largest component", 0, (report) => report.components.largest_size),
@@ -35,4 +47,12 @@ export const metrics = [
   defineMetric("robustness_random", "Robustness, at random", 3, (report) => report.removal.random.robustness),
   defineMetric("robustness_by_degree", "Robustness, by degree", 3, (report) => report.removal.by_degree.robustness),
   defineMetric("robustness_by_region", "Robustness, by region", 3, (report) => report.removal.by_region.robustness),
+];
+
+/** The metrics that only an analysis reports. */
+export const analysisMetrics = [
+  defineMetric("diameter", "Diameter (hops)", 0, (report) => report.distances.diameter),
+  defineMetric("radius", "Radius (hops)", 0, (report) => report.distances.radius),
+  defineMetric("mean_hop_count", "Mean distance (hops)", 2, (report) => report.distances.mean_hop_count),
+  defineMetric("modularity", "Modularity", 3, (report) => report.communities.modularity),
 ];

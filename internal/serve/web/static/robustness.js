@@ -3,10 +3,10 @@ import { buildSnapshotPath, fetchJson } from "./api.js";
 import { createFindingCard, describeBasis } from "./basis.js";
 import { createHistogram, createLogScatterPlot, createPercentCurves } from "./charts.js";
 import { createNote } from "./dom.js";
-import { applyBound, formatCount, formatInterval, formatNumber } from "./format.js";
+import { applyBound, formatCount, formatNumber } from "./format.js";
 import { bin } from "./lib/libraries.min.js";
 import { Panel } from "./loading.js";
-import { describeSources, getBroadcastTime, metrics } from "./metrics.js";
+import { analysisMetrics, describeSources, formatBroadcastTime, getBroadcastTime, metrics } from "./metrics.js";
 import { createPeerLink } from "./route.js";
 import { createCountColumn, createLinkTable, createNumberColumn, createPeerTable, createTable, createTextColumn } from "./table.js";
 import { getDefinition } from "./terms.js";
@@ -30,38 +30,52 @@ export function showRobustness({ manifest }) {
   });
 }
 
-/** The random graph is no measurement, so its values have no bounds. */
-function createComparisonColumns({ map, random, bounds = {} }, formatCell) {
-  return [createNumberColumn("Map", (row) => formatCell(row, map, bounds)), createNumberColumn("Random graph", (row) => formatCell(row, random, {}))];
+/** Takes an entry of ensemble.metrics, if the metric has one. */
+function formatComparison(comparison, fractionDigits) {
+  if (!comparison) return "–";
+  const [mean, lower, upper] = [comparison.mean, comparison.lower, comparison.upper].map((value) => formatNumber(value, Math.max(1, fractionDigits)));
+  return `${comparison.relation} ${lower} to\u00a0${upper} (mean\u00a0${mean})`;
+}
+
+/** Each row has a label, the map's text, the name of its entry in ensemble.metrics, and fractionDigits. */
+function createComparisonTable(title, rows, { ensemble }) {
+  return createTable(rows, [
+    createTextColumn(title, ({ label }) => label),
+    createNumberColumn("Map", ({ text }) => text),
+    createNumberColumn("Against random graphs", ({ name, fractionDigits }) => formatComparison(ensemble.metrics[name], fractionDigits)),
+  ]);
 }
 
 function createMetricsCard(manifest, report) {
+  const rows = [...metrics.filter(({ name }) => name !== "broadcast"), ...analysisMetrics]
+    .map((metric) => ({ ...metric, text: metric.formatValue(metric.readReport(report.map), report.bounds?.[metric.name]) }));
   return createFindingCard(manifest, "Metrics",
     createNote(`${formatCount(report.peer_count, "peer")} analyzed, ${formatNumber(report.partial_peer_count)} of them partial; `
-      + `${formatNumber(report.excluded_peer_count)} unmeasured and excluded. The random graph has the same degrees.`),
-    createTable(metrics.filter(({ name }) => name !== "broadcast"), [
-      createTextColumn("Metric", ({ label }) => label),
-      ...createComparisonColumns(report, (metric, graph, bounds) => metric.formatValue(metric.readReport(graph), bounds[metric.name])),
-    ]));
+      + `${formatNumber(report.excluded_peer_count)} unmeasured and excluded. `
+      + `The ${formatCount(report.options.random_graph_count, "random graph")} have the same degrees. The map is below, within or above their 95% interval.`
+      + (report.map.distances.exact ? "" : " Distances are from sampled sources.")),
+    createComparisonTable("Metric", rows, report));
 }
 
 function createBroadcastCard(manifest, report) {
-  return createFindingCard(manifest, "Broadcast time", createNote(getDefinition("broadcast")), createTable(report.map.broadcast, [
-    createTextColumn("Reached", ({ reached_percent }) => `${reached_percent}%`),
-    ...createComparisonColumns(report, ({ reached_percent }, graph, bounds) => formatInterval(getBroadcastTime(graph, reached_percent), bounds.broadcast)),
-  ]), createNote(describeSources(report.options.source_count)));
+  const rows = report.map.broadcast.map(({ reached_percent: percent }) => ({
+    label: `${percent}%`, name: `broadcast_${percent}_ms`, fractionDigits: 1, text: formatBroadcastTime(getBroadcastTime(report.map, percent), report.bounds?.broadcast),
+  }));
+  return createFindingCard(manifest, "Broadcast time", createNote(getDefinition("broadcast")),
+    createComparisonTable("Reached", rows, report), createNote(describeSources(report.options.source_count)));
 }
 
-function createCentralityCard(manifest, { map, random, bounds }) {
-  const { exact, source_count, top } = map.betweenness;
+function createCentralityCard(manifest, { map, centrality, bounds }) {
+  const { exact, source_count } = map.betweenness;
   const method = exact ? "Exact betweenness." : `Estimated from ${formatNumber(source_count)} sources, which overstates the highest values and can misorder them.`;
   return createFindingCard(manifest, exact ? "Most central peers" : "Most central peers (sampled)",
-    createNote(`${method} The random graph's highest is ${formatNumber(random.betweenness.max, 4)}.`),
-    createTable(top, [
+    createNote(method),
+    createTable(centrality, [
       createTextColumn("Peer", ({ id }) => createPeerLink(manifest.number, id)),
       createCountColumn("Degree", "degree"),
-      createNumberColumn(applyBound(bounds?.mean_betweenness, "Betweenness"), (peer) => formatNumber(peer.betweenness, 4)),
-    ]));
+      createNumberColumn("Closeness", (peer) => formatNumber(peer.closeness, 4)),
+      createNumberColumn(applyBound(bounds?.centrality, "Betweenness"), (peer) => formatNumber(peer.betweenness, 4)),
+    ], { pageSize: 10 }));
 }
 
 function createSeparatorCards(manifest, { map: { bridges, articulation_points }, bounds = {} }) {
@@ -80,11 +94,11 @@ function buildChartLabels(manifest, title, xLabel, yLabel) {
   return { title, xLabel, yLabel, fileName, captionLines: describeBasis(manifest) };
 }
 
-function createRemovalCharts(manifest, { map, random, bounds }) {
+function createRemovalCharts(manifest, { map, ensemble, bounds }) {
   return Object.entries(removalOrders).map(([order, name]) => createPercentCurves(
     buildChartLabels(manifest, `Removal ${name}`, `Peers removed ${name} (%)`,
       `Largest component, ${applyBound(bounds?.[`robustness_${order}`], "%")}`),
-    [{ name: "Map", shares: map.removal[order].largest_component }, { name: "Random graph", shares: random.removal[order].largest_component }]));
+    [{ name: "Map", shares: map.removal[order].largest_component }, { name: "Random graphs", shares: ensemble.largest_component[order] }]));
 }
 
 function createDegreeChart(manifest, { map: { degrees, components }, bounds }) {

@@ -2,7 +2,7 @@
 import { createElement, createFigures, setContent } from "./dom.js";
 
 const terms = new Map([
-  ["measured", "good", "The peer's links to other measured peers are all known."],
+  ["measured", "good", "The peer's links to other measured peers are all known. It can have further links to hidden or unmeasured peers."],
   ["partial", "warning", "Some pairs of the peer are undecided, so it can have more links than are shown."],
   ["unknown", "", "The directory lists the peer, but none of its pairs was decided. It may be dead. It is neither drawn nor analyzed."],
   ["alias", "", "A further ID under which the directory lists the same peer."],
@@ -27,9 +27,13 @@ const terms = new Map([
   ["bridge", "", "A link whose removal splits a component."],
   ["articulation point", "", "A peer whose removal splits a component."],
   ["betweenness", "", "The share of shortest paths, by hop count, that pass through a peer."],
+  ["closeness", "", "The inverse of a peer's mean hop count to the peers of its component, times their share of all peers."],
+  ["diameter", "", "The highest hop count between two peers of the largest component."],
+  ["modularity", "", "The share of the links within the communities that the Louvain method finds, minus the share that the degrees explain."],
+  ["delay bounds", "", "A 95% interval: the true delay of up to one link in twenty is outside it."],
   ["k-core", "", "The largest set of peers in which each has at least k links to the others."],
   ["robustness", "", "The mean of a removal curve: 0.5 for a complete graph, and lower for one that fragments."],
-  ["broadcast", "", "The mean time for a flood to reach a share of the largest component. Its interval puts every link at its lower, or upper, delay bound."],
+  ["broadcast", "", "The mean time for a flood from the largest component to reach a share of the analyzed peers. Its interval puts every link at its lower, or upper, delay bound. It has no bound if that component has fewer peers."],
   ["churn", "", "The rate at which links end: they close, or a peer leaves the directory or stops answering. Other links that were not measured count neither way."],
   ["calibrate", "", "The sweep tests each peer's flood limit and replacement rule before it relies on them."],
   ["prepare-channels", "", "The sweep waits about 11 minutes for channels that a hidden peer with a long expiry cannot relay."],

@@ -47,11 +47,12 @@ export function showTrends(selection) {
 /** Returns three lines of text, as describeBasis does for one snapshot. */
 function describeRange(points) {
   const [first, last] = [points[0], points.at(-1)];
-  const maxHiddenCount = Math.max(...points.map((point) => point.estimated_hidden_relays));
+  const getHiddenLimit = (point) => (point.hidden_relay_bounds ? point.hidden_relay_bounds.upper ?? Infinity : point.estimated_hidden_relays);
+  const mostHidden = points.reduce((most, point) => (getHiddenLimit(point) > getHiddenLimit(most) ? point : most));
   return [
     `Snapshots ${first.snapshot} to ${last.snapshot} · ${first.instant.slice(0, 10)} to ${last.instant.slice(0, 10)}`,
     [...new Set(points.flatMap(listLabels))].join(" · "),
-    `up to ${formatHiddenPeers(maxHiddenCount)}`,
+    `${getHiddenLimit(mostHidden) === Infinity ? "" : "up to "}${formatHiddenPeers(mostHidden)}`,
   ];
 }
 
@@ -101,7 +102,7 @@ function createPointCard({ points, source_count }, metric) {
     createTextColumn("Snapshot", ({ snapshot }) => createSnapshotLink(snapshot)),
     createTextColumn("Instant", ({ instant }) => formatTime(instant)),
     createTextColumn("Grade", createLabelBadges),
-    createCountColumn("Hidden peers (estimate)", "estimated_hidden_relays"),
+    createTextColumn("Hidden peers", formatHiddenPeers),
     createCountColumn("Peers", "mapped_peer_count"),
     createCountColumn("Links", "link_count"),
     createNumberColumn(metric.label, (point) => metric.formatValue(metric.readTrendPoint(point), point.bounds?.[metric.name])),

@@ -2,9 +2,9 @@
 import { buildSnapshotPath, fetchJson } from "./api.js";
 import { createFindingCard } from "./basis.js";
 import { createElement, createNote, setOptions } from "./dom.js";
-import { applyBound, formatCount, formatInterval, formatNumber } from "./format.js";
+import { applyBound, formatCount, formatNumber } from "./format.js";
 import { Panel } from "./loading.js";
-import { describeSources, getBroadcastTime } from "./metrics.js";
+import { describeSources, formatBroadcastTime, getBroadcastTime } from "./metrics.js";
 import { createRouteLink } from "./route.js";
 import { createCountColumn, createNumberColumn, createPeerTable, createTable, createTextColumn } from "./table.js";
 import { loadTopology } from "./topology.js";
@@ -42,7 +42,7 @@ function createRemovalCard(manifest, terms, { before, after, source_count, remov
     ["Largest component", ({ components }) => applyBound(bounds.largest_component_size, formatNumber(components.largest_size))],
     ["Isolated peers", ({ components }) => applyBound(bounds.isolated_peer_count, formatNumber(components.isolated_peer_count))],
     ...before.broadcast.map(({ reached_percent }) =>
-      [`Broadcast to ${reached_percent}%`, (state) => formatInterval(getBroadcastTime(state, reached_percent), bounds.broadcast)]),
+      [`Broadcast to ${reached_percent}%`, (state) => formatBroadcastTime(getBroadcastTime(state, reached_percent), bounds.broadcast)]),
   ];
   return createFindingCard(manifest, `Removal of ${formatCount(removed_peer_count, "peer")}`,
     createNote(terms.map(([, value]) => value).join(", ")),
@@ -66,7 +66,7 @@ function createRankingCard(manifest, { attribute, before, values, source_count, 
   const createRemovalLink = ({ value }) => Object.assign(
     createRouteLink(value, "what-if", { snapshot: manifest.number, by: attribute, attributes: `${attribute}=${value}` }), { onclick: () => scrollTo(0, 0) });
   return createFindingCard(manifest, `Removal of each ${attribute}`,
-    createNote(`Before any removal, a broadcast to 90% takes ${formatInterval(getBroadcastTime(before), bounds.broadcast)}. `
+    createNote(`Before any removal, a broadcast to 90% takes ${formatBroadcastTime(getBroadcastTime(before), bounds.broadcast)}. `
       + `Peers without this attribute: ${formatNumber(unlabelled_peer_count)}.`),
     createTable(values, [
       createTextColumn("Value", createRemovalLink),
@@ -74,7 +74,7 @@ function createRankingCard(manifest, { attribute, before, values, source_count, 
       createNumberColumn("Disconnected", (damage) =>
         applyBound(bounds.disconnection, formatNumber(damage.disconnected_peer_count + damage.possibly_disconnected_peer_count))),
       createNumberColumn("Largest component", (damage) => applyBound(bounds.largest_component_size, formatNumber(damage.largest_size))),
-      createNumberColumn("Broadcast to 90%", (damage) => formatInterval(getBroadcastTime(damage), bounds.broadcast)),
+      createNumberColumn("Broadcast to 90%", (damage) => formatBroadcastTime(getBroadcastTime(damage), bounds.broadcast)),
     ], { pageSize: 10 }),
     createNote(describeSources(source_count)));
 }
