@@ -29,7 +29,7 @@ func NewRootCommand(serverCommands ...*cobra.Command) *cobra.Command {
 	}
 	addSection(root, "Maps:", newSweepCommand(), newSnapshotCommand(), newPeerCommand(), newPairCommand(), newUndecidedCommand(), newDiffCommand())
 	addSection(root, "Findings:", newAnalyzeCommand(), newWhatIfCommand(), newRankCommand(), newCutCommand(), newTrendCommand())
-	addSection(root, "Evidence:", newObservationCommand(), newEvidenceCommand(), newVerifyCommand())
+	addSection(root, "Evidence:", newObservationCommand(), newEvidenceCommand(), newVerifyCommand(), newDatasetCommand())
 	addSection(root, "Administration:", newClusterCommand(), newMemberCommand(), newOptOutCommand(), newCertificatesCommand(), newBackupCommand(), newRestoreCommand())
 	addSection(root, "Servers:", serverCommands...)
 	environment.Bind(root, "GOSSIPMAP")

@@ -48,6 +48,15 @@ func newTrendCommand() *cobra.Command {
 
 // listTrendReferences returns the snapshots of the arguments that are in period, in the order of publication.
 func listTrendReferences(ctx context.Context, call *invocation, period query.Period) ([]string, error) {
+	references, isRange, err := listRangeReferences(ctx, call, period)
+	if isRange {
+		return references, err
+	}
+	return selectFiles(call.arguments, period)
+}
+
+// listRangeReferences returns the numbers of the cluster's snapshots in period, if the arguments are FIRST and LAST, or none.
+func listRangeReferences(ctx context.Context, call *invocation, period query.Period) (references []string, isRange bool, _ error) {
 	arguments := call.arguments
 	if len(arguments) == 0 {
 		arguments = []string{"1", latestReference}
@@ -55,16 +64,15 @@ func listTrendReferences(ctx context.Context, call *invocation, period query.Per
 	first, isFirstRemote := parseSnapshotNumber(arguments[0])
 	last, isLastRemote := parseSnapshotNumber(arguments[len(arguments)-1])
 	if !isFirstRemote || !isLastRemote || len(arguments) != 2 {
-		return selectFiles(arguments, period)
+		return nil, false, nil
 	}
 	manifests, err := call.client.ListSnapshots(ctx)
-	var references []string
 	for _, manifest := range period.SelectManifests(manifests) {
 		if first != client.Latest && manifest.Number >= first && (last == client.Latest || manifest.Number <= last) {
 			references = append(references, strconv.FormatUint(manifest.Number, 10))
 		}
 	}
-	return references, err
+	return references, true, err
 }
 
 // selectFiles returns the paths whose snapshots are in period, ordered by snapshot number, because wrong clocks

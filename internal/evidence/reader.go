@@ -9,11 +9,36 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/klauspost/compress/zstd"
+
 	"gossipmap/snapshot"
 )
 
 // maxPreallocatedBytes bounds the memory that the header of an untrusted entry can reserve.
 const maxPreallocatedBytes = 1 << 30
+
+// maxWindowBytes bounds the decompressor's memory for an untrusted archive.
+const maxWindowBytes = 128 << 20
+
+// ReadArchive calls read with the document and the events of an archive. Only VerifyArchive checks them.
+func ReadArchive(r io.Reader, read func(document []byte, events Events) error) error {
+	return openArchive(r, func(reader *archiveReader, document []byte) error { return read(document, reader.readEvents) })
+}
+
+// openArchive calls read with a reader that has read the document.
+func openArchive(r io.Reader, read func(reader *archiveReader, document []byte) error) error {
+	decompressor, err := zstd.NewReader(r, zstd.WithDecoderMaxWindow(maxWindowBytes))
+	if err != nil {
+		return err
+	}
+	defer decompressor.Close()
+	reader := &archiveReader{stream: decompressor, archive: tar.NewReader(decompressor)}
+	document, err := reader.readDocument()
+	if err != nil {
+		return err
+	}
+	return read(reader, document)
+}
 
 // archiveReader reads the entries of a decompressed archive in order.
 type archiveReader struct {

@@ -1,15 +1,12 @@
 package evidence
 
 import (
-	"archive/tar"
 	"crypto/sha256"
 	"fmt"
 	"io"
 	"iter"
 	"reflect"
 	"slices"
-
-	"github.com/klauspost/compress/zstd"
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/codec"
@@ -18,9 +15,6 @@ import (
 	"gossipmap/internal/verify"
 	"gossipmap/snapshot"
 )
-
-// maxWindowBytes bounds the decompressor's memory for an untrusted archive.
-const maxWindowBytes = 128 << 20
 
 // Report is the result of a verification.
 type Report = status.Verification
@@ -36,26 +30,19 @@ func VerifyEvents(manifest snapshot.Manifest, document []byte, events Events) (R
 }
 
 // VerifyArchive is VerifyEvents for the output of WriteArchive.
-func VerifyArchive(r io.Reader) (Report, error) {
-	decompressor, err := zstd.NewReader(r, zstd.WithDecoderMaxWindow(maxWindowBytes))
-	if err != nil {
-		return Report{}, err
-	}
-	defer decompressor.Close()
-	reader := &archiveReader{stream: decompressor, archive: tar.NewReader(decompressor)}
-	document, err := reader.readDocument()
-	if err != nil {
-		return Report{}, err
-	}
-	v, err := runVerification(document, reader.readEvents)
-	if err != nil {
-		return Report{}, err
-	}
-	manifest, err := reader.readEnd(v.checksums)
-	if err != nil {
-		return Report{}, err
-	}
-	return v.buildReport(manifest), nil
+func VerifyArchive(r io.Reader) (report Report, err error) {
+	err = openArchive(r, func(reader *archiveReader, document []byte) error {
+		v, err := runVerification(document, reader.readEvents)
+		if err != nil {
+			return err
+		}
+		manifest, err := reader.readEnd(v.checksums)
+		if err == nil {
+			report = v.buildReport(manifest)
+		}
+		return err
+	})
+	return report, err
 }
 
 // verification is one pass over a document and its events.
