@@ -36,9 +36,12 @@ func New(genesis *core.Genesis, secret []byte) (*Chain, error) {
 	return &Chain{Genesis: genesis, Keyring: keyring}, nil
 }
 
-// Generate returns a new chain whose genesis funds the accounts 1 to accountCount.
+// Generate returns a new chain whose genesis funds the accounts 1 to accountCount. Its latest fork is Osaka,
+// because the rules of later ones differ between releases of go-ethereum.
 func Generate(secret []byte, accountCount int) (*Chain, error) {
-	c, err := New(core.DeveloperGenesisBlock(blockGasLimit, nil), secret)
+	genesis := core.DeveloperGenesisBlock(blockGasLimit, nil)
+	genesis.Config.AmsterdamTime, genesis.Config.BogotaTime = nil, nil
+	c, err := New(genesis, secret)
 	if err != nil {
 		return nil, err
 	}

@@ -27,20 +27,39 @@ const (
 // the node and at followers, as their consensus clients would.
 func (n *Node) ProduceBlock(ctx context.Context, followers ...*Node) error {
 	head := n.service.BlockChain().CurrentBlock()
-	payload, err := n.service.Miner().BuildPayload(ctx, &miner.BuildPayloadArgs{
+	arguments := &miner.BuildPayloadArgs{
 		Parent: head.Hash(), Timestamp: head.Time + slotSeconds, Withdrawals: types.Withdrawals{}, BeaconRoot: new(common.Hash), Version: engine.PayloadV3,
-	}, false)
+	}
+	if n.service.BlockChain().Config().IsAmsterdam(head.Number, arguments.Timestamp) {
+		arguments.SlotNum, arguments.Version = new(arguments.Timestamp/slotSeconds), engine.PayloadV4
+	}
+	payload, err := n.service.Miner().BuildPayload(ctx, arguments, false)
 	if err != nil {
 		return fmt.Errorf("build the child of block %s: %w", head.Number, err)
 	}
 	payload.ResolveFull()
 	block, _, _, _ := payload.FullBlockAndReceipts()
-	for _, importer := range append([]*Node{n}, followers...) {
-		if _, err := importer.service.BlockChain().InsertChain(types.Blocks{block}); err != nil {
-			return fmt.Errorf("import block %s: %w", block.Number(), err)
-		}
+	err = n.importBlocks(types.Blocks{block})
+	if err != nil {
+		return err
 	}
-	return n.Pool.Sync()
+	return errors.Join(runForEach(len(followers), func(index int) error { return followers[index].importBlocks(types.Blocks{block}) }), n.Pool.Sync())
+}
+
+func (n *Node) importBlocks(blocks types.Blocks) error {
+	index, err := n.service.BlockChain().InsertChain(blocks)
+	if err != nil {
+		return fmt.Errorf("import block %s: %w", blocks[index].Number(), err)
+	}
+	return nil
+}
+
+// listBlocks returns the node's chain without the genesis.
+func (n *Node) listBlocks() (blocks types.Blocks) {
+	for number := range n.service.BlockChain().CurrentBlock().Number.Uint64() {
+		blocks = append(blocks, n.service.BlockChain().GetBlockByNumber(number+1))
+	}
+	return blocks
 }
 
 // Transfer adds an ordinary transaction to the node's pool, with the next nonce that it knows.
@@ -56,8 +75,7 @@ func (n *Node) Transfer(sender *ecdsa.PrivateKey, recipient common.Address, wei 
 // SumGas returns the gas that the transactions of senders have used in the node's chain.
 func (n *Node) SumGas(senders []common.Address) (gas uint64) {
 	blocks := n.service.BlockChain()
-	for number := range blocks.CurrentBlock().Number.Uint64() {
-		block := blocks.GetBlockByNumber(number + 1)
+	for _, block := range n.listBlocks() {
 		for index, receipt := range blocks.GetReceiptsByHash(block.Hash()) {
 			if sender, _ := types.Sender(types.LatestSigner(blocks.Config()), block.Transactions()[index]); slices.Contains(senders, sender) {
 				gas += receipt.GasUsed

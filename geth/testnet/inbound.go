@@ -62,7 +62,7 @@ func (n *Network) LimitInboundConnections() error {
 		if err != nil {
 			return err
 		}
-		n.directory.Peers[index].Address, n.proxies = limiter.URL, append(n.proxies, limiter)
+		n.directory.Peers[index].Address, n.sockets = limiter.URL, append(n.sockets, limiter)
 	}
 	return nil
 }

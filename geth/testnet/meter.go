@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/eth/protocols/eth"
 	"github.com/ethereum/go-ethereum/p2p"
@@ -19,7 +20,10 @@ import (
 
 const proberClientName = "gossipmap"
 
-// budgetMeter counts the marked transactions that reach one node, pushed or fetched.
+// settlementTip is the lowest tip of a settlement under the default --min-tip.
+var settlementTip, _ = chain.Prices{MinTip: common.Big1, BaseFee: new(big.Int)}.GetSettlementCaps(new(big.Int))
+
+// budgetMeter counts the marked transactions that reach one node, pushed or fetched. The zero value is ready for concurrent use.
 type budgetMeter struct {
 	mutex sync.Mutex
 	// arrivalTimes holds the latest flood window of each neighbor, and of all probers together.
@@ -27,9 +31,8 @@ type budgetMeter struct {
 	peakCount    int
 }
 
-// newBudgetMeter observes the eth connections of server, which must not have started.
-func newBudgetMeter(server *p2p.Server) *budgetMeter {
-	meter := &budgetMeter{arrivalTimes: map[string][]time.Time{}}
+// observeConnections reports the eth connections of server, which must not have started, to meter and to their links.
+func observeConnections(server *p2p.Server, meter *budgetMeter) {
 	for index, protocol := range server.Protocols {
 		if protocol.Name != eth.ProtocolName {
 			continue
@@ -39,28 +42,37 @@ func newBudgetMeter(server *p2p.Server) *budgetMeter {
 			if sender != proberClientName {
 				sender = peer.ID().String()
 			}
-			return protocol.Run(peer, meteredStream{stream, meter, sender})
+			address, _ := peer.RemoteAddr().(linkAddress)
+			return protocol.Run(peer, &observedStream{MsgReadWriter: stream, meter: meter, sender: sender, link: address.link})
 		}
 	}
-	return meter
 }
 
 func (m *budgetMeter) recordArrival(sender string, arrivedAt time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if m.arrivalTimes == nil {
+		m.arrivalTimes = map[string][]time.Time{}
+	}
 	isExpired := func(at time.Time) bool { return arrivedAt.Sub(at) >= gossip.FloodWindow }
 	m.arrivalTimes[sender] = append(slices.DeleteFunc(m.arrivalTimes[sender], isExpired), arrivedAt)
 	m.peakCount = max(m.peakCount, len(m.arrivalTimes[sender]))
 }
 
-type meteredStream struct {
+type observedStream struct {
 	p2p.MsgReadWriter
 	meter  *budgetMeter
 	sender string
+	// link is nil for a socket.
+	link      *Link
+	readCount int
 }
 
 // ReadMsg returns the next message unchanged.
-func (s meteredStream) ReadMsg() (p2p.Msg, error) {
+func (s *observedStream) ReadMsg() (p2p.Msg, error) {
+	if s.readCount++; s.readCount == 2 && s.link != nil { // the node has accepted the status and registered the peer
+		s.link.recordHandshake()
+	}
 	message, err := s.MsgReadWriter.ReadMsg()
 	if err != nil || message.Code != eth.TransactionsMsg && message.Code != eth.PooledTransactionsMsg {
 		return message, err
@@ -88,8 +100,7 @@ func (s meteredStream) ReadMsg() (p2p.Msg, error) {
 
 // isMarked excludes the transfers of users and of a settlement. It assumes the default --min-tip.
 func isMarked(transaction *types.Transaction) bool {
-	settlementTip, _ := chain.Prices{MinTip: big.NewInt(1), BaseFee: new(big.Int)}.GetSettlementCaps(new(big.Int))
-	return transaction.Value().Sign() == 0 && transaction.GasTipCapIntCmp(settlementTip) < 0
+	return transaction.GasTipCapIntCmp(common.Big1) == 0 || transaction.Value().Sign() == 0 && transaction.GasTipCapIntCmp(settlementTip) < 0
 }
 
 // GetPeakMarkedCount returns the most marked transactions that the node has received in one sliding
@@ -102,7 +113,7 @@ func (n *Node) GetPeakMarkedCount() int {
 
 // GetPeakMarkedCount returns the highest count of any node.
 func (n *Network) GetPeakMarkedCount() (peakCount int) {
-	for _, node := range n.nodes {
+	for _, node := range n.ListNodes() {
 		peakCount = max(peakCount, node.GetPeakMarkedCount())
 	}
 	return peakCount

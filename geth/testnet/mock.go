@@ -1,6 +1,12 @@
 package testnet
 
 import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math/big"
+	"slices"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -14,24 +20,37 @@ import (
 
 // MockConfig selects how a MockNode differs from go-ethereum.
 type MockConfig struct {
-	// ForkID is the only one that the node accepts.
+	// Version is the node's only version of eth, or 0 for 69.
+	Version uint
+	// ForkID is the only one that the node accepts, or zero for that of the genesis.
 	ForkID forkid.ID
+	// WaitsForStatus makes the node send its status only after the peer's.
+	WaitsForStatus bool
+	// MinFeeCap is the lowest fee cap that the pool accepts, in wei.
+	MinFeeCap int64
+	// RejectsGaps makes the pool accept a nonce only after the previous one.
+	RejectsGaps bool
+	// ReplacesAtEqualPrice makes the pool keep the latest transaction of each nonce.
+	ReplacesAtEqualPrice bool
 	// NeverFetches makes the node ignore announcements. Otherwise it fetches every hash.
 	NeverFetches bool
 	// SinglePeerPoolSize is the number of transactions below which the node rejects a second peer.
 	SinglePeerPoolSize int
 }
 
-// MockNode stands for another client. It keeps the first transaction of each nonce, relays
+// MockNode stands for another client. It keeps the first transaction of each nonce that the genesis balance covers, relays
 // it at once even if a lower nonce is missing, and does not remember what it rejects.
 type MockNode struct {
 	config MockConfig
-	status eth.StatusPacket
-	server *p2p.Server
-	mutex  sync.Mutex
-	pool   map[common.Hash]*types.Transaction
-	isUsed map[accountNonce]bool
-	peers  map[p2p.MsgReadWriter]bool
+	// status holds the fields of that message, which depend on the version.
+	status    []any
+	server    *p2p.Server
+	mutex     sync.Mutex
+	pool      map[common.Hash]*types.Transaction
+	byNonce   map[accountNonce]*types.Transaction
+	balances  types.GenesisAlloc
+	peers     map[p2p.MsgReadWriter]bool
+	responses chan []byte
 }
 
 type accountNonce struct {
@@ -45,14 +64,18 @@ func StartMockNode(genesis *core.Genesis, config MockConfig) (*MockNode, error) 
 	if err != nil {
 		return nil, err
 	}
-	hash := genesis.ToBlock().Hash()
+	block, networkID := genesis.ToBlock(), genesis.Config.ChainID.Uint64()
+	config.Version, config.ForkID = cmp.Or(config.Version, eth.ETH69), cmp.Or(config.ForkID, forkid.NewID(genesis.Config, block, 0, block.Time()))
 	n := &MockNode{
-		config: config, pool: map[common.Hash]*types.Transaction{}, isUsed: map[accountNonce]bool{}, peers: map[p2p.MsgReadWriter]bool{},
-		status: eth.StatusPacket{ProtocolVersion: eth.ETH69, NetworkID: genesis.Config.ChainID.Uint64(), Genesis: hash, ForkID: config.ForkID, LatestBlockHash: hash},
+		config: config, pool: map[common.Hash]*types.Transaction{}, byNonce: map[accountNonce]*types.Transaction{}, balances: genesis.Alloc, peers: map[p2p.MsgReadWriter]bool{}, responses: make(chan []byte, 1),
+		status: []any{config.Version, networkID, block.Hash(), config.ForkID, uint(0), uint(0), block.Hash()},
+	}
+	if config.Version < eth.ETH69 {
+		n.status = []any{config.Version, networkID, uint(0), block.Hash(), block.Hash(), config.ForkID}
 	}
 	n.server = &p2p.Server{Config: p2p.Config{
 		PrivateKey: key, ListenAddr: "127.0.0.1:0", NoDiscovery: true, NoDial: true, MaxPeers: maxPeerCount,
-		Protocols: []p2p.Protocol{{Name: eth.ProtocolName, Version: eth.ETH69, Length: eth.BlockRangeUpdateMsg + 1, Run: n.servePeer}},
+		Protocols: []p2p.Protocol{{Name: eth.ProtocolName, Version: config.Version, Length: eth.CellsMsg + 1, Run: n.servePeer}},
 	}}
 	return n, n.server.Start()
 }
@@ -64,7 +87,7 @@ func (n *MockNode) GetURL() string { return n.server.Self().URLv4() }
 func (n *MockNode) Close() { n.server.Stop() }
 
 func (n *MockNode) servePeer(_ *p2p.Peer, peer p2p.MsgReadWriter) error {
-	err := p2p.Send(peer, eth.StatusMsg, &n.status)
+	err := n.exchangeStatus(peer)
 	for err == nil {
 		var message p2p.Msg
 		if message, err = peer.ReadMsg(); err == nil {
@@ -74,19 +97,51 @@ func (n *MockNode) servePeer(_ *p2p.Peer, peer p2p.MsgReadWriter) error {
 	return err
 }
 
+// exchangeStatus accepts only a peer whose status equals that of the node.
+func (n *MockNode) exchangeStatus(peer p2p.MsgReadWriter) error {
+	steps := []func(p2p.MsgReadWriter) error{
+		func(peer p2p.MsgReadWriter) error { return p2p.Send(peer, eth.StatusMsg, n.status) },
+		func(peer p2p.MsgReadWriter) error { return p2p.ExpectMsg(peer, eth.StatusMsg, n.status) },
+	}
+	if n.config.WaitsForStatus {
+		slices.Reverse(steps)
+	}
+	if steps[0](peer) != nil || steps[1](peer) != nil {
+		return p2p.DiscUselessPeer
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if len(n.peers) > 0 && len(n.pool) < n.config.SinglePeerPoolSize {
+		return p2p.DiscTooManyPeers
+	}
+	n.peers[peer] = true
+	return nil
+}
+
+// SendMessage sends an eth message to all peers.
+func (n *MockNode) SendMessage(code uint64, packet any) (err error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for peer := range n.peers {
+		err = errors.Join(err, p2p.Send(peer, code, packet))
+	}
+	return err
+}
+
+// ReceiveResponse returns the payload of the next response about blocks. It must follow each such request.
+func (n *MockNode) ReceiveResponse(ctx context.Context) ([]byte, error) {
+	select {
+	case payload := <-n.responses:
+		return payload, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
 func (n *MockNode) handleMessage(peer p2p.MsgReadWriter, message p2p.Msg) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	switch message.Code {
-	case eth.StatusMsg:
-		var status eth.StatusPacket
-		if err := message.Decode(&status); err != nil || status.ForkID != n.config.ForkID {
-			return p2p.DiscUselessPeer
-		}
-		if len(n.peers) > 0 && len(n.pool) < n.config.SinglePeerPoolSize {
-			return p2p.DiscTooManyPeers
-		}
-		n.peers[peer] = true
 	case eth.TransactionsMsg:
 		var transactions types.Transactions
 		if err := message.Decode(&transactions); err != nil {
@@ -101,6 +156,10 @@ func (n *MockNode) handleMessage(peer p2p.MsgReadWriter, message p2p.Msg) error 
 		return p2p.SendItems(peer, eth.GetPooledTransactionsMsg, uint64(0), announcement.Hashes)
 	case eth.GetPooledTransactionsMsg:
 		return n.answerQuery(peer, message)
+	case eth.BlockHeadersMsg, eth.BlockBodiesMsg, eth.ReceiptsMsg, eth.BlockAccessListsMsg:
+		payload, err := io.ReadAll(message.Payload)
+		n.responses <- payload
+		return err
 	}
 	return nil
 }
@@ -119,12 +178,28 @@ func (n *MockNode) answerQuery(peer p2p.MsgReadWriter, message p2p.Msg) error {
 	return p2p.SendItems(peer, eth.PooledTransactionsMsg, query.RequestId, held)
 }
 
+func (n *MockNode) acceptsTransaction(key accountNonce, transaction *types.Transaction) bool {
+	cost := transaction.Cost()
+	for other, held := range n.byNonce {
+		if other.sender == key.sender && other.nonce < key.nonce {
+			cost.Add(cost, held.Cost())
+		}
+	}
+	balance, held := n.balances[key.sender].Balance, n.byNonce[key]
+	hasGap := key.nonce > 0 && n.byNonce[accountNonce{key.sender, key.nonce - 1}] == nil
+	return balance != nil && cost.Cmp(balance) <= 0 && transaction.GasFeeCapIntCmp(big.NewInt(n.config.MinFeeCap)) >= 0 &&
+		(!hasGap || !n.config.RejectsGaps) && (held == nil || n.config.ReplacesAtEqualPrice && held.Hash() != transaction.Hash())
+}
+
 func (n *MockNode) addTransactions(origin p2p.MsgReadWriter, transactions types.Transactions) {
 	var added types.Transactions
 	for _, transaction := range transactions {
 		sender, err := types.Sender(types.LatestSignerForChainID(transaction.ChainId()), transaction)
-		if key := (accountNonce{sender, transaction.Nonce()}); err == nil && !n.isUsed[key] {
-			n.isUsed[key], n.pool[transaction.Hash()], added = true, transaction, append(added, transaction)
+		if key := (accountNonce{sender, transaction.Nonce()}); err == nil && n.acceptsTransaction(key, transaction) {
+			if replaced := n.byNonce[key]; replaced != nil {
+				delete(n.pool, replaced.Hash())
+			}
+			n.byNonce[key], n.pool[transaction.Hash()], added = transaction, transaction, append(added, transaction)
 		}
 	}
 	for peer := range n.peers {

@@ -1,115 +1,192 @@
-// Package testnet runs a scenario's network as unmodified go-ethereum nodes in
-// this process. Every connection crosses a loopback proxy that adds its delay.
+// Package testnet runs a scenario's network as unmodified go-ethereum nodes in this process. Links between
+// nodes are in memory. Probers connect over loopback, through a proxy that adds their delay.
 package testnet
 
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/eth/ethconfig"
 	"github.com/ethereum/go-ethereum/p2p"
-	"github.com/ethereum/go-ethereum/p2p/enode"
 	"golang.org/x/sync/errgroup"
 
 	"gossipmap/gossip"
+	"gossipmap/internal/lab/harness/process"
 	"gossipmap/internal/lab/harness/proxy"
 	"gossipmap/internal/lab/network"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/truth"
 )
 
-const (
-	// maxConcurrentHandshakes keeps each handshake within go-ethereum's timeout of 5 s.
-	maxConcurrentHandshakes = 32
-	pollInterval            = 50 * time.Millisecond
-	// linkTimeout allows three attempts: a node dials again after 35 s.
-	linkTimeout = 2 * time.Minute
-)
+// dialRatio leaves so many inbound slots for each dial slot that they are never full.
+const dialRatio = 1000
+
+// Config describes a network.
+type Config struct {
+	// Scenario must have no churn and no silent peers. Its unreachable peers have no listener and are
+	// not listed, and its jitter is not applied.
+	Scenario *scenario.Scenario
+	Genesis  *core.Genesis
+	// RelayGroups adds hidden nodes whose links are never dropped.
+	RelayGroups [][]Relay
+	// DropsPeers leaves the scenario's links to go-ethereum's dropper. Each node has full dial slots,
+	// so every 3 to 7 minutes it closes one of its dialed links that are over 10 minutes old.
+	DropsPeers bool
+	// Options holds the option of each of the first nodes.
+	Options []Option
+}
 
 // Network is a running network. As an http.Handler it serves its directory.
 type Network struct {
-	model      *network.Network
-	startedAt  time.Time
-	directory  gossip.Directory
-	proxies    []io.Closer
-	blockMutex sync.Mutex
-	linkGate   proxy.Gate
-	// nodes is parallel to model.Peers, and connections to model.Links.
-	nodes       []*Node
-	connections []*p2p.Peer
+	genesis   *core.Genesis
+	model     *network.Network
+	topology  *topology
+	directory gossip.Directory
+	// members is parallel to model.Peers.
+	members []member
+	// sockets holds the proxies and the reserved ports.
+	sockets []io.Closer
+	// chainMutex serializes the production of blocks with the stop and the start of nodes.
+	chainMutex sync.Mutex
+	// lifetime ends at Close, and then the goroutines of dialers.
+	lifetime context.Context
+	cancel   context.CancelFunc
+	dialers  sync.WaitGroup
 }
 
-// Start returns the scenario's nodes and relayGroups, without links. The scenario must have no
-// churn and no silent peers. Its unreachable peers are not listed, and its jitter is not applied.
-// Each of options applies to the node with its index.
-func Start(config *scenario.Scenario, genesis *core.Genesis, relayGroups [][]Relay, options ...Option) (*Network, error) {
-	if c := config.Network; c.Churn != (scenario.Churn{}) || c.SilentFraction != 0 {
+// member is what outlasts the restart of a node.
+type member struct {
+	node    atomic.Pointer[Node]
+	meter   budgetMeter
+	options []Option
+	// isStopped is guarded by Network.chainMutex.
+	isStopped bool
+}
+
+// Start returns the nodes of config, without links.
+func Start(config Config) (*Network, error) {
+	if c := config.Scenario.Network; c.Churn != (scenario.Churn{OutageMean: c.Churn.OutageMean}) || c.SilentFraction != 0 {
 		return nil, fmt.Errorf("churn is %+v and silent_fraction %g, expected 0 for go-ethereum nodes",
 			c.Churn, c.SilentFraction)
 	}
-	model, err := network.New(config)
+	model, err := network.New(config.Scenario)
 	if err != nil {
 		return nil, err
 	}
-	if err := addRelays(model, relayGroups, rand.New(rand.NewPCG(config.Seed, 3))); err != nil {
+	random, dynamicCount := rand.New(rand.NewPCG(config.Scenario.Seed, 3)), 0
+	if config.DropsPeers {
+		dynamicCount = len(model.Links)
+	}
+	err = addRelays(model, config.RelayGroups, random)
+	if err != nil {
 		return nil, err
 	}
-	n := &Network{model: model, nodes: make([]*Node, len(model.Peers)), connections: make([]*p2p.Peer, len(model.Links))}
-	if err = n.startNodes(genesis, options); err == nil {
-		err = n.buildDirectory(config)
+	n := &Network{genesis: config.Genesis, model: model, topology: newTopology(model, dynamicCount, random), members: make([]member, len(model.Peers))}
+	n.lifetime, n.cancel = context.WithCancel(context.Background())
+	err = n.configureMembers(config)
+	if err == nil {
+		err = runForEach(len(n.members), n.startMember)
 	}
 	if err != nil {
 		n.Close()
 		return nil, err
 	}
-	n.startedAt = time.Now()
 	return n, nil
 }
 
-func (n *Network) startNodes(genesis *core.Genesis, options []Option) error {
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index := range n.nodes {
-		group.Go(func() (err error) {
-			n.nodes[index], err = StartNode(genesis, options[min(index, len(options)):min(index+1, len(options))]...)
-			return err
-		})
-	}
-	return group.Wait()
-}
-
-// buildDirectory lists each node behind a proxy with the delay of a prober in its region.
-func (n *Network) buildDirectory(config *scenario.Scenario) error {
-	random := rand.New(rand.NewPCG(config.Seed, 0))
+// configureMembers gives each node its key and its dial slots, and lists it behind a proxy with the delay of a prober in its region.
+func (n *Network) configureMembers(config Config) error {
+	random := rand.New(rand.NewPCG(config.Scenario.Seed, 0))
 	for index, peer := range n.model.Peers {
-		if peer.Kind == truth.KindUnreachable {
-			continue
-		}
-		delay, _ := network.DrawProberDelays(config.Network.Delay, random, peer.Region, peer.Region)
-		record, err := n.startProxy(n.nodes[index], delay)
+		key, err := crypto.GenerateKey()
 		if err != nil {
 			return err
 		}
-		n.directory.Peers = append(n.directory.Peers, gossip.DirectoryEntry{ID: peer.ID, Address: record.URLv4(), Region: peer.Region.String()})
+		var listenAddress string
+		if peer.Kind != truth.KindUnreachable {
+			port, err := process.ReservePort()
+			if err != nil {
+				return err
+			}
+			listenAddress, n.sockets = port.Address, append(n.sockets, port)
+			delay, _ := network.DrawProberDelays(config.Scenario.Network.Delay, random, peer.Region, peer.Region)
+			forwarder, err := proxy.Start(proxy.Config{TargetAddress: listenAddress, Delay: delay})
+			if err != nil {
+				return err
+			}
+			n.sockets = append(n.sockets, forwarder)
+			n.directory.Peers = append(n.directory.Peers,
+				gossip.DirectoryEntry{ID: peer.ID, Address: formatURL(&key.PublicKey, forwarder.Address()), Region: peer.Region.String()})
+		}
+		n.members[index].options = []Option{func(settings *p2p.Config, _ *ethconfig.Config) {
+			settings.PrivateKey, settings.ListenAddr = key, listenAddress
+			settings.MaxPeers, settings.DialRatio = dialRatio*max(1, n.topology.dialCounts[index]), dialRatio
+		}}
+		if index < len(config.Options) {
+			n.members[index].options = append(n.members[index].options, config.Options[index])
+		}
 	}
 	return nil
 }
 
-// startProxy returns a record through which target is reached with a one-way delay.
-func (n *Network) startProxy(target *Node, delay time.Duration) (*enode.Node, error) {
-	route, err := proxy.Start(proxy.Config{TargetAddress: target.getAddress(), Delay: delay})
-	if err != nil {
-		return nil, err
+func (n *Network) startMember(index int) error {
+	m := &n.members[index]
+	node, err := startMeteredNode(n.genesis, &m.meter, m.options)
+	if err == nil {
+		m.node.Store(node)
 	}
-	n.proxies = append(n.proxies, route)
-	return target.buildRecord(route.Address()), nil
+	return err
+}
+
+// RestartNode stops a node, and after downtime starts it with its key, its address, all blocks and an empty pool.
+// Another node must be running then. Its links open again afterwards, or are replaced under Config.DropsPeers.
+func (n *Network) RestartNode(ctx context.Context, index int, downtime time.Duration) error {
+	m := &n.members[index]
+	n.chainMutex.Lock()
+	m.isStopped = true
+	err := n.GetNode(index).Close()
+	n.chainMutex.Unlock()
+	if err == nil {
+		err = waitFor(ctx, downtime)
+	}
+	if err != nil {
+		return err
+	}
+	n.chainMutex.Lock()
+	defer n.chainMutex.Unlock()
+	running := n.listRunningNodes()
+	if len(running) == 0 {
+		return errors.New("no running node has the blocks")
+	}
+	node, err := startMeteredNode(n.genesis, &m.meter, m.options)
+	if err != nil {
+		return err
+	}
+	err = node.importBlocks(running[0].listBlocks())
+	m.node.Store(node)
+	m.isStopped = false
+	return err
+}
+
+// listRunningNodes requires n.chainMutex.
+func (n *Network) listRunningNodes() (nodes []*Node) {
+	for index := range n.members {
+		if !n.members[index].isStopped {
+			nodes = append(nodes, n.GetNode(index))
+		}
+	}
+	return nodes
 }
 
 // AddEntry lists a node that is not part of the network. It must precede ServeHTTP.
@@ -117,35 +194,16 @@ func (n *Network) AddEntry(id, address string) {
 	n.directory.Peers = append(n.directory.Peers, gossip.DirectoryEntry{ID: id, Address: address, Region: n.directory.Peers[0].Region})
 }
 
+// GetNode returns the node with an index of the truth's peers. A restart replaces it.
+func (n *Network) GetNode(index int) *Node { return n.members[index].node.Load() }
+
 // ListNodes returns all nodes, hidden ones included.
-func (n *Network) ListNodes() []*Node { return n.nodes }
-
-// OpenLinks returns once all links are open.
-func (n *Network) OpenLinks(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentHandshakes)
-	var proxyMutex sync.Mutex
-	for _, link := range n.model.Links {
-		group.Go(func() error {
-			a, b := n.nodes[link.A], n.nodes[link.B]
-			route, err := a.ConnectTo(ctx, b, link.Delay, &n.linkGate)
-			if err != nil {
-				return fmt.Errorf("open the link between nodes %d and %d: %w", link.A, link.B, err)
-			}
-			proxyMutex.Lock()
-			defer proxyMutex.Unlock()
-			n.proxies, n.connections[link.Index] = append(n.proxies, route), a.findConnection(b)
-			return nil
-		})
+func (n *Network) ListNodes() []*Node {
+	nodes := make([]*Node, len(n.members))
+	for index := range nodes {
+		nodes[index] = n.GetNode(index)
 	}
-	return group.Wait()
-}
-
-// StallLinks holds the traffic of all links, but not that of probers, and returns after duration.
-func (n *Network) StallLinks(duration time.Duration) {
-	n.linkGate.Stall()
-	time.Sleep(duration)
-	n.linkGate.Resume()
+	return nodes
 }
 
 // ServeHTTP serves the directory at every path.
@@ -154,26 +212,37 @@ func (n *Network) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
 	_ = json.NewEncoder(writer).Encode(n.directory) // the client detects a truncated document
 }
 
-// BuildTruth returns the history so far. It fails if a link has closed at any time.
-func (n *Network) BuildTruth() (*truth.Truth, error) {
-	for index, link := range n.model.Links {
-		if n.nodes[link.A].findConnection(n.nodes[link.B]) != n.connections[index] {
-			return nil, fmt.Errorf("the link between nodes %d and %d has closed", link.A, link.B)
-		}
-	}
-	return n.model.BuildTruth(n.startedAt, time.Since(n.startedAt)), nil
-}
-
-// Close stops all proxies and nodes.
+// Close stops all nodes and proxies.
 func (n *Network) Close() {
+	n.cancel()
 	var group sync.WaitGroup
-	for _, route := range n.proxies {
-		group.Go(func() { _ = route.Close() })
+	for _, socket := range n.sockets {
+		group.Go(func() { _ = socket.Close() })
 	}
-	for _, started := range n.nodes {
-		if started != nil {
-			group.Go(func() { _ = started.Close() })
+	for _, node := range n.ListNodes() {
+		if node != nil {
+			group.Go(func() { _ = node.Close() })
 		}
 	}
 	group.Wait()
+	n.dialers.Wait()
+}
+
+// runForEach runs action for the indexes below count, on all cores.
+func runForEach(count int, action func(index int) error) error {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range count {
+		group.Go(func() error { return action(index) })
+	}
+	return group.Wait()
+}
+
+func waitFor(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
 }

@@ -1,10 +1,9 @@
 package testnet
 
 import (
-	"context"
+	"crypto/ecdsa"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/netip"
@@ -21,8 +20,6 @@ import (
 	"github.com/ethereum/go-ethereum/p2p/enode"
 	"github.com/ethereum/go-ethereum/p2p/netutil"
 	"github.com/ethereum/go-ethereum/rpc"
-
-	"gossipmap/internal/lab/harness/proxy"
 )
 
 // maxPeerCount exceeds any degree, because a node near its limit drops peers.
@@ -36,6 +33,8 @@ type Node struct {
 	stack   *node.Node
 	service *eth.Ethereum
 	meter   *budgetMeter
+	// identity has the public key and no address.
+	identity *enode.Node
 	// minerTip is the lowest tip that the node puts in a block, in wei.
 	minerTip int64
 }
@@ -43,8 +42,22 @@ type Node struct {
 // Option changes the settings of a node.
 type Option func(*p2p.Config, *ethconfig.Config)
 
+// DisableListener is the Option of a node that opens no socket, as testing/synctest requires.
+func DisableListener(network *p2p.Config, _ *ethconfig.Config) { network.ListenAddr = "" }
+
+// ActivateAmsterdam is the Option of a node whose chain starts with that fork.
+func ActivateAmsterdam(_ *p2p.Config, config *ethconfig.Config) {
+	config.Genesis = new(*config.Genesis)
+	config.Genesis.Config = new(*config.Genesis.Config)
+	config.Genesis.Config.AmsterdamTime = new(uint64)
+}
+
 // StartNode returns a node that accepts and relays transactions.
 func StartNode(genesis *core.Genesis, options ...Option) (*Node, error) {
+	return startMeteredNode(genesis, new(budgetMeter), options)
+}
+
+func startMeteredNode(genesis *core.Genesis, meter *budgetMeter, options []Option) (*Node, error) {
 	loopback := new(netutil.Netlist)
 	loopback.Add("127.0.0.0/8")
 	network := p2p.Config{ListenAddr: "127.0.0.1:0", NoDiscovery: true, NetRestrict: loopback, MaxPeers: maxPeerCount}
@@ -60,9 +73,10 @@ func StartNode(genesis *core.Genesis, options ...Option) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create node: %w", err)
 	}
+	stack.RegisterLifecycle(recordSigningWait{})
 	service, err := eth.New(stack, &config)
-	meter := newBudgetMeter(stack.Server())
 	if err == nil {
+		observeConnections(stack.Server(), meter)
 		stack.RegisterAPIs([]rpc.API{{Namespace: "eth", Service: filters.NewFilterAPI(filters.NewFilterSystem(service.APIBackend, filters.Config{}))}})
 		err = stack.Start()
 	}
@@ -70,11 +84,21 @@ func StartNode(genesis *core.Genesis, options ...Option) (*Node, error) {
 		return nil, errors.Join(fmt.Errorf("start node: %w", err), stack.Close())
 	}
 	service.SetSynced() // a consensus client would cause this call
-	return &Node{Pool: service.TxPool(), stack: stack, service: service, meter: meter, minerTip: config.Miner.GasPrice.Int64()}, nil
+	return &Node{
+		Pool: service.TxPool(), stack: stack, service: service, meter: meter, minerTip: config.Miner.GasPrice.Int64(),
+		identity: enode.NewV4(&stack.Server().PrivateKey.PublicKey, nil, 0, 0),
+	}, nil
 }
 
+// recordSigningWait delays the start of the eth service until the p2p server has signed its node record. The server
+// sleeps for 1 ms with a mutex that the service needs, and a wait for a mutex stops the clock of testing/synctest.
+type recordSigningWait struct{}
+
+func (recordSigningWait) Start() error { time.Sleep(2 * time.Millisecond); return nil }
+func (recordSigningWait) Stop() error  { return nil }
+
 // GetURL returns the enode URL of the node's listener.
-func (n *Node) GetURL() string { return n.buildRecord(n.getAddress()).URLv4() }
+func (n *Node) GetURL() string { return formatURL(n.identity.Pubkey(), n.stack.Server().ListenAddr) }
 
 // ServeHTTP serves the node's JSON-RPC API.
 func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -101,42 +125,8 @@ func (n *Node) HasPeer(enodeURL string) bool {
 // Close stops the node.
 func (n *Node) Close() error { return n.stack.Close() }
 
-func (n *Node) getAddress() string { return n.stack.Server().ListenAddr }
-
-// buildRecord returns the node's identity with address, which is IP:PORT.
-func (n *Node) buildRecord(address string) *enode.Node {
+// formatURL returns the enode URL of key at address, which is IP:PORT.
+func formatURL(key *ecdsa.PublicKey, address string) string {
 	endpoint := net.TCPAddrFromAddrPort(netip.MustParseAddrPort(address))
-	return enode.NewV4(&n.stack.Server().PrivateKey.PublicKey, endpoint.IP, endpoint.Port, endpoint.Port)
-}
-
-// findConnection returns the connection to other, or nil until it has completed the eth handshake.
-func (n *Node) findConnection(other *Node) *p2p.Peer {
-	server, otherID := n.stack.Server(), other.stack.Server().LocalNode().ID()
-	for _, connection := range server.Peers() {
-		if connection.ID() != otherID {
-			continue
-		}
-		for _, protocol := range server.Protocols {
-			if protocol.Name == "eth" && protocol.PeerInfo(otherID) != nil {
-				return connection
-			}
-		}
-	}
-	return nil
-}
-
-// ConnectTo opens a link to other with a one-way delay. Closing the result closes the link.
-func (n *Node) ConnectTo(ctx context.Context, other *Node, delay time.Duration, gates ...*proxy.Gate) (io.Closer, error) {
-	route, err := proxy.Start(proxy.Config{TargetAddress: other.getAddress(), Delay: delay, Gates: gates})
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, linkTimeout)
-	defer cancel()
-	for n.stack.Server().AddPeer(other.buildRecord(route.Address())); ctx.Err() == nil; time.Sleep(pollInterval) {
-		if n.findConnection(other) != nil && other.findConnection(n) != nil {
-			return route, nil
-		}
-	}
-	return nil, errors.Join(ctx.Err(), route.Close())
+	return enode.NewV4(key, endpoint.IP, endpoint.Port, endpoint.Port).URLv4()
 }

@@ -13,30 +13,30 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-const transfersPerSecond = 10
-
-// ProduceBlock makes the node at producerIndex build a block, which all nodes import.
+// ProduceBlock makes a running node build a block, which all running nodes import. That is the node at
+// producerIndex while none is stopped.
 func (n *Network) ProduceBlock(ctx context.Context, producerIndex int) error {
-	n.blockMutex.Lock()
-	defer n.blockMutex.Unlock()
-	return n.nodes[producerIndex].ProduceBlock(ctx, n.nodes...)
+	n.chainMutex.Lock()
+	defer n.chainMutex.Unlock()
+	nodes := n.listRunningNodes()
+	return nodes[producerIndex%len(nodes)].ProduceBlock(ctx, nodes...)
 }
 
 // RunTraffic produces a block at a random node in every slot, and transfersPerSecond
 // transactions of the funded senders, each of which uses one node. It returns when ctx ends.
-func (n *Network) RunTraffic(ctx context.Context, senders []*ecdsa.PrivateKey, seed uint64) error {
+func (n *Network) RunTraffic(ctx context.Context, senders []*ecdsa.PrivateKey, transfersPerSecond float64, seed uint64) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		random := rand.New(rand.NewPCG(seed, 1))
 		return repeatAction(ctx, slotSeconds*time.Second, func() error {
-			return n.ProduceBlock(ctx, random.IntN(len(n.nodes)))
+			return n.ProduceBlock(ctx, random.IntN(len(n.members)))
 		})
 	})
 	group.Go(func() error {
 		random := rand.New(rand.NewPCG(seed, 2))
-		return repeatAction(ctx, time.Second/transfersPerSecond, func() error {
+		return repeatAction(ctx, time.Duration(float64(time.Second)/transfersPerSecond), func() error {
 			index := random.IntN(len(senders))
-			err := n.nodes[index%len(n.nodes)].Transfer(senders[index], crypto.PubkeyToAddress(senders[0].PublicKey), 1)
+			err := n.GetNode(index%len(n.members)).Transfer(senders[index], crypto.PubkeyToAddress(senders[0].PublicKey), 1)
 			if err != nil && !errors.Is(err, txpool.ErrAlreadyKnown) { // the pool gave the nonce of the previous transfer again
 				return fmt.Errorf("transfer of sender %d: %w", index, err)
 			}
@@ -49,10 +49,8 @@ func (n *Network) RunTraffic(ctx context.Context, senders []*ecdsa.PrivateKey, s
 // repeatAction catches up after a delay, so that load does not lower the rate.
 func repeatAction(ctx context.Context, interval time.Duration, action func() error) error {
 	for dueAt := time.Now().Add(interval); ; dueAt = dueAt.Add(interval) {
-		select {
-		case <-ctx.Done():
+		if waitFor(ctx, time.Until(dueAt)) != nil {
 			return nil
-		case <-time.After(time.Until(dueAt)):
 		}
 		if err := action(); err != nil {
 			return err

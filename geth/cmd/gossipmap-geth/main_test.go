@@ -116,7 +116,7 @@ func newUnmeteredDeployment(t *testing.T, config *scenario.Scenario, genesisPath
 	t.Parallel()
 	privateChain, err := loadChain(genesisPath, []byte(testSecret))
 	require.NoError(t, err)
-	network, err := testnet.Start(config, privateChain.Genesis, relayGroups, options...)
+	network, err := testnet.Start(testnet.Config{Scenario: config, Genesis: privateChain.Genesis, RelayGroups: relayGroups, DropsPeers: *dropsPeers, Options: options})
 	require.NoError(t, err)
 	t.Cleanup(network.Close)
 	return &deployment{config: config, genesisPath: genesisPath, network: network}
@@ -157,7 +157,7 @@ func (d *deployment) startTraffic(t *testing.T) {
 		senders[index] = users.GetKey(uint32(1 + index))
 	}
 	failure := make(chan error)
-	go func() { failure <- d.network.RunTraffic(t.Context(), senders, d.config.Seed) }()
+	go func() { failure <- d.network.RunTraffic(t.Context(), senders, *transfersPerSecond, d.config.Seed) }()
 	t.Cleanup(func() { require.NoError(t, <-failure) })
 }
 

@@ -90,7 +90,7 @@ func TestChainResetRepeatsNoSettlement(t *testing.T) {
 
 	privateChain, err := loadChain(first.genesisPath, []byte(testSecret))
 	require.NoError(t, err)
-	network, err := testnet.Start(first.config, privateChain.Genesis, nil)
+	network, err := testnet.Start(testnet.Config{Scenario: first.config, Genesis: privateChain.Genesis})
 	require.NoError(t, err)
 	t.Cleanup(network.Close)
 	runSettledSweep(&deployment{config: first.config, genesisPath: first.genesisPath, network: network, stateDirectory: first.stateDirectory})

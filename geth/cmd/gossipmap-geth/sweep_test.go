@@ -43,6 +43,8 @@ var (
 	smallPoolCount  = flag.Int("small-pools", 0, "nodes whose pools hold 200 transactions, and so overflow during the sweep")
 	emptyBlockCount = flag.Int("empty-blocks", 60, "blocks before the sweep, each of which lowers the base fee by 12.5%")
 
+	dropsPeers          = flag.Bool("drop-peers", false, "let go-ethereum's dropper close links that are over 10 minutes old")
+	transfersPerSecond  = flag.Float64("transfers-per-second", 10, "transactions of other users")
 	usesDefaultSettings = flag.Bool("default-settings", false, "keep the defaults of --max-link-stall and --min-receipt-layers, with which a map takes over an hour")
 )
 
@@ -204,8 +206,8 @@ func (d *deployment) downloadSnapshot(t *testing.T, number uint64) (*snapshot.Sn
 func (d *deployment) scoreSnapshot(t *testing.T, number uint64) *score.Report {
 	t.Helper()
 	published, document := d.downloadSnapshot(t, number)
-	actual, err := d.network.BuildTruth()
-	require.NoError(t, err)
+	actual := d.network.BuildTruth()
+	require.True(t, *dropsPeers || !slices.ContainsFunc(actual.Links, func(link truth.Link) bool { return !link.Down.IsZero() }), "a link has closed")
 	var rows bytes.Buffer
 	require.NoError(t, actual.Write(&rows))
 	writeArtifact(t, "snapshot.json", document)
