@@ -20,7 +20,7 @@ const (
 	// under the default budget, and the largest batch of 33 still gets four times the prices of a marker.
 	fundedKeyCount = 12
 
-	// GasPerKey is the gas of a transfer without data. One version of each nonce is mined.
+	// GasPerKey is the gas limit of a transfer without data. One version of each nonce is mined, and before Amsterdam uses all of it.
 	GasPerKey = params.TxGas
 )
 

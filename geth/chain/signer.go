@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,7 +10,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
-	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"gossipmap/gossip"
@@ -21,12 +21,11 @@ const (
 	minFarSequence = 1 << 16
 	// parametersVersion is the first byte of encoded Parameters.
 	parametersVersion = 1
-	// delayableDataSize makes a release larger than the 4,096 bytes up to which a node pushes a
-	// transaction. The settlement replaces a release, so none of delayableGas is spent.
-	delayableDataSize = 4096
-	delayableGas      = 400_000
-	// DelayableDataGas is what that data adds to GasPerKey if the release is mined before its settlement (EIP-7623).
-	DelayableDataGas = delayableDataSize * params.TxCostFloorPerToken
+	// DelayableDataSize makes a release larger than the 4,096 bytes up to which a node pushes a
+	// transaction. The settlement replaces a release, so the data normally costs no gas.
+	DelayableDataSize = 4096
+	// defaultDelayableGas suffices for that data under every fork up to Amsterdam.
+	defaultDelayableGas = 400_000
 )
 
 // ErrAccountNotFunded means that the secret gives no funded account for a message.
@@ -44,6 +43,8 @@ type Parameters struct {
 	Accounts []Account
 	// FirstAddress is that of account 1. It identifies the secret.
 	FirstAddress common.Address
+	// DelayableGas is the gas limit of a release with protocol.DelayableRank, or 0 for defaultDelayableGas.
+	DelayableGas uint64 `rlp:"optional"`
 }
 
 // Encode returns the argument of Chain.NewSigner.
@@ -127,7 +128,7 @@ func (s *Signer) SignMessage(message gossip.Message) (*types.Transaction, error)
 		ChainID: chainID, Nonce: account.Nonce + uint64(message.Sequence), GasTipCap: tipCap, GasFeeCap: feeCap, Gas: GasPerKey, To: &recipient,
 	}
 	if message.Sequence == 0 && message.Rank == protocol.DelayableRank {
-		content.Data, content.Gas = make([]byte, delayableDataSize), delayableGas
+		content.Data, content.Gas = make([]byte, DelayableDataSize), cmp.Or(s.DelayableGas, defaultDelayableGas)
 	}
 	return types.SignNewTx(s.chain.Keyring.GetKey(account.Number), types.NewLondonSigner(chainID), content)
 }

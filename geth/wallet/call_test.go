@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -23,37 +22,39 @@ import (
 func (f *fixture) stallFirstCall(t *testing.T, method string) *atomic.Bool {
 	t.Helper()
 	var hasStalled atomic.Bool
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		body, _ := io.ReadAll(request.Body) // the node rejects a truncated body
-		if request.Body = io.NopCloser(bytes.NewReader(body)); !bytes.Contains(body, []byte(method)) || hasStalled.Swap(true) {
-			f.node.ServeHTTP(writer, request)
-			return
+	f.interceptRequests(t, f.node, func(request *http.Request, body []byte) string {
+		if !bytes.Contains(body, []byte(method)) || hasStalled.Swap(true) {
+			return ""
 		}
-		assert.ErrorIs(t, waitFor(request.Context(), time.Minute), context.Canceled, "%s has no timeout", method)
-	}))
-	t.Cleanup(server.Close)
-	f.wallet.config.URL, f.wallet.callTimeout = server.URL, 3*time.Second
+		assert.ErrorIs(t, waitFor(request.Context(), time.Minute), context.DeadlineExceeded, "%s has no timeout", method)
+		return successResponse
+	})
+	f.wallet.callTimeout = 3 * time.Second
 	return &hasStalled
 }
 
 func TestPreparationFailsAfterStalledCall(t *testing.T) {
-	f := newFixture(t, 1)
-	f.stallFirstCall(t, "eth_getBlockByNumber")
-	_, err := f.wallet.PrepareSweep(t.Context())
-	require.ErrorContains(t, err, "--rpc-url: the request timed out")
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t, 1)
+		f.stallFirstCall(t, "eth_getBlockByNumber")
+		_, err := f.wallet.PrepareSweep(t.Context())
+		require.ErrorContains(t, err, "--rpc-url: the request timed out")
+	})
 }
 
 func TestSettlementContinuesAfterStalledCall(t *testing.T) {
 	t.Parallel()
 	for _, method := range []string{"eth_getBalance", "eth_chainId", "eth_maxPriorityFeePerGas", "eth_sendRawTransaction"} {
 		t.Run(method, func(t *testing.T) {
-			f := newFixture(t, 1)
-			f.fundAccount(t, 1, params.Ether/2)
-			f.addMessages(t, f.prepareSweep(t), 1, 0, 1<<19)
-			hasStalled := f.stallFirstCall(t, method)
-			require.NoError(t, f.finishSweep(t))
-			require.True(t, hasStalled.Load())
-			require.Equal(t, keyCount*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
+			runInVirtualTime(t, func(t *testing.T) {
+				f := newFixture(t, 1)
+				f.fundAccount(t, 1, params.Ether/2)
+				f.addMessages(t, f.prepareSweep(t), 1, 0, 1<<19)
+				hasStalled := f.stallFirstCall(t, method)
+				require.NoError(t, f.finishSweep(t))
+				require.True(t, hasStalled.Load())
+				require.Equal(t, keyCount*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
+			})
 		})
 	}
 }

@@ -19,34 +19,38 @@ func TestResumedSweepHasConfiguredGasLimit(t *testing.T) {
 }
 
 func TestSweepIsRefusedBeforeFallingBaseFeeAdmitsRelease(t *testing.T) {
-	f := newFixture(t, params.GWei/10)
-	f.fundAccount(t, 1, params.Ether/2)
-	preparation := f.prepareSweep(t)
-	recordBatches(t, f.wallet, preparation, 1)
-	f.addMessages(t, preparation, 1, 0, 1<<19)
-	require.NoError(t, f.wallet.CheckSweep(t.Context()))
-	for blockCount := 0; blockCount < 30 && f.wallet.CheckSweep(t.Context()) == nil; blockCount++ {
-		f.produceBlocks(t, 1)
-	}
-	f.produceBlocks(t, 4)
-	require.Zero(t, f.node.SumGas(f.wallet.addresses))
-	require.ErrorContains(t, f.wallet.CheckSweep(t.Context()), "would be mined")
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t, params.GWei/10)
+		f.fundAccount(t, 1, params.Ether/2)
+		preparation := f.prepareSweep(t)
+		recordBatches(t, f.wallet, preparation, 1)
+		f.addMessages(t, preparation, 1, 0, 1<<19)
+		require.NoError(t, f.wallet.CheckSweep(t.Context()))
+		for blockCount := 0; blockCount < 30 && f.wallet.CheckSweep(t.Context()) == nil; blockCount++ {
+			f.produceBlocks(t, 1)
+		}
+		f.produceBlocks(t, 4)
+		require.Zero(t, f.node.SumGas(f.wallet.addresses))
+		require.ErrorContains(t, f.wallet.CheckSweep(t.Context()), "would be mined")
+	})
 }
 
 func TestOnlyBatchOfAnotherSecretRefusesSweep(t *testing.T) {
-	f := newFixture(t, 1)
-	other, err := New(f.wallet.config, []byte("secret of another cluster"))
-	require.NoError(t, err)
-	require.NoError(t, other.CheckSweep(t.Context()))
-	f.fundAccount(t, 1, params.Ether/2)
-	preparation := f.prepareSweep(t)
-	require.NoError(t, other.CheckSweep(t.Context()))
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t, 1)
+		other, err := New(f.wallet.config, []byte("secret of another cluster"))
+		require.NoError(t, err)
+		require.NoError(t, other.CheckSweep(t.Context()))
+		f.fundAccount(t, 1, params.Ether/2)
+		preparation := f.prepareSweep(t)
+		require.NoError(t, other.CheckSweep(t.Context()))
 
-	recordBatches(t, f.wallet, preparation, 1)
-	f.addMessages(t, preparation, 1, 0, 1<<19)
-	require.Eventually(t, func() bool { err = other.CheckSweep(t.Context()); return err != nil }, time.Minute, 50*time.Millisecond)
-	require.ErrorContains(t, err, "another cluster")
-	require.NoError(t, f.finishSweep(t))
-	require.NoError(t, f.wallet.CheckSweep(t.Context()))
-	require.NoError(t, other.CheckSweep(t.Context()), "a settlement is no batch")
+		recordBatches(t, f.wallet, preparation, 1)
+		f.addMessages(t, preparation, 1, 0, 1<<19)
+		require.Eventually(t, func() bool { err = other.CheckSweep(t.Context()); return err != nil }, time.Minute, 50*time.Millisecond)
+		require.ErrorContains(t, err, "another cluster")
+		require.NoError(t, f.finishSweep(t))
+		require.NoError(t, f.wallet.CheckSweep(t.Context()))
+		require.NoError(t, other.CheckSweep(t.Context()), "a settlement is no batch")
+	})
 }

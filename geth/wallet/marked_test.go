@@ -5,10 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"math/big"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -41,32 +39,25 @@ const (
 func (f *fixture) startGateway(t *testing.T, node *testnet.Node, getResponse func(transfer *types.Transaction, pollCount int64) string) {
 	t.Helper()
 	var pollCount atomic.Int64
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		body, _ := io.ReadAll(request.Body) // the node rejects a truncated body
-		request.Body = io.NopCloser(bytes.NewReader(body))
+	f.interceptRequests(t, node, func(_ *http.Request, body []byte) string {
 		if bytes.Contains(body, []byte("eth_chainId")) {
 			pollCount.Add(1)
 		}
-		if bytes.Contains(body, []byte("eth_sendRawTransaction")) {
-			var call struct{ Params [1]hexutil.Bytes }
-			var transfer types.Transaction
-			assert.NoError(t, json.Unmarshal(body, &call))
-			assert.NoError(t, transfer.UnmarshalBinary(call.Params[0]))
-			if response := getResponse(&transfer, pollCount.Load()); response != "" {
-				_, _ = fmt.Fprintf(writer, `{"jsonrpc":"2.0","id":1,%s}`, response)
-				return
-			}
+		if !bytes.Contains(body, []byte("eth_sendRawTransaction")) {
+			return ""
 		}
-		node.ServeHTTP(writer, request)
-	}))
-	t.Cleanup(server.Close)
-	f.wallet.config.URL = server.URL
+		var call struct{ Params [1]hexutil.Bytes }
+		var transfer types.Transaction
+		assert.NoError(t, json.Unmarshal(body, &call))
+		assert.NoError(t, transfer.UnmarshalBinary(call.Params[0]))
+		return getResponse(&transfer, pollCount.Load())
+	})
 }
 
 // countMinedMarkedTransactions counts the transactions in blocks whose recipient is not an account of the wallet.
 func (f *fixture) countMinedMarkedTransactions(t *testing.T) (markedCount int) {
 	t.Helper()
-	client, err := ethclient.Dial(f.server.URL)
+	client, err := ethclient.Dial(f.nodeURL)
 	require.NoError(t, err)
 	defer client.Close()
 	headNumber, err := client.BlockNumber(t.Context())
@@ -88,9 +79,7 @@ func (f *fixture) countMinedMarkedTransactions(t *testing.T) (markedCount int) {
 func settleWithPriceBump(t *testing.T, priceBump uint64, blockCount int) int {
 	t.Helper()
 	f := newFixture(t, 1, func(_ *p2p.Config, config *ethconfig.Config) { config.TxPool.PriceBump = priceBump })
-	rpcNode, err := testnet.StartNode(f.faucet.Genesis)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, rpcNode.Close()) })
+	rpcNode := startNode(t, f.faucet.Genesis)
 	f.followers, f.wallet.config.SettlementTip = []*testnet.Node{rpcNode}, defaultMinerTip
 	require.NoError(t, f.node.Transfer(f.faucet.Keyring.GetKey(1), f.wallet.addresses[0], params.Ether/20))
 	require.NoError(t, f.node.ProduceBlock(t.Context(), rpcNode))
@@ -118,7 +107,9 @@ func TestNoMarkerIsMinedAtHighPriceBump(t *testing.T) {
 	for _, priceBump := range []uint64{200, 1000} {
 		for _, blockCount := range []int{0, 60} {
 			t.Run(fmt.Sprintf("price bump %d, %d blocks", priceBump, blockCount), func(t *testing.T) {
-				require.Zero(t, settleWithPriceBump(t, priceBump, blockCount))
+				runInVirtualTime(t, func(t *testing.T) {
+					require.Zero(t, settleWithPriceBump(t, priceBump, blockCount))
+				})
 			})
 		}
 	}
@@ -126,8 +117,10 @@ func TestNoMarkerIsMinedAtHighPriceBump(t *testing.T) {
 
 // The price bump exceeds the highest that calibration supports.
 func TestKnownBugMinerWithHighPriceBumpMinesMarkers(t *testing.T) {
-	markedCount := settleWithPriceBump(t, 2000, 0)
-	knownbug.RequireSymptom(t, "geth-22", markedCount > 0, "blocks contain %d marked transactions, expected 0", markedCount)
+	runInVirtualTime(t, func(t *testing.T) {
+		markedCount := settleWithPriceBump(t, 2000, 0)
+		knownbug.RequireSymptom(t, "geth-22", markedCount > 0, "blocks contain %d marked transactions, expected 0", markedCount)
+	})
 }
 
 func TestNoMarkerIsMinedAfterBaseFeeDecrease(t *testing.T) {
@@ -135,7 +128,9 @@ func TestNoMarkerIsMinedAfterBaseFeeDecrease(t *testing.T) {
 	for _, priceBump := range []uint64{50, 100} {
 		for _, blockCount := range []int{4, 60} {
 			t.Run(fmt.Sprintf("price bump %d, %d blocks", priceBump, blockCount), func(t *testing.T) {
-				require.Zero(t, settleWithPriceBump(t, priceBump, blockCount))
+				runInVirtualTime(t, func(t *testing.T) {
+					require.Zero(t, settleWithPriceBump(t, priceBump, blockCount))
+				})
 			})
 		}
 	}
@@ -145,18 +140,20 @@ func TestNoMarkerIsMinedAfterGatewayFault(t *testing.T) {
 	t.Parallel()
 	for name, response := range map[string]string{"lost": successResponse, "rate limited": rateLimitResponse} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, 1)
-			f.fundAccount(t, 1, params.Ether/20)
-			f.addMessages(t, f.prepareSweep(t), 1, 0, markerRank)
-			f.startGateway(t, f.node, func(transfer *types.Transaction, pollCount int64) string {
-				if pollCount == 1 && transfer.Nonce() == 2 {
-					return response
-				}
-				return ""
+			runInVirtualTime(t, func(t *testing.T) {
+				f := newFixture(t, 1)
+				f.fundAccount(t, 1, params.Ether/20)
+				f.addMessages(t, f.prepareSweep(t), 1, 0, markerRank)
+				f.startGateway(t, f.node, func(transfer *types.Transaction, pollCount int64) string {
+					if pollCount == 1 && transfer.Nonce() == 2 {
+						return response
+					}
+					return ""
+				})
+				require.NoError(t, f.finishSweep(t))
+				require.Zero(t, f.countMinedMarkedTransactions(t))
+				require.Equal(t, keyCount*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
 			})
-			require.NoError(t, f.finishSweep(t))
-			require.Zero(t, f.countMinedMarkedTransactions(t))
-			require.Equal(t, keyCount*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
 		})
 	}
 }
@@ -166,46 +163,50 @@ func TestStagedBatchIsReleasedAtMinTipAfterGatewayFault(t *testing.T) {
 	t.Parallel()
 	for name, response := range map[string]string{"lost": successResponse, "rate limited": rateLimitResponse} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, 1)
-			f.wallet.releaseInterval = 0
-			f.fundAccount(t, 1, params.Ether/20)
-			preparation := f.prepareSweep(t)
-			require.NoError(t, f.wallet.RecordUsage(preparation, map[uint64]int{1: keyCount}))
-			f.addMessages(t, preparation, 1, 1, markerRank)
-			f.startGateway(t, f.node, func(transfer *types.Transaction, pollCount int64) string {
-				isRelease := transfer.GasTipCap().Uint64() == f.wallet.config.MinTip
-				if isRelease && pollCount == 1 {
-					return response
-				}
-				assert.True(t, isRelease || f.node.Pool.PoolNonce(f.wallet.addresses[0]) > 0, "the transfer with nonce %d precedes the release", transfer.Nonce())
-				return ""
+			runInVirtualTime(t, func(t *testing.T) {
+				f := newFixture(t, 1)
+				f.wallet.releaseInterval = 0
+				f.fundAccount(t, 1, params.Ether/20)
+				preparation := f.prepareSweep(t)
+				require.NoError(t, f.wallet.RecordUsage(preparation, map[uint64]int{1: keyCount}))
+				f.addMessages(t, preparation, 1, 1, markerRank)
+				f.startGateway(t, f.node, func(transfer *types.Transaction, pollCount int64) string {
+					isRelease := transfer.GasTipCap().Uint64() == f.wallet.config.MinTip
+					if isRelease && pollCount == 1 {
+						return response
+					}
+					assert.True(t, isRelease || f.node.Pool.PoolNonce(f.wallet.addresses[0]) > 0, "the transfer with nonce %d precedes the release", transfer.Nonce())
+					return ""
+				})
+				require.NoError(t, f.finishSweep(t))
+				require.Zero(t, f.countMinedMarkedTransactions(t))
 			})
-			require.NoError(t, f.finishSweep(t))
-			require.Zero(t, f.countMinedMarkedTransactions(t))
 		})
 	}
 }
 
 // The release reaches the node after the settlement has read the account as unreleased.
 func TestReleaseThatArrivesDuringSettlementIsReplacedLast(t *testing.T) {
-	f := newFixture(t, 1)
-	f.wallet.releaseInterval = 0
-	f.fundAccount(t, 1, params.Ether/20)
-	preparation := f.prepareSweep(t)
-	require.NoError(t, f.wallet.RecordUsage(preparation, map[uint64]int{1: keyCount}))
-	release := f.prepareRelease(t, preparation)
-	f.addMessages(t, preparation, 1, 1, markerRank)
-	var hasReplacedVersion atomic.Bool
-	f.startGateway(t, f.node, func(transfer *types.Transaction, _ int64) string {
-		f.node.Pool.Add(types.Transactions{release}, true)
-		if transfer.Nonce() > 0 {
-			hasReplacedVersion.Store(true)
-		}
-		assert.True(t, hasReplacedVersion.Load() || transfer.GasTipCap().Uint64() == f.wallet.config.MinTip, "the release is replaced before the versions")
-		return ""
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t, 1)
+		f.wallet.releaseInterval = 0
+		f.fundAccount(t, 1, params.Ether/20)
+		preparation := f.prepareSweep(t)
+		require.NoError(t, f.wallet.RecordUsage(preparation, map[uint64]int{1: keyCount}))
+		release := f.prepareRelease(t, preparation)
+		f.addMessages(t, preparation, 1, 1, markerRank)
+		var hasReplacedVersion atomic.Bool
+		f.startGateway(t, f.node, func(transfer *types.Transaction, _ int64) string {
+			f.node.Pool.Add(types.Transactions{release}, true)
+			if transfer.Nonce() > 0 {
+				hasReplacedVersion.Store(true)
+			}
+			assert.True(t, hasReplacedVersion.Load() || transfer.GasTipCap().Uint64() == f.wallet.config.MinTip, "the release is replaced before the versions")
+			return ""
+		})
+		require.NoError(t, f.finishSweep(t))
+		require.Zero(t, f.countMinedMarkedTransactions(t))
 	})
-	require.NoError(t, f.finishSweep(t))
-	require.Zero(t, f.countMinedMarkedTransactions(t))
 }
 
 func (f *fixture) prepareRelease(t *testing.T, preparation protocol.Preparation) *types.Transaction {
@@ -219,43 +220,43 @@ func (f *fixture) prepareRelease(t *testing.T, preparation protocol.Preparation)
 
 // transferInterval stands for the earlier transfers of a large sweep.
 func TestVersionsAreReplacedBeforeFallingBaseFeeAdmitsRelease(t *testing.T) {
-	f := newFixture(t, params.GWei/10)
-	f.wallet.transferInterval = time.Hour
-	f.fundAccount(t, 1, params.Ether/2)
-	preparation := f.prepareSweep(t)
-	recordBatches(t, f.wallet, preparation, 1)
-	f.addMessages(t, preparation, 1, 0, markerRank)
-	batch, _ := f.node.Pool.ContentFrom(f.wallet.addresses[0])
-	for f.wallet.CheckSweep(t.Context()) == nil {
-		f.produceBlocks(t, 1)
-	}
-	go func() { _ = f.wallet.FinishSweep(t.Context()) }() // the end of the test cancels it
-	require.Eventually(t, func() bool {
-		return !slices.ContainsFunc(batch, func(transaction *types.Transaction) bool { return f.node.Pool.Has(transaction.Hash()) })
-	}, time.Minute, 50*time.Millisecond)
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t, params.GWei/10)
+		f.wallet.transferInterval = time.Hour
+		f.fundAccount(t, 1, params.Ether/2)
+		preparation := f.prepareSweep(t)
+		recordBatches(t, f.wallet, preparation, 1)
+		f.addMessages(t, preparation, 1, 0, markerRank)
+		batch, _ := f.node.Pool.ContentFrom(f.wallet.addresses[0])
+		for f.wallet.CheckSweep(t.Context()) == nil {
+			f.produceBlocks(t, 1)
+		}
+		go func() { _ = f.wallet.FinishSweep(t.Context()) }() // the end of the test cancels it
+		require.Eventually(t, func() bool {
+			return !slices.ContainsFunc(batch, func(transaction *types.Transaction) bool { return f.node.Pool.Has(transaction.Hash()) })
+		}, time.Minute, 50*time.Millisecond)
+	})
 }
 
 func TestSettlementTimesOutIfAllTransfersAreLost(t *testing.T) {
-	f := newFixture(t, 1)
-	f.wallet.miningTimeout = 2 * pollInterval
-	f.fundAccount(t, 1, params.Ether/20)
-	f.addMessages(t, f.prepareSweep(t), 1, 0, markerRank)
-	f.startGateway(t, f.node, func(*types.Transaction, int64) string { return successResponse })
-	require.ErrorContains(t, f.finishSweep(t), "none of the 4 pending transactions was mined")
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t, 1)
+		f.wallet.miningTimeout = 2 * pollInterval
+		f.fundAccount(t, 1, params.Ether/20)
+		f.addMessages(t, f.prepareSweep(t), 1, 0, markerRank)
+		f.startGateway(t, f.node, func(*types.Transaction, int64) string { return successResponse })
+		require.ErrorContains(t, f.finishSweep(t), "none of the 4 pending transactions was mined")
+	})
 }
 
 func TestSettlementEndsWithoutTransactionLookup(t *testing.T) {
-	f := newFixture(t, 1)
-	f.wallet.miningTimeout = 30 * time.Second
-	f.fundAccount(t, 1, params.Ether/20)
-	f.addMessages(t, f.prepareSweep(t), 1, 0, markerRank)
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		body, _ := io.ReadAll(request.Body) // the node rejects a truncated body
-		request.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(body, []byte("eth_getTransactionByHash"), []byte("eth_unsupportedMethod"))))
-		f.node.ServeHTTP(writer, request)
-	}))
-	t.Cleanup(server.Close)
-	f.wallet.config.URL = server.URL
-	require.NoError(t, f.finishSweep(t))
-	require.Zero(t, f.countMinedMarkedTransactions(t))
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t, 1)
+		f.wallet.miningTimeout = 30 * time.Second
+		f.fundAccount(t, 1, params.Ether/20)
+		f.addMessages(t, f.prepareSweep(t), 1, 0, markerRank)
+		f.interceptMethod(t, "eth_getTransactionByHash", func() string { return `"error":{"code":-32601,"message":"method not found"}` })
+		require.NoError(t, f.finishSweep(t))
+		require.Zero(t, f.countMinedMarkedTransactions(t))
+	})
 }

@@ -250,17 +250,22 @@ func (s *settlement) settleAccount(ctx context.Context, node *session, account *
 // It discards the other hashes, so that replaceVersions sends those transfers again.
 func (s *settlement) confirmTransfers(ctx context.Context, node *session, steps *accountSteps) error {
 	for _, nonce := range slices.Sorted(maps.Keys(steps.unconfirmedHashes)) {
-		transfer, err := callNode(ctx, s.callTimeout, func(ctx context.Context) (transfer *struct{}, err error) {
-			err = node.Client.Client().CallContext(ctx, &transfer, "eth_getTransactionByHash", steps.unconfirmedHashes[nonce])
-			return transfer, err
-		})
+		isHeld, err := s.holdsTransaction(ctx, node, steps.unconfirmedHashes[nonce])
 		if err != nil {
 			return err
 		}
-		steps.replacedNonces[nonce] = transfer != nil
+		steps.replacedNonces[nonce] = isHeld
 		delete(steps.unconfirmedHashes, nonce)
 	}
 	return nil
+}
+
+func (w *Wallet) holdsTransaction(ctx context.Context, node *session, hash common.Hash) (bool, error) {
+	transaction, err := callNode(ctx, w.callTimeout, func(ctx context.Context) (transaction *struct{}, err error) {
+		err = node.Client.Client().CallContext(ctx, &transaction, "eth_getTransactionByHash", hash)
+		return transaction, err
+	})
+	return transaction != nil, err
 }
 
 // replaceVersions sends a transfer for each nonce behind the release that is not in steps.replacedNonces.
@@ -285,32 +290,42 @@ func (s *settlement) replaceVersions(ctx context.Context, node *session, account
 
 // replaceNonce sends transfer, records the progress and waits for transferInterval, unless releases can soon be mined.
 func (s *settlement) replaceNonce(ctx context.Context, node *session, account *accountState, transfer types.DynamicFeeTx) (common.Hash, error) {
-	hash, err := s.sendTransfer(ctx, node, account, transfer)
+	key := transferKey{account.number, transfer.Nonce, transfer.GasTipCap.Cmp(node.prices.MinTip) == 0}
+	hash, err := s.sendTransfer(ctx, node, account, transfer, s.acceptedTransfers[key])
 	if err != nil {
 		return hash, err
 	}
 	if s.checkBaseFee(node.prices.BaseFee) == nil {
 		err = waitFor(ctx, s.transferInterval)
 	}
-	if key := (transferKey{account.number, transfer.Nonce, transfer.GasTipCap.Cmp(node.prices.MinTip) == 0}); !s.acceptedTransfers[key] { // a repetition is no progress
+	if !s.acceptedTransfers[key] { // a repetition is no progress
 		s.acceptedTransfers[key], s.progressAt = true, time.Now()
 	}
 	return hash, err
 }
 
-// sendTransfer tries the next offer while the node rejects the price. If it rejects all, the result is the rejection of the first.
-func (w *Wallet) sendTransfer(ctx context.Context, node *session, account *accountState, transfer types.DynamicFeeTx) (_ common.Hash, rejection error) {
+// sendTransfer tries the next offer while the node rejects the price. If it rejects all, the result is that of the first.
+// go-ethereum returns no error for a price that its full pool rejects. So if isRepetition, an offer that the node does
+// not show counts as rejected. The first attempt can have been lost instead, which is no reason for a higher price.
+func (w *Wallet) sendTransfer(ctx context.Context, node *session, account *accountState, transfer types.DynamicFeeTx, isRepetition bool) (firstHash common.Hash, firstErr error) {
 	gas := new(big.Int).SetUint64((account.endNonce - uint64(account.nonce)) * chain.GasPerKey)
 	transfer.To = &w.addresses[account.number-1]
-	for _, offer := range listOffers(transfer, new(big.Int).Div(account.balance.ToInt(), gas)) {
+	for index, offer := range listOffers(transfer, new(big.Int).Div(account.balance.ToInt(), gas)) {
 		signed := types.MustSignNewTx(w.keyring.GetKey(account.number), types.NewLondonSigner(transfer.ChainID), &offer)
 		_, err := callNode(ctx, w.callTimeout, func(ctx context.Context) (any, error) { return nil, node.SendTransaction(ctx, signed) })
-		if !isPriceRejection(err) {
+		isRejected := isPriceRejection(err)
+		if err == nil && isRepetition {
+			isHeld, lookupErr := w.holdsTransaction(ctx, node, signed.Hash())
+			isRejected = !isHeld && lookupErr == nil
+		}
+		if !isRejected {
 			return signed.Hash(), err
 		}
-		rejection = cmp.Or(rejection, err)
+		if index == 0 {
+			firstHash, firstErr = signed.Hash(), err
+		}
 	}
-	return common.Hash{}, rejection
+	return firstHash, firstErr
 }
 
 // listOffers doubles the fee cap of transfer up to maxFeeCap, because the version to replace can date from a far

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -106,6 +107,10 @@ func (w *Wallet) PrepareSweep(ctx context.Context) (protocol.Preparation, error)
 	if err != nil {
 		return protocol.Preparation{}, err
 	}
+	delayableGas, err := w.estimateDelayableGas(ctx, node)
+	if err != nil {
+		return protocol.Preparation{}, err
+	}
 	state, err := json.Marshal(unsettled)
 	if err != nil {
 		return protocol.Preparation{}, err
@@ -113,11 +118,23 @@ func (w *Wallet) PrepareSweep(ctx context.Context) (protocol.Preparation, error)
 	w.sweepCount.Add(1)
 	w.usedNonces.Store(&unsettled)
 	w.monitor.Store(&clusterMonitor{isNewSweep: true, exclusiveAt: time.Now()})
-	encoded, err := (&chain.Parameters{Prices: node.prices, Accounts: accounts, FirstAddress: w.addresses[0]}).Encode()
+	encoded, err := (&chain.Parameters{Prices: node.prices, Accounts: accounts, FirstAddress: w.addresses[0], DelayableGas: delayableGas}).Encode()
 	return protocol.Preparation{
 		Parameters: encoded, ChannelLimit: len(accounts), KeyCost: chain.GasPerKey, CostLimit: w.config.MaxGas, CostUnit: "gas",
-		InitialCost: claimCount * chain.GasPerKey, DelayableReleaseReserve: chain.DelayableDataGas, State: state,
+		InitialCost: claimCount * chain.GasPerKey, DelayableReleaseReserve: delayableGas - chain.GasPerKey, State: state,
 	}, err
+}
+
+// estimateDelayableGas returns the gas that a delayable release needs under the chain's current rules. It becomes
+// the release's gas limit, so no later fork can raise the cost above it.
+func (w *Wallet) estimateDelayableGas(ctx context.Context, node *session) (uint64, error) {
+	gas, err := callNode(ctx, w.callTimeout, func(ctx context.Context) (uint64, error) {
+		return node.EstimateGas(ctx, ethereum.CallMsg{From: w.addresses[0], To: &common.MaxAddress, Data: make([]byte, chain.DelayableDataSize)})
+	})
+	if err != nil {
+		return 0, fmt.Errorf("eth_estimateGas at the node at --rpc-url: %w", err)
+	}
+	return max(gas, chain.GasPerKey), nil
 }
 
 // selectAccounts returns the usable and the unsettled accounts. It fails if node's state allows no sweep.
@@ -129,12 +146,12 @@ func (w *Wallet) selectAccounts(node *session) (usable []chain.Account, unsettle
 	for _, account := range node.accounts {
 		if account.isUnsettled() {
 			unsettled[account.number] = nonceRange{uint64(account.nonce), account.endNonce}
-		} else if account.balance.ToInt().Cmp(requiredBalance) >= 0 {
+		} else if len(account.code) == 0 && account.balance.ToInt().Cmp(requiredBalance) >= 0 {
 			usable = append(usable, chain.Account{Number: account.number, Nonce: uint64(account.nonce)})
 		}
 	}
 	if len(usable) == 0 {
-		return nil, nil, fmt.Errorf("none of the %d accounts has %s wei and no pending transaction; %d have transactions that were not mined",
+		return nil, nil, fmt.Errorf("none of the %d accounts has %s wei, no delegation and no pending transaction; %d have transactions that were not mined",
 			len(w.addresses), requiredBalance, len(unsettled))
 	}
 	return usable, unsettled, nil
@@ -151,6 +168,8 @@ type accountState struct {
 	number              uint32
 	balance             hexutil.Big
 	nonce, pendingNonce hexutil.Uint64
+	// code is that of a delegation (EIP-7702), with which pools accept one transaction and stage none.
+	code hexutil.Bytes
 	// endNonce follows the last transaction that any pool can hold.
 	endNonce uint64
 }
@@ -192,6 +211,7 @@ func (w *Wallet) readState(ctx context.Context, node *session, addresses []commo
 		account.number = uint32(index + 1)
 		calls = append(calls,
 			rpc.BatchElem{Method: "eth_getBalance", Args: []any{address, "latest"}, Result: &account.balance},
+			rpc.BatchElem{Method: "eth_getCode", Args: []any{address, "latest"}, Result: &account.code},
 			rpc.BatchElem{Method: "eth_getTransactionCount", Args: []any{address, "latest"}, Result: &account.nonce},
 			rpc.BatchElem{Method: "eth_getTransactionCount", Args: []any{address, "pending"}, Result: &account.pendingNonce})
 	}
