@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/eth/protocols/eth"
 	"github.com/ethereum/go-ethereum/rlp"
 	"golang.org/x/sync/semaphore"
@@ -45,12 +44,6 @@ type arrival struct {
 	code       uint64
 	payload    []byte
 	receivedAt time.Time
-}
-
-// answerPacket is eth.PooledTransactionsPacket with a decoded list.
-type answerPacket struct {
-	RequestID    uint64
-	Transactions []*types.Transaction
 }
 
 func startConnection(stream *transport, address string, index *atomic.Pointer[versionIndex], handler protocol.Handler) *connection {
@@ -113,13 +106,13 @@ func (c *connection) readArrivals(arrivals chan<- arrival) error {
 func (c *connection) dispatchMessage(message arrival) error {
 	switch message.code {
 	case codeTransactions:
-		var transactions []*types.Transaction
+		var transactions receivedTransactions
 		if err := rlp.DecodeBytes(message.payload, &transactions); err != nil {
 			return err
 		}
-		c.reportEcho(listHashes(transactions), message.receivedAt)
+		c.reportEcho(transactions.listHashes(), message.receivedAt)
 	case codeAnnouncement:
-		var announcement eth.NewPooledTransactionHashesPacket71
+		var announcement announcementPacket
 		if err := rlp.DecodeBytes(message.payload, &announcement); err != nil {
 			return err
 		}
@@ -157,7 +150,7 @@ func (c *connection) reportAnswer(answer answerPacket, receivedAt time.Time) err
 	if !found {
 		return fmt.Errorf("request ID %d matches no query", answer.RequestID)
 	}
-	returned := listHashes(answer.Transactions)
+	returned := answer.Transactions.listHashes()
 	held, err := c.overflow.listHeld(query.(*pendingQuery), returned)
 	if err != nil {
 		c.index.Load().fullPools.Store(c.address, true)
@@ -166,12 +159,4 @@ func (c *connection) reportAnswer(answer answerPacket, receivedAt time.Time) err
 	c.decoys.filterHeld(query.(*pendingQuery), returned, held)
 	c.handler.HandleAnswer(uint32(answer.RequestID), held, protocol.Timestamp{At: receivedAt})
 	return nil
-}
-
-func listHashes(transactions []*types.Transaction) []common.Hash {
-	hashes := make([]common.Hash, len(transactions))
-	for index, transaction := range transactions {
-		hashes[index] = transaction.Hash()
-	}
-	return hashes
 }

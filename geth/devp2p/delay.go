@@ -19,7 +19,7 @@ func (c *connection) DelayRelease(release gossip.Message) error {
 		return err
 	}
 	c.delayedRelease.Store(new(transaction.Hash()))
-	return c.writePacket(codeAnnouncement, newAnnouncement(types.Transactions{transaction}))
+	return c.writePacket(codeAnnouncement, c.newAnnouncement(types.Transactions{transaction}))
 }
 
 // answerFetch sends no transaction. It must answer, because a node makes no further request until then.
@@ -30,12 +30,4 @@ func (c *connection) answerFetch(fetch eth.GetPooledTransactionsPacket) error {
 		return nil
 	}
 	return c.writePacket(codeAnswer, answer)
-}
-
-func newAnnouncement(transactions []*types.Transaction) *eth.NewPooledTransactionHashesPacket71 {
-	announcement := &eth.NewPooledTransactionHashesPacket71{Hashes: listHashes(transactions)}
-	for _, transaction := range transactions {
-		announcement.Types, announcement.Sizes = append(announcement.Types, transaction.Type()), append(announcement.Sizes, uint32(transaction.Size()))
-	}
-	return announcement
 }

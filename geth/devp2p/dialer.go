@@ -1,5 +1,5 @@
-// Package devp2p implements the prober's peer protocol for Ethereum nodes: eth/69
-// over RLPx. docs/go-ethereum.md describes the mapping.
+// Package devp2p implements the prober's peer protocol for Ethereum nodes: eth/68
+// to eth/72 over RLPx. docs/go-ethereum.md describes the mapping.
 //
 // A connection sends only the transactions of protocol.Request. It never serves,
 // forwards or fetches one, so a prober cannot carry a marker between peers.
@@ -11,9 +11,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/core/forkid"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/eth/protocols/eth"
 	"github.com/ethereum/go-ethereum/p2p"
@@ -32,12 +34,15 @@ type Dialer struct {
 	key      *ecdsa.PrivateKey
 	index    atomic.Pointer[versionIndex]
 	throttle dialThrottle
+	versions []uint
+	// forkIDs maps the address of a node that has failed a handshake with another fork ID to its own forkid.ID.
+	forkIDs sync.Map
 }
 
 // NewDialer returns a Dialer for the nodes of privateChain. It refuses all others. Its node
 // key derives from proberName, so that nodes can list it as a trusted peer.
 func NewDialer(privateChain *chain.Chain, proberName string) *Dialer {
-	d := &Dialer{status: newStatus(privateChain.Genesis), chain: privateChain, key: privateChain.Keyring.GetNodeKey(proberName)}
+	d := &Dialer{status: newStatus(privateChain.Genesis), chain: privateChain, key: privateChain.Keyring.GetNodeKey(proberName), versions: listEthVersions()}
 	d.index.Store(&versionIndex{signer: privateChain.NewGenesisSigner()})
 	return d
 }
@@ -64,6 +69,10 @@ func (d *Dialer) Dial(ctx context.Context, peer gossip.DirectoryEntry, handler p
 		return nil, errPoolFull
 	}
 	opened, err := d.dialWithKey(ctx, peer, d.key, handler)
+	if mismatch, ok := errors.AsType[forkIDError](err); ok && !errors.Is(err, disconnectError(p2p.DiscTooManyPeers)) {
+		d.forkIDs.Store(peer.Address, mismatch.remote) // the chain may have forks that the genesis file lacks
+		opened, err = d.dialWithKey(ctx, peer, d.key, handler)
+	}
 	if !errors.Is(err, disconnectError(p2p.DiscAlreadyConnected)) {
 		return opened, err
 	}
@@ -83,7 +92,11 @@ func (d *Dialer) dialWithKey(ctx context.Context, peer gossip.DirectoryEntry, ke
 		return nil, fmt.Errorf("connect to peer %q at %q: %w", peer.ID, peer.Address, err)
 	}
 	stopCancellation := context.AfterFunc(ctx, func() { _ = stream.Close() })
-	err = stream.performHandshake(key, d.status)
+	status := d.status
+	if forkID, found := d.forkIDs.Load(peer.Address); found {
+		status.ForkID = forkID.(forkid.ID)
+	}
+	err = stream.performHandshake(key, d.versions, status)
 	if !stopCancellation() {
 		err = ctx.Err()
 	}

@@ -35,7 +35,7 @@ func (c *connection) QueryReceipts(ctx context.Context, own gossip.Message, othe
 	if err != nil {
 		return nil, err
 	}
-	announcement := newAnnouncement(transactions)
+	announcement := c.newAnnouncement(transactions)
 	query := &receiptQuery{own: announcement.Hashes[len(others)], isFetched: map[common.Hash]bool{}, holdsOwn: make(chan bool, 1)}
 	rand.Read(query.control[:])
 	announcement.Hashes[len(others)] = query.control
@@ -49,7 +49,7 @@ func (c *connection) QueryReceipts(ctx context.Context, own gossip.Message, othe
 	return isReceived, nil
 }
 
-func (c *connection) runReceiptQuery(ctx context.Context, query *receiptQuery, announcement *eth.NewPooledTransactionHashesPacket71) error {
+func (c *connection) runReceiptQuery(ctx context.Context, query *receiptQuery, announcement *announcementPacket) error {
 	if err := c.receiptSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -91,6 +91,6 @@ func (c *connection) handleFetch(fetch eth.GetPooledTransactionsPacket) error {
 // finishReceiptQuery ignores the answer to a query that has timed out.
 func (c *connection) finishReceiptQuery(answer answerPacket) {
 	if query := c.receiptQuery.Load(); query != nil && query.getRequestID() == answer.RequestID && c.receiptQuery.CompareAndSwap(query, nil) {
-		query.holdsOwn <- slices.Contains(listHashes(answer.Transactions), query.own)
+		query.holdsOwn <- slices.Contains(answer.Transactions.listHashes(), query.own)
 	}
 }

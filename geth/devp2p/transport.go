@@ -33,6 +33,7 @@ const (
 	codeHeaderRequest       = ethCodeOffset + eth.GetBlockHeadersMsg
 	codeBodyRequest         = ethCodeOffset + eth.GetBlockBodiesMsg
 	codeBlockReceiptRequest = ethCodeOffset + eth.GetReceiptsMsg
+	codeAccessListRequest   = ethCodeOffset + eth.GetBlockAccessListsMsg
 )
 
 // writeTimeout bounds a write that finds the socket buffer full.
@@ -42,6 +43,8 @@ const writeTimeout = 2 * time.Second
 type transport struct {
 	socket     *rlpx.Conn
 	writeMutex sync.Mutex
+	// version is that of eth. The hello sets it.
+	version uint
 }
 
 // writePacket closes the transport if the write fails, because the stream may end inside a frame.
@@ -73,7 +76,7 @@ func (t *transport) readMessage() (code uint64, payload []byte, err error) {
 			return 0, nil, decodeDisconnect(payload)
 		case code == codePing:
 			err = t.writePacket(codePong, []any{})
-		case code == codeHeaderRequest, code == codeBodyRequest, code == codeBlockReceiptRequest:
+		case code == codeHeaderRequest, code == codeBodyRequest, code == codeBlockReceiptRequest, code == codeAccessListRequest:
 			err = t.answerBlockRequest(code, payload)
 		default:
 			return code, payload, nil
@@ -82,19 +85,6 @@ func (t *transport) readMessage() (code uint64, payload []byte, err error) {
 			return 0, nil, err
 		}
 	}
-}
-
-// answerBlockRequest sends an empty list, because a node drops a peer that leaves a request unanswered.
-func (t *transport) answerBlockRequest(code uint64, payload []byte) error {
-	var packet struct {
-		RequestID uint64
-		Content   rlp.RawValue
-	}
-	if err := rlp.DecodeBytes(payload, &packet); err != nil {
-		return err
-	}
-	packet.Content = rlp.EmptyList
-	return t.writePacket(code+1, &packet)
 }
 
 // disconnectError is the reason that a node gave for closing a connection. It does not wrap
