@@ -60,3 +60,5 @@ An attribute with an address at one peer is omitted from all. Omitting only that
 The cost is that one peer with a version such as `0.15.0.1` removes the column until the operator names it.
 
 Of 50 generated variants of a CSV directory, 11 that the earlier reader accepted now give a skipped entry. Each had replaced an address with other text.
+
+The new checks cost time. In three alternating runs on two cores, 125,000 entries took 1.9 to 2.2 s as CSV, against 1.7 to 1.9 s before, and 1.7 to 2.0 s as JSON Lines, against 1.6 to 1.7 s.

@@ -118,7 +118,7 @@ func BenchmarkReadListing(b *testing.B) {
 	} {
 		content := []byte(format[0])
 		for index := range MaxEntryCount {
-			content = fmt.Appendf(content, format[1], index, index>>9, index&255, index%50)
+			content = fmt.Appendf(content, format[1], index, index>>9, index&255, 1+index%50)
 		}
 		location := writeFile(b, string(content))
 		b.Run(name, func(b *testing.B) {
