@@ -86,6 +86,17 @@ type CountBounds struct {
 	Upper *int `json:"upper"`
 }
 
+// FormatEstimate returns estimate with the interval b, which may be nil.
+func (b *CountBounds) FormatEstimate(estimate float64) string {
+	switch {
+	case b == nil:
+		return fmt.Sprintf("%.0f estimated (no interval recorded; can be far more)", estimate)
+	case b.Upper == nil:
+		return fmt.Sprintf("unknown (at least %d)", b.Lower)
+	}
+	return fmt.Sprintf("%.0f estimated (95%% interval: %d to %d)", estimate, b.Lower, *b.Upper)
+}
+
 // Grade states whether a map has a weakness that a study must consider.
 type Grade string
 

@@ -72,7 +72,7 @@ func TestClusterAndFilesGiveEqualResults(t *testing.T) {
 		"pair c .. --snapshot SOURCE --json":           `"state": "absent"`,
 		"diff SOURCE latest":                           `(?s)gone +1 .*peer left +1 `,
 		"analyze SOURCE":                               `bridges among measured peers +2 \(map only\) +2`,
-		"snapshot show SOURCE":                         `(?s)grade +\w+.*hidden peers +0 estimated`,
+		"snapshot show SOURCE":                         `(?s)grade +\w+.*hidden peers +unknown \(at least 0\)`,
 		"what-if SOURCE --peer c":                      `isolated peers +0 \(map only\) +1 `,
 		"undecided SOURCE":                             `undecided pairs +0`,
 		"rank SOURCE":                                  `europe +4 +0 \(map only\) +0 `,

@@ -85,21 +85,11 @@ func formatBasis(t *table, b finding.Basis) {
 	if b.SkippedEntryCount+b.OptOutCount > 0 {
 		t.addRow("directory", fmt.Sprintf("%d invalid entries skipped, %d opted out", b.SkippedEntryCount, b.OptOutCount))
 	}
-	t.addRow("hidden peers", formatHiddenPeers(b.EstimatedHiddenRelays, b.HiddenRelayBounds))
+	t.addRow("hidden peers", b.HiddenRelayBounds.FormatEstimate(b.EstimatedHiddenRelays))
 	t.addRow("links", fmt.Sprintf("%d (%d pairs undecided, %d of them uncertain links)", b.LinkCount, b.UndecidedPairCount, b.UncertainLinkCount))
 	if len(b.Bounds) > 0 {
 		t.addRow("scope", "findings are about the mapped peers and links; the network can have more of both")
 	}
-}
-
-func formatHiddenPeers(estimate float64, bounds *snapshot.CountBounds) string {
-	switch {
-	case bounds == nil:
-		return fmt.Sprintf("%.0f estimated (no interval recorded; can be far more)", estimate)
-	case bounds.Upper == nil:
-		return fmt.Sprintf("unknown (at least %d)", bounds.Lower)
-	}
-	return fmt.Sprintf("%.0f estimated (95%% interval: %d to %d)", estimate, bounds.Lower, *bounds.Upper)
 }
 
 func formatAssumption(t *table, assumption string) {

@@ -35,7 +35,7 @@ func formatNeighborhood(t *table, n query.Neighborhood) {
 	t.addRow("instant", formatTime(n.Instant.Time()))
 	formatQuality(t, n.Quality)
 	formatAssumption(t, n.Assumption)
-	t.addRow("hidden peers", formatHiddenPeers(n.EstimatedHiddenRelays, n.HiddenRelayBounds))
+	t.addRow("hidden peers", n.HiddenRelayBounds.FormatEstimate(n.EstimatedHiddenRelays))
 	t.addRow("scope", fmt.Sprintf("the degree is at least %d: links to hidden or unmeasured peers are not listed", len(n.Neighbors)))
 	for _, alias := range n.Peer.Aliases {
 		t.addRow("alias", alias)

@@ -145,7 +145,7 @@ func formatTrend(t *table, trend *finding.Trend) {
 	t.addRow("SNAPSHOT", "INSTANT", "GRADE", "HIDDEN", "PEERS", "LINKS", "COMPONENTS", "BRIDGES AMONG MEASURED", headlineColumn, "NETWORK", "ASSUMPTION")
 	for _, p := range trend.Points {
 		formatCount := func(name string) string { return formatBounded(p.Bounds[name], int(p.Metrics[name])) }
-		t.addRow(p.Snapshot, formatTime(p.Instant.Time()), formatGrade(p.Quality), formatHiddenPeers(p.EstimatedHiddenRelays, p.HiddenRelayBounds), p.MappedPeerCount, p.LinkCount,
+		t.addRow(p.Snapshot, formatTime(p.Instant.Time()), formatGrade(p.Quality), p.HiddenRelayBounds.FormatEstimate(p.EstimatedHiddenRelays), p.MappedPeerCount, p.LinkCount,
 			formatCount("component_count"), formatCount("bridge_count"), formatHeadlineBroadcast(p.Bounds, p.Broadcast), describeNetwork(p.Provenance),
 			cmp.Or(snapshot.ShortenAssumption(p.Assumption), "-"))
 	}

@@ -25,8 +25,9 @@ type openPairs struct {
 	listed pairs.Set
 }
 
-// describeCoverage fills the statuses, the undecided pairs and the pair counts of result.
+// describeCoverage fills the statuses, the undecided pairs, the pair counts and the interval of the hidden relays of result.
 func (e *Engine) describeCoverage(result *snapshot.Snapshot, published []provedLink) {
+	result.Coverage.HiddenRelayBounds = e.state.BoundRelayCount(e.selectMappedPeers())
 	open := findOpenPairs(&e.state, published)
 	open.limitListedPeers()
 	isLinked := pairs.NewSet(len(result.Peers))

@@ -27,7 +27,9 @@ func TestStaticNetworkIsMappedExactly(t *testing.T) {
 		assert.Less(t, estimateLikelyFalseLinks(t, sweeptest.NewRecord(), run), 0.01)
 		assert.Less(t, result.Coverage.ExpectedFalseLinks, []float64{0.04, 0.0012, 0.0004}[min(seed, 2)])
 		result.Coverage.ExpectedFalseLinks, result.Coverage.AbsenceHorizonMs = 0, 0
-		assert.Equal(t, snapshot.Coverage{AbsentPairCount: int64(peerCount*(peerCount-1)/2 - 3*peerCount)}, result.Coverage)
+		bounds := result.Coverage.HiddenRelayBounds
+		assert.Zero(t, bounds.Lower)
+		assert.Equal(t, snapshot.Coverage{HiddenRelayBounds: bounds, AbsentPairCount: int64(peerCount*(peerCount-1)/2 - 3*peerCount)}, result.Coverage)
 		for _, peer := range result.Peers {
 			assert.Equal(t, snapshot.StatusMeasured, peer.Status)
 		}

@@ -43,7 +43,8 @@ func (r *Result) WriteSummary(writer io.Writer) error {
 			continue
 		}
 		coverage := sweep.Snapshot.Coverage
-		fmt.Fprintf(writer, "The map states %d undecided pairs and %.1f hidden relays\n", coverage.UndecidedPairCount, coverage.EstimatedHiddenRelays)
+		fmt.Fprintf(writer, "The map states %d undecided pairs. Hidden relays: %s\n",
+			coverage.UndecidedPairCount, coverage.HiddenRelayBounds.FormatEstimate(coverage.EstimatedHiddenRelays))
 		if err := sweep.Score.WriteSummary(writer); err != nil {
 			return err
 		}

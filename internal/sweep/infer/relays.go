@@ -7,7 +7,6 @@ import (
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/carrier"
-	"gossipmap/internal/sweep/pairs"
 )
 
 const (
@@ -21,12 +20,6 @@ const (
 	// many. Failures count as churn up to maxUsualClosureRate, 1 an hour.
 	falseDetectionChance = 0.001
 	maxUsualClosureRate  = 1.0 / 3600
-	// copiedPeerFactor allows for the different peers that a relay copies before its pairs have
-	// their first verdicts. journal/hidden-peer-estimate.md has the measurements.
-	copiedPeerFactor = 1.35
-	// A false pair shows before most absences do, so all have by the time that completeOpenShare of the pairs are tested.
-	completeOpenShare  = 0.85
-	maxPairSampleCount = 1000
 )
 
 // relaySigns counts the pairs of one peer that suggest an adjacent hidden relay.
@@ -156,38 +149,4 @@ func (s *State) isImprobable(pairCount int, meanCount float64) bool {
 		chance *= meanCount / float64(count+1)
 	}
 	return chance < falseDetectionChance
-}
-
-// EstimateRelayCount returns the number of hidden relays, or 0 if none is detected. In each batch a
-// relay connects the peer that it copies to its other mapped neighbors, and is assumed to have as many
-// of those as a mapped peer has.
-func (s *State) EstimateRelayCount(mapped pairs.Set) float64 {
-	if !s.isRelayDetected || mapped.Count() == 0 {
-		return 0
-	}
-	var degreeSum, falsePairCount float64
-	for peer := range mapped.All() {
-		degreeSum += float64(s.peers[peer].openPairCount)
-	}
-	for history := range s.failedPairs {
-		// A pass after an absence does not count, because the number of those depends on the plans.
-		if first := &history.failedRuns[0]; !first.isReopened && !first.hasExclusivePass() {
-			falsePairCount++
-		}
-	}
-	pairsPerRelay := min(1, s.measureOpenShare(slices.Collect(mapped.All()))/completeOpenShare) * copiedPeerFactor * max(1, degreeSum/float64(mapped.Count())-1)
-	return max(falsePairCount/pairsPerRelay, float64(s.SelectPeers(s.WasUnreachable).Count()), 1)
-}
-
-// measureOpenShare samples the share of the pairs of peers that have passed a probe or that an open batch has shown absent.
-// The others were first tested in exclusive batches, where no relay shows.
-func (s *State) measureOpenShare(peers []measurement.PeerIndex) float64 {
-	openLayers := slices.DeleteFunc(slices.Clone(s.layers), func(applied *layer) bool { return applied.batch.isExclusive() })
-	sampleCount, testedCount := min(len(peers)-1, maxPairSampleCount), 0
-	for index := range sampleCount {
-		if a, b := peers[index], peers[(index+len(peers)/3+1)%len(peers)]; areAllAbsent(openLayers, a, b) || s.GetHistory(a, b) != nil {
-			testedCount++
-		}
-	}
-	return float64(1+testedCount) / float64(1+sampleCount)
 }
