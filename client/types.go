@@ -13,12 +13,15 @@ import (
 
 // The state of a cluster.
 type (
-	Cluster     = status.Cluster
-	Budget      = status.Budget
-	Prober      = status.Prober
-	ProberState = status.ProberState
-	Node        = membership.Status
-	Member      = membership.Member
+	Cluster       = status.Cluster
+	Budget        = status.Budget
+	Prober        = status.Prober
+	ProberState   = status.ProberState
+	OptOut        = status.OptOut
+	OptOutList    = status.OptOutList
+	OptOutSummary = status.OptOutSummary
+	Node          = membership.Status
+	Member        = membership.Member
 )
 
 // Sweeps and their observations.
@@ -73,6 +76,11 @@ type (
 	Clustering        = finding.Clustering
 	Betweenness       = finding.Betweenness
 	CentralPeer       = finding.CentralPeer
+	Distances         = finding.Distances
+	Communities       = finding.Communities
+	Ensemble          = finding.Ensemble
+	Comparison        = finding.Comparison
+	Relation          = finding.Relation
 	Broadcast         = finding.Broadcast
 	Removal           = finding.Removal
 	RemovalCurve      = finding.RemovalCurve
@@ -109,6 +117,9 @@ const (
 	BoundAtMost         = finding.BoundAtMost
 	BoundAtLeast        = finding.BoundAtLeast
 	BoundMapOnly        = finding.BoundMapOnly
+	RelationBelow       = finding.RelationBelow
+	RelationWithin      = finding.RelationWithin
+	RelationAbove       = finding.RelationAbove
 	FormatJSON          = export.FormatJSON
 	FormatCSV           = export.FormatCSV
 	FormatGraphML       = export.FormatGraphML

@@ -48,6 +48,15 @@ func newTrendCommand() *cobra.Command {
 
 // listTrendReferences returns the snapshots of the arguments that are in period, in the order of publication.
 func listTrendReferences(ctx context.Context, call *invocation, period query.Period) ([]string, error) {
+	references, isRange, err := listRangeReferences(ctx, call, period)
+	if isRange {
+		return references, err
+	}
+	return selectFiles(call.arguments, period)
+}
+
+// listRangeReferences returns the numbers of the cluster's snapshots in period, if the arguments are FIRST and LAST, or none.
+func listRangeReferences(ctx context.Context, call *invocation, period query.Period) (references []string, isRange bool, _ error) {
 	arguments := call.arguments
 	if len(arguments) == 0 {
 		arguments = []string{"1", latestReference}
@@ -55,16 +64,15 @@ func listTrendReferences(ctx context.Context, call *invocation, period query.Per
 	first, isFirstRemote := parseSnapshotNumber(arguments[0])
 	last, isLastRemote := parseSnapshotNumber(arguments[len(arguments)-1])
 	if !isFirstRemote || !isLastRemote || len(arguments) != 2 {
-		return selectFiles(arguments, period)
+		return nil, false, nil
 	}
 	manifests, err := call.client.ListSnapshots(ctx)
-	var references []string
 	for _, manifest := range period.SelectManifests(manifests) {
 		if first != client.Latest && manifest.Number >= first && (last == client.Latest || manifest.Number <= last) {
 			references = append(references, strconv.FormatUint(manifest.Number, 10))
 		}
 	}
-	return references, err
+	return references, true, err
 }
 
 // selectFiles returns the paths whose snapshots are in period, ordered by snapshot number, because wrong clocks
@@ -106,6 +114,18 @@ func formatOptional(format string, value *float64, factor float64) string {
 	return fmt.Sprintf(format, *value*factor)
 }
 
+func formatLifetime(trend *finding.Trend) string {
+	bounds := formatOptional("at least %.3g hours", trend.MinMeanLifetimeHours, 1)
+	if trend.MinMeanLifetimeHours != nil && trend.MaxMeanLifetimeHours != nil {
+		bounds = fmt.Sprintf("%.3g to %.3g hours", *trend.MinMeanLifetimeHours, *trend.MaxMeanLifetimeHours)
+	}
+	estimate := formatOptional("%.3g hours", trend.MeanLifetimeHours, 1)
+	if trend.AreMapsTooFarApart {
+		estimate = "unknown: the maps are too far apart to tell, because chance can explain all common links"
+	}
+	return fmt.Sprintf("%s (95%% interval: %s)", estimate, bounds)
+}
+
 func formatNotMeasured(losses finding.LinkLosses) string {
 	if losses.PeerUnreachable == 0 {
 		return strconv.Itoa(losses.NotMeasured)
@@ -117,16 +137,15 @@ func formatTrend(t *table, trend *finding.Trend) {
 	for _, withdrawn := range trend.Withdrawn {
 		t.addRow("WITHDRAWN", fmt.Sprintf("snapshot %d is left out: %s", withdrawn.Snapshot, withdrawn.Reason))
 	}
-	t.addRow("churn", formatOptional("%.2f%% of links an hour", trend.ChurnPerHour, 100),
-		formatOptional("%.2f%%", trend.ClosurePerHour, 100)+" without the links of departed peers")
-	t.addRow("mean link lifetime", formatOptional("%.2f hours", trend.MeanLifetimeHours, 1),
-		formatOptional("%.2f hours", trend.MaxMeanLifetimeHours, 1)+" if those peers only became hidden")
-	t.addRow("", "", formatOptional("%.2f hours", trend.MinMeanLifetimeHours, 1)+" if all unmeasured links ended")
+	t.addRow("churn", formatOptional("%.2f%% of links an hour", trend.ChurnPerHour, 100))
+	t.addRow("without departed peers", formatOptional("%.2f%% of links an hour", trend.ClosurePerHour, 100))
+	t.addRow("mean link lifetime", formatLifetime(trend))
+	t.addRow("recurrence", fmt.Sprintf("%.2g%% of the links are in any two maps by chance, which the rates allow for", 100*trend.RecurrenceShare))
 	t.addRow()
 	t.addRow("SNAPSHOT", "INSTANT", "GRADE", "HIDDEN", "PEERS", "LINKS", "COMPONENTS", "BRIDGES AMONG MEASURED", headlineColumn, "NETWORK", "ASSUMPTION")
 	for _, p := range trend.Points {
 		formatCount := func(name string) string { return formatBounded(p.Bounds[name], int(p.Metrics[name])) }
-		t.addRow(p.Snapshot, formatTime(p.Instant.Time()), formatGrade(p.Quality), fmt.Sprintf("%.0f", p.EstimatedHiddenRelays), p.MappedPeerCount, p.LinkCount,
+		t.addRow(p.Snapshot, formatTime(p.Instant.Time()), formatGrade(p.Quality), p.HiddenRelayBounds.FormatEstimate(p.EstimatedHiddenRelays), p.MappedPeerCount, p.LinkCount,
 			formatCount("component_count"), formatCount("bridge_count"), formatHeadlineBroadcast(p.Bounds, p.Broadcast), describeNetwork(p.Provenance),
 			cmp.Or(snapshot.ShortenAssumption(p.Assumption), "-"))
 	}

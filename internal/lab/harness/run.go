@@ -44,11 +44,14 @@ func Run(ctx context.Context, config Config, launch cluster.Launch) (*Report, er
 		}
 		defer second.Close()
 	}
+	stopProcessSampling, stopTrafficSampling := local.StartSampling(), e.startSampling(ctx, local)
 	defer time.AfterFunc(config.BusyAt, local.AddBusyProcesses(config.BusyProcessCount)).Stop()
 	if config.OwnsProcess {
 		runtime.GOMAXPROCS(1)
 	}
 	e.runSweepsUnderFaults(ctx, local)
+	e.processes = stopProcessSampling()
+	stopTrafficSampling()
 	if config.OwnsProcess {
 		runtime.SetDefaultGOMAXPROCS()
 	}
@@ -84,7 +87,7 @@ func (e *experiment) startCluster(ctx context.Context, local *cluster.Cluster) e
 	s := e.scenario
 	e.console.printLine("Starting %q with seed %d: %d peers, %d links, %d coordinators, %d probers. Logs: %s",
 		s.Name, s.Seed, s.Network.Peers, s.Network.Links, s.Mapper.Coordinators, s.Mapper.Probers, e.output.getPath(logDirectory))
-	if err := local.StartAll(e.output.getPath(scenarioFile)); err != nil {
+	if err := local.StartAll(ctx, e.output.getPath(scenarioFile)); err != nil {
 		return err
 	}
 	return e.connectToProcesses(ctx, local)

@@ -16,7 +16,7 @@ import (
 	"gossipmap/snapshot/snapshottest"
 )
 
-func TestPartialPeerWithoutLinkCountsInBounds(t *testing.T) {
+func TestPartialPeerWithoutLinkIsNoComponentButMayConnectOthers(t *testing.T) {
 	source := snapshottest.New(strings.Split("abcdp", ""), parsePairs("ab bc cd")...)
 	source.Peers[4].Status, source.UndecidedPairs = snapshot.StatusPartial, parsePairs("ap dp")
 	analyzer, err := NewAnalyzer(query.NewIndex(source), finding.Options{})
@@ -24,8 +24,8 @@ func TestPartialPeerWithoutLinkCountsInBounds(t *testing.T) {
 	report, err := analyzer.ComputeReport(t.Context())
 	require.NoError(t, err)
 	assert.Equal(t, finding.BoundAtMost, report.Bounds["isolated_peer_count"])
-	assert.Equal(t, finding.Components{Count: 2, LargestSize: 4, IsolatedPeerCount: 1}, report.Map.Components)
-	assert.InDelta(t, 6.0/5, report.Map.Degrees.Mean, 1e-9)
+	assert.Equal(t, finding.Components{Count: 1, LargestSize: 4}, report.Map.Components)
+	assert.InDelta(t, 6.0/4, report.Map.Degrees.Mean, 1e-9)
 
 	whatIf, err := analyzer.ComputeWhatIf(t.Context(), finding.Selection{Peers: []string{"c"}})
 	require.NoError(t, err)
@@ -41,7 +41,7 @@ func TestChurnIsUnbiasedIfUndecidedPairsDependOnSurvival(t *testing.T) {
 		"both":                       {0.6, 0.3},
 	} {
 		t.Run(name, func(t *testing.T) {
-			random, first := rand.New(rand.NewPCG(1, 0)), snapshottest.NewRandom(400, 40_000, 1)
+			random, first := rand.New(rand.NewPCG(1, 0)), snapshottest.NewRandom(4000, 40_000, 1)
 			second := &snapshot.Snapshot{Peers: slices.Clone(first.Peers), Quality: snapshot.Quality{Weakens: []snapshot.ResultKind{snapshot.ResultConnectivity}}}
 			isDefault := map[string]bool{}
 			for index, peer := range second.Peers {
@@ -60,7 +60,7 @@ func TestChurnIsUnbiasedIfUndecidedPairsDependOnSurvival(t *testing.T) {
 			trend, err := computeTestTrend(t, newTimedIndex(&snapshot.Snapshot{Peers: first.Peers}, 0), newTimedIndex(first, 1), newTimedIndex(second, 2))
 			require.NoError(t, err)
 			assert.InEpsilon(t, ratePerHour, *trend.ChurnPerHour, 0.05)
-			assert.InEpsilon(t, 1/ratePerHour, *trend.MaxMeanLifetimeHours, 0.05)
+			assert.InEpsilon(t, ratePerHour, *trend.ClosurePerHour, 0.05)
 			assert.InDelta(t, math.Exp(-ratePerHour), *trend.Lifetimes[0].Survival, 0.01)
 		})
 	}

@@ -94,6 +94,38 @@ paths:
       responses:
         "204": {description: The address is saved.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/opt-outs:
+    get:
+      operationId: listOptOuts
+      summary: Every opt-out entry that a coordinator has read, and that was not removed.
+      x-permission: admin
+      responses:
+        "200":
+          description: The list.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        entry: {type: string}
+                        listed_by: {type: array, items: {type: string}, description: The coordinators whose files still have the entry.}
+                        unmatched: {type: boolean, description: The entry matched no peer in the latest reading of the directory.}
+                  file_errors: {$ref: "#/components/schemas/OptOutFileErrors"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/opt-outs/{entry}:
+    delete:
+      operationId: removeOptOut
+      summary: Remove an opt-out entry. The status is 409 while a coordinator's file has it.
+      x-permission: admin
+      parameters: [{name: entry, in: path, required: true, schema: {type: string}}]
+      responses:
+        "204": {description: The entry is removed.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/backup:
     get:
       operationId: getBackup
@@ -274,13 +306,14 @@ paths:
   /v1/snapshots/{number}/analysis:
     get:
       operationId: getAnalysis
-      summary: Robustness metrics of the map and of a random graph with the same degrees.
+      summary: Robustness metrics of the map and of random graphs with the same degrees.
       x-permission: read
       parameters:
         - {$ref: "#/components/parameters/Number"}
         - {$ref: "#/components/parameters/Seed"}
         - {$ref: "#/components/parameters/SourceCount"}
         - {$ref: "#/components/parameters/TrialCount"}
+        - {$ref: "#/components/parameters/RandomGraphCount"}
       responses:
         "200": {description: The report., content: {application/json: {schema: {$ref: "#/components/schemas/Analysis"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -415,6 +448,7 @@ components:
     SweepID: {name: id, in: path, required: true, schema: {type: integer, minimum: 1}}
     Seed: {name: seed, in: query, schema: {type: integer, minimum: 0, default: 0}}
     SourceCount: {name: source_count, in: query, schema: {type: integer, minimum: 0, maximum: 1024, default: 256}}
+    RandomGraphCount: {name: random_graph_count, in: query, schema: {type: integer, minimum: 0, maximum: 40, default: 12}}
     TrialCount: {name: trial_count, in: query, schema: {type: integer, minimum: 0, maximum: 100, default: 20}}
     Since: {name: since, in: query, description: "The earliest instant of a snapshot, or start of a sweep: an RFC 3339 time or a date in UTC.", schema: {type: string}}
     Until: {name: until, in: query, description: The latest one. A date is included as a whole., schema: {type: string}}
@@ -481,7 +515,18 @@ components:
         schedule_pending: {type: boolean, description: True until a new leader has decided next_sweep_at.}
         schedule_paused: {type: boolean, description: True from a restore until a client requests a sweep.}
         dial_errors: {type: object, additionalProperties: {type: integer}, description: Missing peer connections by cause.}
+        opt_outs:
+          type: object
+          properties:
+            entry_count: {type: integer}
+            unmatched_count: {type: integer, description: The entries that matched no peer in the latest reading of the directory.}
+            unmatched_entries: {type: array, items: {type: string}, description: Only with the admin token.}
+            file_errors: {$ref: "#/components/schemas/OptOutFileErrors"}
         sweep: {$ref: "#/components/schemas/Sweep"}
+    OptOutFileErrors:
+      type: object
+      additionalProperties: {type: string}
+      description: The error in each coordinator's opt-out file, by name. Any error refuses sweeps.
     Prober:
       type: object
       properties:
@@ -559,6 +604,7 @@ components:
           properties:
             skipped_count: {type: integer}
             skip_reason: {type: string}
+            merged_count: {type: integer, description: The entries with the id of an earlier one.}
             opt_out_count: {type: integer}
             dropped_attribute_count: {type: integer}
             address_attributes: {type: array, items: {type: string}, description: The attributes that are omitted because they contain addresses.}
@@ -622,10 +668,15 @@ components:
         absent_pair_count: {type: integer, format: int64}
         undecided_pair_count: {type: integer, format: int64}
         estimated_hidden_relays: {type: number}
+        hidden_relay_bounds: {$ref: "#/components/schemas/CountBounds"}
         expected_false_links: {type: number}
         absence_horizon_ms: {type: number, description: The link delay up to which every absence holds.}
         skipped_entry_count: {type: integer, description: Invalid directory entries.}
         opt_out_count: {type: integer, description: IDs that the opt-out list removed.}
+    CountBounds:
+      type: object
+      description: A 95% interval. upper is null if the sweep could not tell. Maps of earlier releases have no interval.
+      properties: {lower: {type: integer}, upper: {type: integer, nullable: true}}
     Withdrawal:
       type: object
       description: Present only if an operator has withdrawn the snapshot.
@@ -736,8 +787,13 @@ components:
         snapshot: {type: integer}
         withdrawal: {$ref: "#/components/schemas/Withdrawal"}
         assumption: {type: string, description: What a map without exclusive or reused channels assumes about hidden peers.}
+        instant: {$ref: "#/components/schemas/Time"}
+        quality: {$ref: "#/components/schemas/Quality"}
+        estimated_hidden_relays: {type: number}
+        hidden_relay_bounds: {$ref: "#/components/schemas/CountBounds"}
         peer: {$ref: "#/components/schemas/Peer"}
         neighbors:
+          description: The proved links. Those to hidden or unmeasured peers are missing, whatever the peer's status.
           type: array
           items:
             type: object
@@ -750,6 +806,7 @@ components:
         assumption: {type: string, description: What a map without exclusive or reused channels assumes about hidden peers.}
         a: {type: string}
         b: {type: string}
+        instant: {$ref: "#/components/schemas/Time"}
         state: {type: string, enum: [linked, absent, undecided]}
         link: {$ref: "#/components/schemas/Link"}
         uncertain_link: {$ref: "#/components/schemas/Link"}
@@ -824,6 +881,7 @@ components:
         partial_peer_count: {type: integer}
         undecided_pair_count: {type: integer, format: int64}
         estimated_hidden_relays: {type: number}
+        hidden_relay_bounds: {$ref: "#/components/schemas/CountBounds"}
         quality: {$ref: "#/components/schemas/Quality"}
         provenance: {$ref: "#/components/schemas/Provenance"}
         withdrawal: {$ref: "#/components/schemas/Withdrawal"}
@@ -834,9 +892,34 @@ components:
         format_version: {type: integer}
         options:
           type: object
-          properties: {seed: {type: integer}, source_count: {type: integer}, trial_count: {type: integer}}
+          properties: {seed: {type: integer}, source_count: {type: integer}, trial_count: {type: integer}, random_graph_count: {type: integer}}
         map: {$ref: "#/components/schemas/Metrics"}
         random: {$ref: "#/components/schemas/Metrics"}
+        ensemble:
+          type: object
+          properties:
+            metrics: {type: object, additionalProperties: {$ref: "#/components/schemas/Comparison"}}
+            largest_component: {type: object, additionalProperties: {type: array, items: {type: number}}}
+        centrality: {type: array, items: {$ref: "#/components/schemas/CentralPeer"}}
+    Comparison:
+      type: object
+      description: The map's value, and the mean and the 95% interval of random graphs with the same degrees.
+      properties:
+        map: {type: number}
+        mean: {type: number}
+        lower: {type: number}
+        upper: {type: number}
+        relation: {type: string, enum: [below, within, above]}
+    CentralPeer:
+      type: object
+      properties:
+        id: {type: string}
+        region: {type: string}
+        degree: {type: integer}
+        betweenness: {type: number}
+        closeness: {type: number}
+        eccentricity: {type: integer}
+        core_number: {type: integer}
     Metrics:
       type: object
       description: docs/analysis.md defines each metric.
@@ -853,6 +936,8 @@ components:
           properties: {exact: {type: boolean, description: False for a sample of source_count peers.}, source_count: {type: integer}}
         broadcast: {type: array, items: {$ref: "#/components/schemas/Broadcast"}}
         removal: {type: object}
+        distances: {type: object}
+        communities: {type: object}
     Components:
       type: object
       properties:
@@ -869,6 +954,13 @@ components:
         max_ms: {type: number}
         max_lower_ms: {type: number}
         max_upper_ms: {type: number}
+        component_size: {type: integer, description: The peers of the largest component. The fields above are about these.}
+        peer_count: {type: integer}
+        all_peers_mean_ms:
+          type: object
+          nullable: true
+          description: The mean time to reach reached_percent of peer_count. Null if the largest component has fewer peers.
+          properties: {estimate: {type: number}, lower: {type: number}, upper: {type: number}}
     Connectivity:
       type: object
       properties:
@@ -922,6 +1014,8 @@ components:
         min_mean_lifetime_hours: {type: number, nullable: true}
         max_mean_lifetime_hours: {type: number, nullable: true}
         mean_lifetime_hours: {type: number, nullable: true}
+        recurrence_share: {type: number, description: The share of the links that any two maps have in common by chance.}
+        maps_too_far_apart: {type: boolean, description: "Chance can explain all common links, so mean_lifetime_hours is null."}
         lifetimes: {type: array, items: {$ref: "#/components/schemas/LifetimeRow"}}
         withdrawn:
           type: array

@@ -22,7 +22,7 @@ var queryParameters = map[string][]string{
 	"GET /v1/sweeps":                           {"since", "until"},
 	"GET /v1/snapshots":                        {"since", "until"},
 	"GET /v1/snapshots/{number}":               {"format", "table", "compression"},
-	"GET /v1/snapshots/{number}/analysis":      {"seed", "source_count", "trial_count"},
+	"GET /v1/snapshots/{number}/analysis":      {"seed", "source_count", "trial_count", "random_graph_count"},
 	"GET /v1/snapshots/{number}/what-if":       {"peer", "attribute", "seed", "source_count"},
 	"POST /v1/snapshots/{number}/what-if":      {"peer", "attribute", "seed", "source_count", "key_column"},
 	"GET /v1/snapshots/{number}/ranking":       {"by", "seed", "source_count"},
@@ -45,6 +45,8 @@ func (s *server) listRoutes() []route {
 		{http.MethodPut, "/v1/probers/{name}/drain", admin, s.writeOnLeader(s.setProberDrained)},
 		{http.MethodDelete, "/v1/probers/{name}/drain", admin, s.writeOnLeader(s.setProberDrained)},
 		{http.MethodPut, "/v1/members/{name}", admin, s.writeOnLeader(s.setMemberAddress)},
+		{http.MethodGet, "/v1/opt-outs", admin, s.listOptOuts},
+		{http.MethodDelete, "/v1/opt-outs/{entry}", admin, s.writeOnLeader(s.removeOptOut)},
 		{http.MethodGet, "/v1/backup", admin, s.getBackup},
 
 		{http.MethodGet, "/v1/sweeps", read, s.listSweeps},

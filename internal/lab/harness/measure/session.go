@@ -10,6 +10,7 @@ import (
 
 	"gossipmap/client"
 	"gossipmap/internal/lab/history"
+	"gossipmap/internal/measurement"
 	"gossipmap/internal/status"
 )
 
@@ -31,6 +32,8 @@ type Session struct {
 
 	coordinators []coordinator
 	readerCount  atomic.Int32
+	// scheduledID is that of the latest scheduled sweep that the session has followed.
+	scheduledID measurement.SweepID
 }
 
 // NewSession validates config. It opens no connection.
@@ -90,5 +93,17 @@ func (s *Session) FindLeader(ctx context.Context) (string, error) {
 	return pollUntilSuccess(ctx, s, func(ctx context.Context, c coordinator) (string, error) {
 		cluster, err := c.GetCluster(ctx)
 		return cluster.Leader, err
+	})
+}
+
+// GetProberRegions returns the region of each prober that the leader lists.
+func (s *Session) GetProberRegions(ctx context.Context) (map[string]string, error) {
+	return pollUntilSuccess(ctx, s, func(ctx context.Context, c coordinator) (map[string]string, error) {
+		cluster, err := c.GetCluster(ctx)
+		regions := map[string]string{}
+		for _, prober := range cluster.Probers {
+			regions[prober.Name] = prober.Region
+		}
+		return regions, err
 	})
 }

@@ -3,7 +3,7 @@ import { buildSnapshotPath, fetchJson } from "./api.js";
 import { createLabelBadges, createWithdrawalNotice, formatHiddenPeers, listLabels } from "./basis.js";
 import { createTimeSeries } from "./charts.js";
 import { linkChanges } from "./compare.js";
-import { createCard, createElement, createFigures, createNote, setOptions } from "./dom.js";
+import { createCard, createElement, createFigures, createNote, createWarning, setOptions } from "./dom.js";
 import { applyBound, formatNumber, formatPercent, formatTime } from "./format.js";
 import { createNoEarlierSnapshotNote, selectEarlierSnapshot } from "./header.js";
 import { Panel } from "./loading.js";
@@ -47,11 +47,12 @@ export function showTrends(selection) {
 /** Returns three lines of text, as describeBasis does for one snapshot. */
 function describeRange(points) {
   const [first, last] = [points[0], points.at(-1)];
-  const maxHiddenCount = Math.max(...points.map((point) => point.estimated_hidden_relays));
+  const getHiddenLimit = (point) => (point.hidden_relay_bounds ? point.hidden_relay_bounds.upper ?? Infinity : point.estimated_hidden_relays);
+  const mostHidden = points.reduce((most, point) => (getHiddenLimit(point) > getHiddenLimit(most) ? point : most));
   return [
     `Snapshots ${first.snapshot} to ${last.snapshot} · ${first.instant.slice(0, 10)} to ${last.instant.slice(0, 10)}`,
     [...new Set(points.flatMap(listLabels))].join(" · "),
-    `up to ${formatHiddenPeers(maxHiddenCount)}`,
+    `${getHiddenLimit(mostHidden) === Infinity ? "" : "up to "}${formatHiddenPeers(mostHidden)}`,
   ];
 }
 
@@ -73,16 +74,20 @@ function createSeriesChart({ points }, { name, label, unit, readTrendPoint, form
   })).filter(({ estimate }) => estimate !== undefined));
 }
 
-function createLifetimeCard({ points, churn_per_hour, closure_per_hour, mean_lifetime_hours, min_mean_lifetime_hours, max_mean_lifetime_hours, lifetimes }) {
+function createLifetimeCard({
+  points, churn_per_hour, closure_per_hour, mean_lifetime_hours, min_mean_lifetime_hours, max_mean_lifetime_hours, lifetimes, recurrence_share, maps_too_far_apart,
+}) {
+  const [lower, upper] = [min_mean_lifetime_hours, max_mean_lifetime_hours].map((hours) => formatNumber(hours, 2));
   return createCard("Churn and link lifetimes",
     createNote(getDefinition("churn")),
+    maps_too_far_apart ? createWarning("The maps are too far apart to tell the lifetime: chance can explain all common links.") : "",
     createElement("dl.figures", ...createFigures([
       ["Churn per hour", formatPercent(churn_per_hour, 2)],
-      ["Mean lifetime (hours)", formatNumber(mean_lifetime_hours, 1)],
+      ["Mean lifetime (hours)", formatNumber(mean_lifetime_hours, 2)],
+      ["95% interval", max_mean_lifetime_hours === null ? applyBound("at_least", lower) : `${lower} to ${upper}`],
     ])),
-    createNote(`If the departed peers only became hidden and kept their links: ${formatPercent(closure_per_hour, 2)} per hour, `
-      + `and a mean lifetime of ${formatNumber(max_mean_lifetime_hours, 1)} hours. `
-      + `If all unmeasured links ended: ${formatNumber(min_mean_lifetime_hours, 1)} hours.`),
+    createNote(`Without the links of departed peers, the churn is ${formatPercent(closure_per_hour, 2)} per hour. `
+      + `${formatPercent(recurrence_share, 2)} of the links are in any two maps by chance, which the rates allow for.`),
     createTable(lifetimes, [
       createTextColumn("Age of a new link", ({ age_hours }) => `${formatNumber(age_hours, 1)} h`),
       createCountColumn("Linked", "linked"),
@@ -97,7 +102,7 @@ function createPointCard({ points, source_count }, metric) {
     createTextColumn("Snapshot", ({ snapshot }) => createSnapshotLink(snapshot)),
     createTextColumn("Instant", ({ instant }) => formatTime(instant)),
     createTextColumn("Grade", createLabelBadges),
-    createCountColumn("Hidden peers (estimate)", "estimated_hidden_relays"),
+    createTextColumn("Hidden peers", formatHiddenPeers),
     createCountColumn("Peers", "mapped_peer_count"),
     createCountColumn("Links", "link_count"),
     createNumberColumn(metric.label, (point) => metric.formatValue(metric.readTrendPoint(point), point.bounds?.[metric.name])),
