@@ -108,7 +108,7 @@ func (f *Fleet) CloseSession(name string) { f.byName[name].state = sessionClosed
 func (f *Fleet) HandleHeartbeat(name string, heartbeat *control.Heartbeat, receivedAt time.Time) {
 	p := f.byName[name]
 	if p.handleHeartbeat(heartbeat, f.startedAt.Add(heartbeat.CommandSentAt), receivedAt); p.clockOrigin.Sub(p.epochOrigin).Abs() > maxClockShift {
-		p.epochOrigin = p.clockOrigin
+		p.epochOrigin, p.epochRoundTrip = p.clockOrigin, p.roundTrip
 		f.PathEpoch++
 	}
 	if f.discardStaleReports(p); p.Heartbeat.Anomalies != nil {

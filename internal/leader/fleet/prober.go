@@ -18,8 +18,13 @@ const (
 	recoveryTime   = 5 * time.Second
 )
 
-// maxClockShift is the change of a clock estimate that starts a new Fleet.PathEpoch.
-const maxClockShift = 15 * time.Millisecond
+const (
+	// maxClockShift is the change of a clock estimate, other than by drift, that starts a new Fleet.PathEpoch.
+	maxClockShift = 15 * time.Millisecond
+	// A change of up to 1 part in usualDriftInverse is drift while the round trip stays within maxRoundTripChange of the least in the epoch.
+	usualDriftInverse  = 5000
+	maxRoundTripChange = 5 * time.Millisecond
+)
 
 type sessionState uint8
 
@@ -48,9 +53,9 @@ type Prober struct {
 	timeoutExtension time.Duration
 	// clockOrigin estimates the local time at which the prober's clock read zero. It comes from
 	// the exchange of roundTrip duration that ended at sampledAt. epochOrigin is its value
-	// at the start of the Fleet.PathEpoch.
+	// at the start of the Fleet.PathEpoch plus the drift since, and epochRoundTrip the least round trip since.
 	clockOrigin, epochOrigin, sampledAt time.Time
-	roundTrip                           time.Duration
+	roundTrip, epochRoundTrip           time.Duration
 	// speed is 1, or less while the prober is overloaded.
 	speed        float64
 	overloadedAt time.Time
@@ -92,7 +97,7 @@ type Update struct {
 func (p *Prober) handleHeartbeat(heartbeat *control.Heartbeat, commandSentAt, receivedAt time.Time) {
 	roundTrip := receivedAt.Sub(commandSentAt) - (heartbeat.Time - heartbeat.CommandReceivedAt)
 	if p.sampledAt.IsZero() || roundTrip <= p.roundTrip+receivedAt.Sub(p.sampledAt)/timing.MaxClockDriftInverse {
-		p.clockOrigin, p.sampledAt, p.roundTrip = receivedAt.Add(-roundTrip/2-heartbeat.Time), receivedAt, roundTrip
+		p.recordClockSample(receivedAt.Add(-roundTrip/2-heartbeat.Time), roundTrip, receivedAt)
 	}
 	p.recordControlLatency(max(roundTrip, p.commandSentAt.Sub(commandSentAt)-timing.CommandInterval), receivedAt) // the latter grows while no command arrives
 	for _, peer := range heartbeat.FailedDials {
@@ -115,6 +120,14 @@ func (p *Prober) handleHeartbeat(heartbeat *control.Heartbeat, commandSentAt, re
 		p.OutageEndAt = receivedAt
 	}
 	p.Heartbeat, p.lastHeartbeatAt = *heartbeat, receivedAt
+}
+
+// recordClockSample lets epochOrigin follow the drift, which changes the estimate and not its error.
+func (p *Prober) recordClockSample(origin time.Time, roundTrip time.Duration, now time.Time) {
+	if maxDrift := now.Sub(p.sampledAt) / usualDriftInverse; !p.sampledAt.IsZero() && (roundTrip-p.epochRoundTrip).Abs() <= maxRoundTripChange {
+		p.epochOrigin = p.epochOrigin.Add(min(max(origin.Sub(p.epochOrigin), -maxDrift), maxDrift))
+	}
+	p.clockOrigin, p.sampledAt, p.roundTrip, p.epochRoundTrip = origin, now, roundTrip, min(p.epochRoundTrip, roundTrip)
 }
 
 // IsHeardWithin reports whether a heartbeat has arrived within timeout and its extension.
