@@ -78,6 +78,8 @@ type ChannelDemand struct {
 	Uses []PairUse
 	// PrefersExclusive is true if an exclusive channel of no pair is better than an open one, even if it lacks many peers.
 	PrefersExclusive bool
+	// NeedsOpen is true if a batch on a channel of no pair must be open.
+	NeedsOpen bool
 	// PairCount is the number of pairs without a control batch that the supply must have. Missing ones are filled first.
 	PairCount int
 }

@@ -137,6 +137,11 @@ func isPairDiscoveryOver(s *sequencer) bool {
 		s.pace.hasProbed() && s.needsExclusiveProofs() && s.channelWait == 0 && (4*s.work.undecidedPairCount < int64(s.work.linkCount) || hasDiscoveryPlateau(s))
 }
 
+// needsOpenBatches reports whether too few pairs are decided for the count of hidden peers, which show only in open batches.
+func needsOpenBatches(s *sequencer) bool {
+	return s.pairs != nil && s.stage == measurement.StageDiscover && 2*s.work.undecidedPairCount > countPairs(s.work.awaited.Count()) && !s.stall.isSlow()
+}
+
 // hasDiscoveryPlateau reports whether the last undecided pairs resist. Non-expiring relays carry most probes of some pairs.
 func hasDiscoveryPlateau(s *sequencer) bool { return s.work.isInTail() && s.pairs.trend.isFlat() }
 
@@ -325,6 +330,7 @@ func chooseRediscoveryOrigins(s *sequencer) measurement.OriginRule {
 
 // addPairDemand adds the pairs that the next batch can use, and the size of the supply.
 func addPairDemand(s *sequencer, channels *measurement.ChannelDemand) {
+	channels.NeedsOpen = needsOpenBatches(s)
 	if !s.pairs.isRefreshed && !s.hasInstant() {
 		passCount := int(spareFactor * float64(estimatePassBatchCount(s)))
 		channels.PairCount = max(passCount, min(joinerPairCount, s.state.GetPeerCount()/peersPerJoinerPair)) + countSpares(s)

@@ -9,7 +9,7 @@ import (
 	"gossipmap/internal/lab/scenario"
 )
 
-// ringWithKeeper has one hidden keeper with two neighbors, and changes no setting of the coordinators.
+// ringWithKeeper has one non-expiring relay with two neighbors, and changes no setting of the coordinators. The faults follow the first fills.
 const ringWithKeeper = `
 name: ring
 network:
@@ -17,6 +17,7 @@ network:
   links: 20
   topology: {model: small_world, rewire_probability: 0}
   churn: {links_per_hour: 0}
+  ignore_duration: 2m
   unreachable_fraction: 0.05
   peer_classes: [{share: 1, unreachable_only: true, channel_expiry: 0s}]
 mapper: {probers: 3}
