@@ -34,6 +34,8 @@ const (
 	lateScreeningTime = 12 * time.Second
 	// The share of the links that may lack a screening pass, or may leave their control probe to the retries.
 	unscreenedShare, deferredControlShare = 0.002, 0.003
+	// A screening ends after the batches of maxScreeningPassCount passes in any case.
+	maxScreeningPassCount = 8
 	// A pair that is usable later than maxPairDelay is worth another wait, with its refresh.
 	maxPairDelay = 3 * time.Minute
 	// earlyInstantRiskFactor is the growth of the risk of reopened links if the rediscovery precedes the second proofs.
@@ -159,7 +161,8 @@ func isScreeningOver(s *sequencer) bool {
 	if s.pairs.isRefreshed && getControlDelay(s) <= 0 {
 		allowedCount *= infer.ScreenedPassCount
 	}
-	return float64(s.work.unfinishedCount) <= allowedCount || s.stall.isStagnant()
+	return float64(s.work.unfinishedCount) <= allowedCount || s.stall.isStagnant() ||
+		s.state.GetBatchCount()-s.pairs.screeningStart > retestPassCount+maxScreeningPassCount*estimatePassBatchCount(s)
 }
 
 func listScreeningDemand(s *sequencer) demand {
