@@ -30,25 +30,25 @@ func (s *simulation) runSweep(ctx context.Context) (*Sweep, error) {
 	s.sweepID = id
 	// afterFirstResult and afterLastResult are copies of state, for extrapolation.
 	var state, afterFirstResult, afterLastResult Sweep
+	var stages []measurement.StageChange
 	s.cluster.HandleEvent = func(event measurement.Event) {
 		if s.readProgress(&state); event.Result != nil {
 			if afterLastResult = state; afterFirstResult.BatchCount == 0 {
 				afterFirstResult = state
 			}
 		}
+		stages = timeline.UpdateStages(stages, &state.Progress, s.network.GetWallTime())
 		if s.options.HandleEvent != nil {
 			s.options.HandleEvent(event, &state)
 		}
 	}
 	var record measurement.Sweep
-	var stages timeline.StageChanges
 	for record.EndedAt.IsZero() {
 		s.network.AdvanceTime(pollInterval)
 		record, err = s.getRecord(ctx, id)
 		if err = cmp.Or(err, ctx.Err(), s.cluster.GetLeader().Err()); err != nil {
 			return nil, err
 		}
-		s.recordStage(&stages)
 		elapsed := s.network.GetWallTime().Sub(record.StartedAt)
 		s.applyDueFaults(elapsed, scenario.GetFaultProgress(&state.Progress))
 		if s.options.TimeLimit > 0 && elapsed >= s.options.TimeLimit {

@@ -5,15 +5,7 @@ import (
 	"gossipmap/internal/measurement"
 )
 
-func (s *simulation) recordStage(stages *timeline.StageChanges) {
-	now := s.network.GetWallTime()
-	running := s.cluster.GetLeader().GetCluster(now).Sweep
-	if running != nil && running.Progress != nil {
-		stages.RecordStage(running.Progress.Phase, now)
-	}
-}
-
-func (s *simulation) buildTimeline(record measurement.Sweep, stages timeline.StageChanges) *timeline.Timeline {
+func (s *simulation) buildTimeline(record measurement.Sweep, stages []measurement.StageChange) *timeline.Timeline {
 	regions := map[string]string{}
 	for _, p := range s.cluster.probers {
 		regions[p.core.Hello.Name] = p.region.String()

@@ -15,7 +15,8 @@ type Input struct {
 	Network    *scenario.Network
 	Settings   measurement.Settings
 	Start, End time.Time
-	Changes    StageChanges
+	// Changes is the last result of UpdateStages.
+	Changes []measurement.StageChange
 	// Tasks may be empty. Regions maps the name of a prober to its region.
 	Tasks   []Task
 	Regions map[string]string
@@ -26,20 +27,16 @@ type Input struct {
 	Traffic []Sample
 }
 
-// StageChange is the first sight of a stage.
-type StageChange struct {
-	Name string
-	At   time.Time
-}
-
-// StageChanges is ordered by time.
-type StageChanges []StageChange
-
-// RecordStage adds a change unless name is the current stage.
-func (c *StageChanges) RecordStage(name string, at time.Time) {
-	if len(*c) == 0 || (*c)[len(*c)-1].Name != name {
-		*c = append(*c, StageChange{name, at})
+// UpdateStages returns the longer of known and the stages of progress, to which it adds the unsaved start of the publication.
+func UpdateStages(known []measurement.StageChange, progress *measurement.Progress, now time.Time) []measurement.StageChange {
+	stages := progress.Stages
+	if progress.Stage == measurement.StagePublish && len(stages) > 0 && stages[len(stages)-1].Stage != progress.Stage {
+		stages = append(slices.Clip(stages), measurement.StageChange{Stage: progress.Stage, At: now})
 	}
+	if len(stages) > len(known) {
+		return stages
+	}
+	return known
 }
 
 // Fault is a period in which a fault affected the named nodes.
@@ -79,9 +76,9 @@ func Build(input Input) *Timeline {
 	for index, change := range input.Changes {
 		end := input.End
 		if index+1 < len(input.Changes) {
-			end = input.Changes[index+1].At
+			end = start.Add(min(max(input.Changes[index+1].At.Sub(start), 0), end.Sub(start))) // cluster time can step
 		}
-		timeline.Stages, start = append(timeline.Stages, input.buildStage(change.Name, start, end, batches)), end
+		timeline.Stages, start = append(timeline.Stages, input.buildStage(string(change.Stage), start, end, batches)), end
 	}
 	return timeline
 }

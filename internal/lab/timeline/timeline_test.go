@@ -22,9 +22,7 @@ func newInput() Input {
 		Network: &scenario.NewDefault().Network, Settings: measurement.Settings{ExclusiveChannels: true, ReusedChannels: true},
 		Start: getTime(0), End: getTime(100), Regions: map[string]string{},
 	}
-	for index, name := range []string{"probe", "probe", "wait", "wait"} {
-		input.Changes.RecordStage(name, getTime(float64(max(1, 10*index))))
-	}
+	input.Changes = []measurement.StageChange{{Stage: measurement.StageDiscover, At: getTime(1)}, {Stage: measurement.StageWait, At: getTime(20)}}
 	for index := range 20 {
 		start := float64(10 + 2*(index/10))
 		input.Tasks = append(input.Tasks, Task{
@@ -55,6 +53,13 @@ func TestStagesSplitBatchesAndUsage(t *testing.T) {
 	assert.Nil(t, wait.Batches)
 	assert.Contains(t, timeline.String(), "0.13 times the limit of 750 s = 60 s longest expiry + 600 s ignore duration")
 	assert.Contains(t, timeline.String(), "p9 (last in 2)")
+}
+
+func TestPublicationStartsWhenItIsFirstSeen(t *testing.T) {
+	saved := newInput().Changes
+	progress := &measurement.Progress{Stage: measurement.StagePublish, Stages: saved}
+	stages := UpdateStages(UpdateStages(nil, progress, getTime(90)), progress, getTime(95))
+	assert.Equal(t, append(saved, measurement.StageChange{Stage: measurement.StagePublish, At: getTime(90)}), stages)
 }
 
 func TestCauseOfTheLastProberIsMeasured(t *testing.T) {

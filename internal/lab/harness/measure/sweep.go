@@ -45,7 +45,7 @@ type SweepResult struct {
 	// EndedAt is when the snapshot was readable or the refusal was known.
 	RequestedAt, EndedAt time.Time
 	Advances             []Advance
-	Stages               timeline.StageChanges
+	Stages               []measurement.StageChange
 }
 
 // Advance is an increase of a sweep's batch count.
@@ -125,9 +125,7 @@ func (s *Session) followSweep(ctx context.Context, result *SweepResult, options 
 				outage = max(outage, elapsed)
 			}
 			progressAt = time.Now()
-			if sweep.BatchCount >= result.Record.BatchCount { // otherwise a later answer has arrived
-				result.Stages.RecordStage(sweep.Progress.Phase, progressAt)
-			}
+			result.Stages = timeline.UpdateStages(result.Stages, sweep.Progress, progressAt)
 		}
 		reusesChannels = reusesChannels || sweep.ReusesChannels() // a new leader can answer before it has replayed the alarm
 		switch {
