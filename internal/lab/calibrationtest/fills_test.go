@@ -82,13 +82,13 @@ func TestLinksNewerThanTheFillsArePublished(t *testing.T) {
 	sweep := runSmallNetwork(t, simulator.Options{}, defaultReuse, "network.peers=100", "network.links=400",
 		"network.unreachable_fraction=0", "network.churn.links_per_hour=0.2").Sweeps[0]
 	requireMapConditions(t, sweep)
-	require.GreaterOrEqual(t, sweep.Score.Recall.AtInstant.GetFraction(), 0.99)
+	require.GreaterOrEqual(t, sweep.Score.Recall.Instant.GetFraction(), 0.99)
 }
 
 func TestLinksOfPeersThatJoinDuringTheWaitArePublished(t *testing.T) {
 	sweep := runSmallNetwork(t, simulator.Options{}, defaultReuse, "network.peers=200", "network.links=1000",
 		"network.unreachable_fraction=0.15", "network.churn={links_per_hour: 0.05, peers_per_hour: 0.2}").Sweeps[0]
 	requireMapConditions(t, sweep)
-	require.GreaterOrEqual(t, sweep.Score.Recall.AtInstant.GetFraction(), 0.98)
+	require.GreaterOrEqual(t, sweep.Score.Recall.Instant.GetFraction(), 0.98)
 	require.Equal(t, snapshot.GradeGood, sweep.Snapshot.Quality.Grade, sweep.Snapshot.Quality.Reasons)
 }
