@@ -23,6 +23,7 @@ The second number remains if a short or split echo at a reachable peer discards 
 
 The head is `[F0, F1, C0]` of the next pair. In 20,000 runs each, the chosen layout also had none with small pools or lower limits alone, and none with pools of 10 to 63 messages.
 At budgets of 8, 6 and 3 (separate frames below 8) it had 2, 2 and 1 with churn and limits, and none with the other two adversaries.
+Budgets of 3 and 4 leave room for only one blocker. At 3, over those three adversaries, `[C1, F2]` had 4 and `[F2, C1]` none, so the latter is used.
 
 **Why the first proposal failed.** It assumed that a peer with `C0` accepts a whole body. But a neighbor that has missed the previous frame relays the head alone, as a frame of 3.
 And a neighbor that gets a frame late over a slow link sends two frames within a second, so even a relay with the usual limit truncates one. With `C1` first, any truncation leaves C without the last blockers.

@@ -105,12 +105,15 @@ func countFilledLayers(pair *measurement.Pair) (int, error) {
 	}
 	first, second := pair.Frames[0], pair.Frames[1]
 	head, body := selectOwnKeys(first), selectOwnKeys(second)
-	layerCount := len(body) - 2
+	layerCount := max(1, len(body)-2)
 	var expectedBody []measurement.Key
 	for layerIndex := range layerCount {
 		expectedBody = append(expectedBody, filled(headLength+layerIndex))
 	}
-	expectedBody = append(expectedBody, control(1), filled(headLength+layerCount))
+	expectedBody = append(expectedBody, control(1))
+	if len(body) > len(expectedBody) { // the lowest budgets have room for only one blocker
+		expectedBody = append(expectedBody, filled(headLength+layerCount))
+	}
 	switch {
 	case !slices.Equal(head, []measurement.Key{filled(0), filled(1), control(0)}) || !slices.Equal(head, first[len(first)-len(head):]):
 		return 0, errors.New("the first frame of the fill does not end with the pair's head")

@@ -188,10 +188,15 @@ func TestFramesOfAPairHaveAFixedOrder(t *testing.T) {
 	lengthenBody := editPair(func(p *measurement.Pair) {
 		p.Frames[1] = []measurement.Key{newKey(filledChannel, 2), newKey(filledChannel, 3), newKey(filledChannel, 4), newKey(controlChannel, 1), newKey(filledChannel, 5)}
 	})
+	setBody := func(keys ...measurement.Key) []modification {
+		return editPair(func(p *measurement.Pair) { p.Frames[1] = keys })
+	}
 	const head, body = "does not end with the pair's head", "does not start with the pair's body"
 	runPairTests(t, ruleTests{
 		"no frames":                    {editPair(func(p *measurement.Pair) { p.Frames = [2][]measurement.Key{} }), head},
-		"no body":                      {editPair(func(p *measurement.Pair) { p.Frames[1] = nil }), body},
+		"no body":                      {setBody(), body},
+		"one blocker":                  {setBody(newKey(filledChannel, 2), newKey(controlChannel, 1)), ""},
+		"control before one blocker":   {setBody(newKey(controlChannel, 1), newKey(filledChannel, 2)), body},
 		"control first in the head":    {swapKeys(0, 1, 3), head},
 		"filler inside the head":       {swapKeys(0, 0, 1), head},
 		"blocker in the first frame":   {setKey(0, 0, newKey(filledChannel, 2)), head},

@@ -43,7 +43,7 @@ func (h *Head) listBodyKeys() (keys []measurement.Key) {
 	for index := range uint32(h.BlockerCount) {
 		keys = append(keys, measurement.Key{Channel: h.FilledChannel, Sequence: filledReleaseSequence + 1 + index})
 	}
-	return slices.Insert(keys, h.BlockerCount-1, measurement.Key{Channel: h.ControlChannel, Sequence: 1})
+	return slices.Insert(keys, countLayers(h.BlockerCount), measurement.Key{Channel: h.ControlChannel, Sequence: 1})
 }
 
 // countLayers returns the layers of a pair whose body has blockerCount blockers.
