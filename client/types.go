@@ -30,6 +30,8 @@ type (
 	SweepRequest    = status.SweepRequest
 	SweepRecord     = measurement.Sweep
 	Progress        = measurement.Progress
+	Stage           = measurement.Stage
+	StageChange     = measurement.StageChange
 	Outcome         = measurement.Outcome
 	RefusalCode     = measurement.RefusalCode
 	Observation     = measurement.Observation
