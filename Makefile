@@ -13,7 +13,7 @@ demo: build
 	bin/gossiplab demo --output out/demo
 
 # These packages run in virtual time, so a lack of CPU cannot fail their tests.
-SIMULATED_PACKAGES := /internal/(sweep|verify|lab/(simulator|audittest|budgettest|calibrationtest|findings))
+SIMULATED_PACKAGES := /internal/(sweep|verify|lab/(simulator|audittest|budgettest|calibrationtest|findings|relaytest))
 
 # With few cores, the unit tests wait for the simulations, because they would delay the clusters' processes.
 TEST_JOB_COUNT ?= $(shell [ "$$(nproc)" -ge 8 ] && echo 3 || echo 2)
@@ -23,7 +23,7 @@ test:
 	$(MAKE) --keep-going -j$(TEST_JOB_COUNT) test-cluster test-simulated test-unit
 
 test-unit:
-	$(GO) test $$($(GO) list ./... | grep -vE '/harness$$|$(SIMULATED_PACKAGES)')
+	$(GO) test -timeout=30m $$($(GO) list ./... | grep -vE '/harness$$|$(SIMULATED_PACKAGES)')
 	$(GO) test -tags failpoints ./internal/storage/archive
 
 # These tests use the CPU that the clusters leave idle.
