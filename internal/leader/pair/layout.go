@@ -9,7 +9,8 @@ import (
 )
 
 // A fill frame has the body [F2, ..., C1, Fn] of one pair and the head [F0, F1, C0] of the next. Fn carries no layer, so a peer that
-// has both messages of C has the blockers of all layers, and a full pool evicts C first. docs/hidden-relays.md has the argument.
+// has both messages of C has the blockers of all layers, and a full pool evicts C first. A body with one blocker is [F2, C1].
+// docs/hidden-relays.md has the argument.
 
 const (
 	headLength = 3

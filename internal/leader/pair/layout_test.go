@@ -26,6 +26,9 @@ func TestFramesHaveTheOrderOfTheFillAtEveryBudget(t *testing.T) {
 					body = append(body, filled(sequence))
 				}
 				body = append(body, measurement.Key{Channel: head.ControlChannel, Sequence: 1}, filled(head.BlockerCount+1))
+				if head.BlockerCount == 1 { // the only blocker carries a layer, so it precedes the control message
+					body[0], body[1] = body[1], body[0]
+				}
 				require.Equal(t, []measurement.Key{filled(0), filled(1), {Channel: head.ControlChannel}}, previous.keys[len(previous.keys)-headLength:])
 				require.Equal(t, body, frame.keys[:len(body)])
 				require.GreaterOrEqual(t, len(previous.keys), len(frame.keys), "a limit that truncates the body must truncate the head")
