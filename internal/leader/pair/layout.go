@@ -59,7 +59,7 @@ func countBlockers(budget int) int {
 	if budget < minCombinedBudget {
 		return max(1, budget-3) // leaves room for the release, one sink role, and one of an earlier batch
 	}
-	return min(budget-1-headLength, pacing.MaxLayerCount)
+	return min(budget/2, pacing.MaxLayerCount) // leaves a peer sink roles in half of the layers, in this batch and in an earlier one
 }
 
 // newFillLayout returns a frame of at most budget messages. It has the body of previous unless that is nil,
