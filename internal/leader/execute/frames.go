@@ -93,10 +93,12 @@ func (r *releaser) chooseFrameOrigins(b *batch, now time.Time) []measurement.Pee
 	return origins[:min(len(origins), source.CountFrameOrigins(r.rules.tested.Count()))]
 }
 
-// chooseAtomicOrigins omits the peers whose probers would have to wait for credits, unless those are nearly all.
+// chooseAtomicOrigins omits the peers whose probers would have to wait for credits, unless those are nearly all, or gossip would not reach them.
 func (r *releaser) chooseAtomicOrigins(b *batch, now time.Time) []measurement.PeerIndex {
 	origins := r.origins.Select(&b.Batch, true, b.waiting)
-	ready := slices.DeleteFunc(slices.Clone(origins), func(peer measurement.PeerIndex) bool { return r.issuer.Ledger.GetAllowance(peer, 0, now) < len(b.Keys) })
+	ready := slices.DeleteFunc(slices.Clone(origins), func(peer measurement.PeerIndex) bool {
+		return !r.unreached.Test(uint(peer)) && r.issuer.Ledger.GetAllowance(peer, 0, now) < len(b.Keys)
+	})
 	if 8*len(ready) < len(origins) {
 		return origins
 	}
@@ -122,6 +124,14 @@ func (r *releaser) startFrame(b *batch, now time.Time) {
 	for _, origin := range r.chooseFrameOrigins(b, now) {
 		if r.injectRelease(b, group, origin) {
 			r.frame.region = r.placement.Roster.Peers[origin].Region
+		}
+	}
+	// A few isolated peers would otherwise lengthen each of the many gap frames by timing.MinSpreadTime.
+	if b.Kind == source.KindGap && r.sweep.ReusesChannels() && len(b.Batch.Origins) > 0 && int(r.unreached.Count()) <= r.placement.GetToleratedCount() {
+		for _, peer := range b.waiting {
+			if r.unreached.Test(uint(peer)) {
+				r.injectRelease(b, group, peer)
+			}
 		}
 	}
 	r.frame.startedAt, r.frame.startCount = now, r.frame.startCount+1

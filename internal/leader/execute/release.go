@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/budget"
 	"gossipmap/internal/leader/channel"
@@ -54,6 +56,8 @@ type releaser struct {
 	nextGuardAt time.Time
 	clockTest   clockTest
 	frame       frameSpread
+	// unreached holds the peers that gossip has failed to reach in time.
+	unreached bitset.BitSet
 	// extensionCount counts the peers that got the latest release after its origins.
 	extensionCount int
 }

@@ -132,7 +132,11 @@ func (t *Test) RecordEchoes(frame *source.Entry, peers []measurement.PeerIndex, 
 	if length == 0 || length >= t.getLength(frame) {
 		return
 	}
-	for _, origin := range frame.Batch.Origins[:min(len(frame.Batch.Origins), source.CountFrameOrigins(t.Pool.Tested.Count()))] {
+	originCount := source.CountFrameOrigins(t.Pool.Tested.Count())
+	if frame.Kind == source.KindGap && t.Sweep.ReusesChannels() { // any others are isolated
+		originCount = 1
+	}
+	for _, origin := range frame.Batch.Origins[:min(len(frame.Batch.Origins), originCount)] {
 		t.Calibrator.RecordShortEchoOrigin(origin)
 	}
 	if frame.Kind == source.KindGap {

@@ -68,8 +68,9 @@ func (r *pair) getID() measurement.PairID { return measurement.PairID(r.FilledCh
 type setRecord struct {
 	// Pairs is ordered by age.
 	Pairs []*pair
-	// HasFilled is true once the fills have met a demand.
-	HasFilled bool
+	// HasFilled is true once the fills have met a demand, which was FirstDemand.
+	HasFilled   bool
+	FirstDemand int
 }
 
 // Set follows the channel pairs of a sweep from their fills to their batches. It is the source of their frames.
@@ -79,6 +80,8 @@ type Set struct {
 	ignore ignoreTest
 	// gossipCount counts the messages of all releases. It is saved.
 	gossipCount int
+	// extraCount is the number of pairs by which the running fills exceed the demand.
+	extraCount int
 	// queued is the layout of the latest frame that was queued.
 	queued *layout
 }

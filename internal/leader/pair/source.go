@@ -55,15 +55,26 @@ func (s *Set) TakeTurn(turn source.Turn, now time.Time) bool {
 // buildFill returns the next frame that pairCount pairs without a control batch need, or nil.
 func (s *Set) buildFill(pairCount int, now time.Time) *layout {
 	var previous *Head
+	unusedCount := 0
 	for _, r := range s.record.Pairs {
 		if r.State == pairStarted {
 			previous = &r.Head
 		}
 		if !r.HasControlBatch && r.State != pairUsed {
-			pairCount--
+			unusedCount++
 		}
 	}
-	needsHead := pairCount > 0 && len(s.record.Pairs) < s.getPairLimit() && s.countGossipLeft() > 3*s.GetLimit()
+	// Later fills wait for the backlog of the batches before them. While the demand grows, they therefore anticipate it.
+	switch {
+	case !s.record.HasFilled:
+		s.record.FirstDemand = pairCount
+	case unusedCount < pairCount && s.extraCount == 0:
+		s.extraCount = max(0, min(pairCount/4, pairCount-s.record.FirstDemand))
+	}
+	needsHead := unusedCount < pairCount+s.extraCount && len(s.record.Pairs) < s.getPairLimit() && s.countGossipLeft() > 3*s.GetLimit()
+	if !needsHead {
+		s.extraCount = 0
+	}
 	if needsHead || previous != nil {
 		return newFillLayout(previous, needsHead, s.GetLimit(), s.AllocateChannel)
 	}
