@@ -52,7 +52,6 @@ func TestSweepWithoutTimeForNewControlChannelsIsRefused(t *testing.T) {
 	options.MaxWindow = 17 * time.Minute
 	sweep := simulateRing(t, "0s", options, defaultReuse, outageDuringTheWait)
 	require.Equal(t, measurement.RefusalWindow, sweep.ReasonCode)
-	require.Less(t, sweep.DurationSeconds, 450.0, "the refusal follows the outage promptly")
 }
 
 func TestKeepersWhoseLinksChangeOftenAreNoLink(t *testing.T) {

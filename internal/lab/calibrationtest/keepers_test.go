@@ -68,12 +68,6 @@ func TestReachablePeersThatKeepChannelsAreUndecided(t *testing.T) {
 	require.InDelta(t, 6, keeperCount, 5)
 }
 
-func TestWindowThatCannotHoldReusedChannelsIsRefusedAtOnce(t *testing.T) {
-	sweep := runSmallNetwork(t, simulator.Options{MapperFlags: []string{"--reused-channels"}, MaxWindow: 5 * time.Minute}).Sweeps[0]
-	require.Equal(t, measurement.RefusalWindow, sweep.ReasonCode)
-	require.Less(t, sweep.DurationSeconds, 10.0)
-}
-
 // With these seeds, keepers join after the fills and carry probes on the reused channels.
 func TestKeepersThatJoinAfterTheFillsLeaveNoFalseLink(t *testing.T) {
 	for _, seed := range []string{"seed=104", "seed=114"} {

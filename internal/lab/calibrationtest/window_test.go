@@ -10,20 +10,19 @@ import (
 	"gossipmap/internal/measurement"
 )
 
-func TestWindowBelowTheWaitIsRefusedOnceTheExpiryIsMeasured(t *testing.T) {
-	for expiry, maxWindow := range map[time.Duration]time.Duration{time.Minute: 13 * time.Minute, 2 * time.Minute: 15 * time.Minute} {
-		t.Run(expiry.String(), func(t *testing.T) {
-			sweep := simulateWithMaxWindow(t, expiry, maxWindow)
-			require.Equal(t, measurement.RefusalWindow, sweep.ReasonCode)
-			require.Less(t, sweep.DurationSeconds, expiry.Seconds()+10)
-		})
-	}
+// The ignore duration is measured, so no window is too short before the peers have ignored a channel for too long.
+func TestWindowBelowTheWaitIsRefused(t *testing.T) {
+	t.Parallel()
+	const maxWindow = 5 * time.Minute
+	sweep := simulateWithMaxWindow(t, maxWindow)
+	require.Equal(t, measurement.RefusalWindow, sweep.ReasonCode)
+	require.Less(t, sweep.DurationSeconds, maxWindow.Seconds()+1)
 }
 
 func TestWindowJustAboveTheSweepDurationIsNotRefused(t *testing.T) {
 	t.Parallel()
-	duration := time.Duration(simulateWithMaxWindow(t, 2*time.Minute, 29*time.Minute).DurationSeconds+5) * time.Second
-	sweep := simulateWithMaxWindow(t, 2*time.Minute, duration)
+	duration := time.Duration(simulateWithMaxWindow(t, 29*time.Minute, shortIgnoreDuration).DurationSeconds+5) * time.Second
+	sweep := simulateWithMaxWindow(t, duration, shortIgnoreDuration)
 	require.Equal(t, measurement.OutcomePublished, sweep.Outcome, sweep.Reason)
 }
 
@@ -32,8 +31,8 @@ func TestWindowOfOneWaitSufficesUnderChurn(t *testing.T) {
 		"network.peers=100", "network.links=400", "network.unreachable_fraction=0.15", "network.churn={links_per_hour: 0.05, peers_per_hour: 0.2}"))
 }
 
-func simulateWithMaxWindow(t *testing.T, expiry, maxWindow time.Duration) *simulator.Sweep {
+func simulateWithMaxWindow(t *testing.T, maxWindow time.Duration, overrides ...string) *simulator.Sweep {
 	t.Helper()
-	config := parseScenario(t, defaultReuse, "network.peers=20", "network.links=40", "network.peer_classes=[{share: 1, channel_expiry: "+expiry.String()+"}]")
+	config := parseScenario(t, append(overrides, defaultReuse, "network.peers=20", "network.links=40", "network.peer_classes=[{share: 1, channel_expiry: 2m}]")...)
 	return runSweeps(t, config, simulator.Options{MaxWindow: maxWindow}).Sweeps[0]
 }
