@@ -70,9 +70,13 @@ func (t *ignoreTest) setChannel(id uint64, now time.Time) {
 // restart discards the channel of an incomplete test.
 func (t *ignoreTest) restart(now time.Time) {
 	if !t.record.IsComplete && !t.needsChannel() {
-		t.record = ignoreRecord{}
-		t.saveRecord(now)
+		t.discardResults(now)
 	}
+}
+
+func (t *ignoreTest) discardResults(now time.Time) {
+	t.record = ignoreRecord{}
+	t.saveRecord(now)
 }
 
 func (t *ignoreTest) saveRecord(now time.Time) {

@@ -148,6 +148,10 @@ func (s *Set) discardPair(r *pair, now time.Time) {
 	s.record.Pairs = slices.DeleteFunc(s.record.Pairs, func(other *pair) bool { return other == r })
 	s.Pool.RemoveChannel(r.ControlChannel, now)
 	s.Pool.RemoveChannel(r.FilledChannel, now)
+	// An outage that loses all pairs also widens the bounds of the ignore test by its length. A new test ends with the next wait.
+	if r.State == pairFilled && len(s.record.Pairs) == 0 {
+		s.ignore.discardResults(now)
+	}
 	s.saveRecord(now)
 }
 
