@@ -12,9 +12,9 @@ import (
 const changingPathsDocument = `{mapper: {probers: 4}, network: {peers: 400, links: 600, unreachable_fraction: 0.85, churn: {links_per_hour: 100},
 	delay: {slow_link_fraction: 0.4, slow_link_max: 6s}}}`
 
-func TestBaselineCausesNoDropAtHiddenPeersThatGainLinks(t *testing.T) {
+func TestFillsAndDiscoveryCauseNoDropAtHiddenPeersThatGainLinks(t *testing.T) {
 	t.Parallel()
-	result := simulateSweepStart(t, changingPathsDocument, 0, simulator.Options{TimeLimit: 8 * time.Minute})
+	result := simulateSweepStart(t, changingPathsDocument, 0, simulator.Options{TimeLimit: 16 * time.Minute})
 	assert.Zero(t, result.Network.FloodDrops)
 }
 

@@ -94,11 +94,13 @@ func TestTruncationFramesCloseNoLink(t *testing.T) {
 			var cluster *simulator.Cluster
 			options.HandleCluster = func(started *simulator.Cluster) { cluster = started }
 			options.HandleEvent = func(event measurement.Event, _ *simulator.Sweep) {
-				if event.Result != nil && closedCount < 0 { // later batches can close the links of a peer that no echo has shown: see budget-5
+				// Later fills and batches can close the links of a peer that no echo has shown: see budget-5.
+				if event.Result != nil && closedCount < 0 || event.Stage != nil && event.Stage.Stage == measurement.StageFill && closedCount <= 0 {
 					closedCount = cluster.GetNetwork().GetCounters().FloodDisconnects
 				}
 			}
-			simulateSweepStart(t, document, seed, options, flag)
+			options.MapperFlags = []string{flag}
+			simulateDocument(t, document, seed, options)
 			assert.Zero(t, closedCount, "seed %d with %s", seed, flag)
 		}
 	}
@@ -108,12 +110,11 @@ func TestExtendedTestFindsTheLowerOfTwoHiddenFloodLimits(t *testing.T) {
 	t.Parallel()
 	const document = `{mapper: {probers: 4}, network: {peers: 40, links: 300, unreachable_fraction: 0.05, ` + twoHiddenLimitClasses + `}}`
 	for _, seed := range []uint64{11, 12, 28} { // a gap frame shows the peer of limit 8 first
-		hasResult := false
-		options := simulator.Options{TimeLimit: 20 * time.Minute}
-		options.HandleEvent = func(event measurement.Event, _ *simulator.Sweep) { hasResult = hasResult || event.Result != nil }
-		options.HandleCluster = func(cluster *simulator.Cluster) {
-			cluster.ScheduleAfter(15*time.Minute, func() { assert.True(t, hasResult, "seed %d has no result after 15 minutes", seed) })
-		}
+		options := simulator.Options{TimeLimit: 28 * time.Minute, HandleEvent: func(event measurement.Event, sweep *simulator.Sweep) {
+			if event.Stage != nil && event.Stage.Stage == measurement.StageFill {
+				assert.Less(t, sweep.DurationSeconds, (15 * time.Minute).Seconds(), "the end of the flood tests of seed %d", seed)
+			}
+		}}
 		result := simulateSweepStart(t, document, seed, options)
 		assert.LessOrEqual(t, getFinalBudget(result), 4, "seed %d", seed)
 		assert.Zero(t, result.Network.FloodDisconnects, "seed %d", seed)

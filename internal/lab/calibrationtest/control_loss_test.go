@@ -60,9 +60,10 @@ func TestSweepWithoutTimeForAThirdWaitIsRefused(t *testing.T) {
 	require.Equal(t, measurement.RefusalWindow, sweep.ReasonCode)
 }
 
-// The window has time for one more wait after the outage.
-func TestLongOutageDoesNotPreventNewFills(t *testing.T) {
-	requireExactRing(t, simulateRingWithEvictingKeeper(t, 35*time.Minute, "faults=[{at: 500s, action: kill, target: all_coordinators, duration: 600s}]"))
+// The outage overlaps the end of the time for which peers ignore the first fills.
+func TestLongOutageCostsOneFurtherWait(t *testing.T) {
+	const outageEnd = 1100 * time.Second
+	requireExactRing(t, simulateRingWithEvictingKeeper(t, outageEnd+800*time.Second, "faults=[{at: 500s, action: kill, target: all_coordinators, duration: 600s}]"))
 }
 
 // This budget can renew only a few pairs.
