@@ -12,6 +12,7 @@ import (
 	"gossipmap/internal/lab/network"
 	"gossipmap/internal/lab/peer"
 	"gossipmap/internal/lab/scenario"
+	"gossipmap/internal/lab/truth"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep"
 	"gossipmap/internal/timing"
@@ -213,6 +214,7 @@ func TestIgnoreDurationIsMeasuredOnMixedPeers(t *testing.T) {
 	}{
 		"equal":      {expectedSeedAge: shortExpiry + shortIgnoreDuration},
 		"two values": {longCount: 12, longDuration: longDuration, expectedSeedAge: shortExpiry + longDuration},
+		"far apart":  {longCount: 12, longDuration: 4 * time.Minute, expectedSeedAge: shortExpiry + 4*time.Minute},
 		"stragglers": {longCount: 2, longDuration: time.Hour, expectedSeedAge: shortExpiry + shortIgnoreDuration, expectedMissingCount: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -243,4 +245,26 @@ func TestShortEchoOfAFillLowersTheBudget(t *testing.T) {
 		c.network.addLink(hidden, p, time.Millisecond)
 	}
 	c.runUntil(func() bool { return c.budget == hiddenLimit })
+}
+
+func TestSilentPeersDoNotShortenTheIgnoreDuration(t *testing.T) {
+	c := startPairCluster(t, limitTenSeed)
+	for _, p := range c.network.peers[:4] {
+		rules := scenario.PeerRules{Rules: p.pool.GetRules(), ChannelExpiry: shortExpiry, PoolSize: gossip.MaxHeldMessages}
+		p.pool = new(peer.NewGenerated(&network.Peer{Rules: rules, Kind: truth.KindSilent}))
+	}
+	require.Greater(t, c.awaitFilledBatch().Channel.Pair.IgnoreDuration, shortIgnoreDuration-6*time.Second)
+}
+
+func TestIgnoreTestIsRepeatedAfterAnOutage(t *testing.T) {
+	c := startPairCluster(t, limitTenSeed)
+	c.runFor(shortExpiry + shortIgnoreDuration/2)
+	for _, session := range c.sessions {
+		session.Close()
+	}
+	c.scheduler.advanceTime(2 * time.Minute)
+	c.changeLeader()
+	pair := c.awaitFilledBatch().Channel.Pair
+	require.Greater(t, pair.IgnoreDuration, shortIgnoreDuration-6*time.Second)
+	require.Less(t, pair.SeededUntil.Sub(pair.FilledAt), 2*time.Minute)
 }

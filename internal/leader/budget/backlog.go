@@ -1,6 +1,9 @@
 package budget
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// maxExcessProbability bounds the chance that a peer relays hits of more batches in one flood
@@ -100,4 +103,12 @@ func (b Backlog) setOpenRoles(release *Release, windowStart time.Time) {
 			b[hit.Peer]--
 		}
 	}
+}
+
+// CountCopierDepth returns the number of batches in the backlog of one copier among peerCount peers, while batches follow each other without a pause.
+func (g *Guard) CountCopierDepth(peerCount int, now time.Time) int {
+	idle := *g
+	idle.Releases = nil
+	loads := slices.Repeat([]Load{{LayerCount: 1, UnlistedReplacements: 1}}, int(g.HitReserve/g.Spacing)+1)
+	return idle.countBacklog(0, maxExcessProbability*float64(relayingInverse*peerCount), now, loads)[0]
 }

@@ -61,6 +61,8 @@ type batch struct {
 	// providesChannel is true until the pool has the channel of this open batch.
 	providesChannel bool
 
+	// echoed is channel.Relay.Echoed.
+	echoed bitset.BitSet
 	// gapSinks holds the peers that are staged although they are no members.
 	gapSinks bitset.BitSet
 

@@ -38,7 +38,7 @@ func (b *batch) describeRelay() channel.Relay {
 	}
 	return channel.Relay{
 		Slot: b.Slot, SpreadEndedAt: b.spreadEndAt, HasSpread: b.HasSpread, WritesEndedAt: writesEndedAt, HasOpenWrites: hasOpenWrites,
-		IsSettled: b.hadSpread, ListConfirmed: b.listConfirmed,
+		IsSettled: b.hadSpread, ListConfirmed: b.listConfirmed, Echoed: &b.echoed,
 	}
 }
 

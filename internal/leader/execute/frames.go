@@ -200,9 +200,12 @@ func (r *releaser) omitUnreachedPeers(b *batch, now time.Time) {
 	}
 }
 
-func (b *batch) recordFrameEchoes(update fleet.Update, now time.Time) {
+func (b *batch) recordSeedEchoes(update fleet.Update, now time.Time) {
+	peers := slices.DeleteFunc(slices.Clone(update.Peers), func(peer measurement.PeerIndex) bool { return !b.hasPeer(peer) })
+	for _, peer := range peers {
+		b.echoed.Set(uint(peer))
+	}
 	if b.Kind.IsFrame() {
-		peers := slices.DeleteFunc(slices.Clone(update.Peers), func(peer measurement.PeerIndex) bool { return !b.hasPeer(peer) })
 		b.source.RecordEchoes(&b.Entry, peers, update.EchoLength, now)
 	}
 }

@@ -15,9 +15,10 @@ func (e *Executor) GetSupply(now time.Time) measurement.PairSupply {
 
 // fitPairShape limits the shape of a batch on a pair to what its filled channel can repeat, and reports whether the batch may be planned.
 // A relay that has only the body of the fill releases all of it with that batch, however few layers it has. The sink roles leave
-// room for as many of an earlier batch, because the repetition cannot avoid the peers that have those.
-func (e *Executor) fitPairShape(request *PlanRequest, chainLength int, hasShape bool) bool {
-	roleCount := max(1, (e.rules.budget-1-request.blockerCount)/chainLength/2)
+// room for as many of each batch in the backlog, because the repetition cannot avoid the peers that have those.
+func (e *Executor) fitPairShape(request *PlanRequest, chainLength int, hasShape bool, startAt time.Time) bool {
+	depth := max(1, e.guard.CountCopierDepth(len(request.bumps), startAt))
+	roleCount := max(1, (e.rules.budget-1-request.blockerCount)/chainLength/(1+depth))
 	if !hasShape && !request.PairUse.IsControl { // the guard holds the release until it fits
 		request.Shape, request.SinkRoleLimits = measurement.Shape{LayerCount: request.Supply.LayerCount, SinkRoleLimit: roleCount}, nil
 		hasShape = true

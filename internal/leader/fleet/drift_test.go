@@ -18,7 +18,7 @@ func TestPathEpochChangesWithThePathAndNotWithDrift(t *testing.T) {
 	}{
 		"constant path":  {getExtraDelay: func(time.Duration) (_, _ time.Duration) { return 0, 0 }},
 		"growing delay":  {getExtraDelay: func(elapsed time.Duration) (_, _ time.Duration) { return elapsed / 5000, 0 }, isChanged: true},
-		"asymmetry step": {getExtraDelay: func(elapsed time.Duration) (_, _ time.Duration) { return 0, elapsed / (10 * time.Minute) * leg / 2 }, isChanged: true},
+		"asymmetry step": {getExtraDelay: func(elapsed time.Duration) (_, _ time.Duration) { return 0, min(leg/2, max(0, elapsed-10*time.Minute)) }, isChanged: true},
 	} {
 		start := time.Unix(1000, 0)
 		fleet, firstEpoch := NewFleet(1, start), 0

@@ -24,9 +24,20 @@ const (
 	ignoreCreditInverse = 6
 	// ignoreQuorum peers must show a duration for it to be the shortest. A single peer can lose its state by restarting.
 	ignoreQuorum = 2
-	// The test awaits all but the tolerated number of peers, until the channel is maxSurveyFactor times as old as when most accepted it.
+	// The test awaits all but the tolerated number of peers. It ends once the channel is maxSurveyFactor times as old
+	// as when most accepted it, but not before peers with the usual duration can have done so.
 	maxSurveyFactor = 3
+	// The test is repeated if it misses the moment at which peers accept the channel by over maxPollGap, as after an outage.
+	maxPollGap = 10 * time.Second
 )
+
+// ignoreResult holds the best bounds of the tests so far.
+type ignoreResult struct {
+	// AcceptedAge bounds the longest sum of a peer's expiry and ignore duration. Duration is measurement.Pair.IgnoreDuration.
+	AcceptedAge, Duration time.Duration
+	// IsPrecise is true if no further test is needed.
+	IsPrecise bool
+}
 
 // ignoreRecord is the saved part of an ignoreTest.
 type ignoreRecord struct {
@@ -43,9 +54,10 @@ type ignoreRecord struct {
 	// SurveyAge is 0 until most of the sample has accepted the channel. AcceptedAge is an upper bound of the longest
 	// age at which a peer did so, if it is in the sample or had ignored the survey.
 	SurveyAge, AcceptedAge time.Duration
-	// Duration is measurement.Pair.IgnoreDuration once IsComplete.
-	Duration   time.Duration
-	IsComplete bool
+	// LateCount counts the sampled peers that accepted it over maxPollGap after their last rejection.
+	LateCount int
+	// Result is nil until the first test has ended. It outlasts the other fields.
+	Result *ignoreResult
 }
 
 // ignoreTest measures how long peers ignore an expired channel. It stages a message on a channel that they
@@ -59,23 +71,19 @@ type ignoreTest struct {
 }
 
 // needsChannel reports whether the test must get a channel.
-func (t *ignoreTest) needsChannel() bool { return t.record.Channel == 0 }
+func (t *ignoreTest) needsChannel() bool {
+	return t.record.Channel == 0 && (t.record.Result == nil || !t.record.Result.IsPrecise)
+}
 
 // setChannel takes a channel whose first sequence is being released.
 func (t *ignoreTest) setChannel(id uint64, now time.Time) {
-	t.record = ignoreRecord{Channel: id, ReleasedAt: t.pool.Anchor.Convert(now), RejectedAges: map[measurement.PeerIndex]time.Duration{}}
+	t.record = ignoreRecord{Channel: id, ReleasedAt: t.pool.Anchor.Convert(now), RejectedAges: map[measurement.PeerIndex]time.Duration{}, Result: t.record.Result}
 	t.saveRecord(now)
 }
 
-// restart discards the channel of an incomplete test.
+// restart discards the channel.
 func (t *ignoreTest) restart(now time.Time) {
-	if !t.record.IsComplete && !t.needsChannel() {
-		t.discardResults(now)
-	}
-}
-
-func (t *ignoreTest) discardResults(now time.Time) {
-	t.record = ignoreRecord{}
+	t.record = ignoreRecord{Result: t.record.Result}
 	t.saveRecord(now)
 }
 
@@ -86,25 +94,29 @@ func (t *ignoreTest) saveRecord(now time.Time) {
 
 // estimateDuration returns measurement.Pair.IgnoreDuration, or an estimate until the test is complete.
 func (t *ignoreTest) estimateDuration() time.Duration {
-	if t.record.IsComplete {
-		return t.record.Duration
+	if t.record.Result != nil {
+		return t.record.Result.Duration
 	}
 	return measurement.UsualIgnoreDuration
 }
 
-// estimateAcceptedAge returns the longest sum of a peer's expiry and ignore duration, or an estimate until the test is complete.
+// estimateAcceptedAge returns ignoreResult.AcceptedAge, or an estimate until a test has ended.
 func (t *ignoreTest) estimateAcceptedAge() time.Duration {
-	if t.record.IsComplete {
-		return t.record.AcceptedAge
+	if t.record.Result != nil {
+		return t.record.Result.AcceptedAge
 	}
-	return max(t.record.AcceptedAge, t.pool.GetLongestExpiry()+measurement.UsualIgnoreDuration)
+	return max(t.record.AcceptedAge, t.getUsualAge())
+}
+
+func (t *ignoreTest) getUsualAge() time.Duration {
+	return t.pool.GetLongestExpiry() + measurement.UsualIgnoreDuration
 }
 
 // step takes the released batches that can still cause a message, and polls the peers that are due.
 func (t *ignoreTest) step(relays []channel.Relay, now time.Time) {
 	p, r := t.pool, &t.record
 	switch {
-	case t.needsChannel() || r.IsComplete:
+	case r.Channel == 0:
 	case r.Peers == nil:
 		t.recordSpread(relays, now)
 	case p.Expiry.Longest == 0 || p.ReadClock(now) < r.RelayedUntil+p.GetLifetime(): // a poll would renew the channel
@@ -119,7 +131,7 @@ func (t *ignoreTest) recordSpread(relays []channel.Relay, now time.Time) {
 	if index < 0 {
 		t.restart(now)
 	} else if relay := relays[index]; !relay.SpreadEndedAt.IsZero() {
-		t.record.Peers, t.record.RelayedUntil = relay.ListConfirmed(), t.pool.ReadClock(relay.SpreadEndedAt)+t.pool.EchoUncertainty
+		t.record.Peers, t.record.RelayedUntil = relay.Echoed.Clone(), t.pool.ReadClock(relay.SpreadEndedAt)+t.pool.EchoUncertainty
 		t.saveRecord(now)
 	}
 }
@@ -133,7 +145,7 @@ func (t *ignoreTest) advanceTest(now time.Time) {
 			r.SurveyAge = age
 			t.saveRecord(now)
 		}
-	} else if len(remaining) <= p.Placement.GetToleratedCount() && t.haveRejected(remaining) || age > maxSurveyFactor*r.SurveyAge {
+	} else if len(remaining) <= p.Placement.GetToleratedCount() && t.haveRejected(remaining) || age > max(maxSurveyFactor*r.SurveyAge, t.getUsualAge()+maxPollGap) {
 		t.completeTest(now)
 		return
 	}
@@ -153,9 +165,12 @@ func (t *ignoreTest) completeTest(now time.Time) {
 	r := &t.record
 	ages := slices.Sorted(slices.Values(r.EndAges))
 	age := ages[min(ignoreQuorum, len(ages))-1]
-	r.Duration, r.IsComplete, r.Peers = max(0, age-age/timing.MaxClockDriftInverse-t.pool.Expiry.Longest), true, &bitset.BitSet{}
-	clear(r.RejectedAges)
-	t.saveRecord(now)
+	result := &ignoreResult{AcceptedAge: r.AcceptedAge, Duration: max(0, age-age/timing.MaxClockDriftInverse-t.pool.Expiry.Longest), IsPrecise: r.LateCount < ignoreQuorum}
+	if earlier := r.Result; earlier != nil && !result.IsPrecise {
+		result.AcceptedAge, result.Duration = min(result.AcceptedAge, earlier.AcceptedAge), max(result.Duration, earlier.Duration)
+	}
+	r.Result = result
+	t.restart(now)
 }
 
 func (t *ignoreTest) pollPeers(peers []measurement.PeerIndex, now time.Time) {
@@ -163,7 +178,7 @@ func (t *ignoreTest) pollPeers(peers []measurement.PeerIndex, now time.Time) {
 	probe := []gossip.Message{{Channel: id, Sequence: channel.FirstRenewalSequence, Rank: 1}}
 	payload, interval := &control.Payload{Messages: probe, Query: probe}, max(ignorePollInterval, ignoreCreditInverse*time.Second/time.Duration(p.Issuer.Ledger.Limit))
 	group := p.Issuer.NewGroup(0, func(result grant.Result) {
-		if t.record.Channel == id && !t.record.IsComplete {
+		if t.record.Channel == id {
 			t.recordAnswer(result, now)
 		}
 	}, now)
@@ -187,11 +202,14 @@ func (t *ignoreTest) recordAnswer(result grant.Result, grantedAt time.Time) {
 	if result.Answer.Held == 0 {
 		r.RejectedAges[result.Peer] = max(rejectedAge, p.ReadClock(grantedAt)-r.RelayedUntil)
 	} else {
+		age := p.Anchor.Convert(result.EstimatedAt).Sub(r.ReleasedAt)
 		if hasRejected || r.SurveyAge == 0 {
-			r.AcceptedAge = max(r.AcceptedAge, p.Anchor.Convert(result.EstimatedAt).Sub(r.ReleasedAt))
+			r.AcceptedAge = max(r.AcceptedAge, age)
 		}
 		if r.SurveyAge == 0 {
-			r.EndAges = append(r.EndAges, rejectedAge)
+			if r.EndAges = append(r.EndAges, rejectedAge); age-max(rejectedAge, p.GetLifetime()) > maxPollGap {
+				r.LateCount++
+			}
 		}
 		r.Peers.Clear(uint(result.Peer))
 		delete(r.RejectedAges, result.Peer)

@@ -106,7 +106,7 @@ func (s *Set) Start(saved map[string][]byte, areUsable bool) error {
 }
 
 // HasTimes implements channel.ClockUser.
-func (s *Set) HasTimes() bool { return len(s.record.Pairs) > 0 || !s.ignore.needsChannel() }
+func (s *Set) HasTimes() bool { return len(s.record.Pairs) > 0 || s.ignore.record.Channel != 0 }
 
 // CorrectTimes implements channel.ClockUser. The ages that only schedule a seed, or bound the ignore duration from below, gain the outage.
 func (s *Set) CorrectTimes(shortestOutage, clockLag time.Duration, now time.Time) {
@@ -148,10 +148,6 @@ func (s *Set) discardPair(r *pair, now time.Time) {
 	s.record.Pairs = slices.DeleteFunc(s.record.Pairs, func(other *pair) bool { return other == r })
 	s.Pool.RemoveChannel(r.ControlChannel, now)
 	s.Pool.RemoveChannel(r.FilledChannel, now)
-	// An outage that loses all pairs also widens the bounds of the ignore test by its length. A new test ends with the next wait.
-	if r.State == pairFilled && len(s.record.Pairs) == 0 {
-		s.ignore.discardResults(now)
-	}
 	s.saveRecord(now)
 }
 

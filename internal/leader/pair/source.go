@@ -34,11 +34,15 @@ func (s *Set) TakeTurn(turn source.Turn, now time.Time) bool {
 		return !s.record.HasFilled || queue[index].Kind == source.KindFill
 	}
 	frame := s.buildSeeds(turn.ReleaseAt)
+	if frame == nil && s.ignore.needsChannel() { // it must be older than the fills
+		s.QueueSeed(now)
+		return true
+	}
 	if frame == nil {
 		frame = s.buildFill(turn.Demand.PairCount, now)
 	}
 	if frame == nil && turn.IsEngineIdle && len(queue) == 0 {
-		frame = s.buildFiller(turn.ReleaseAt, now)
+		frame = s.buildFiller(turn, now)
 	}
 	if frame != nil {
 		s.queued = frame
@@ -92,7 +96,7 @@ func (s *Set) getSeedTime(r *pair) channel.Time {
 
 // listDuePairs returns the unseeded pairs whose seeds may be released at the given time.
 func (s *Set) listDuePairs(at channel.Time) []*pair {
-	return slices.DeleteFunc(s.listPairs(pairFilled), func(r *pair) bool { return !s.ignore.record.IsComplete || s.getSeedTime(r) > at })
+	return slices.DeleteFunc(s.listPairs(pairFilled), func(r *pair) bool { return s.ignore.record.Result == nil || s.getSeedTime(r) > at })
 }
 
 // getMaxLength limits the frames other than fills, whose origins get renewals meanwhile.
@@ -101,7 +105,11 @@ func (s *Set) getMaxLength() int { return s.GetLimit() / 2 }
 // buildSeeds returns the seeds that should be released at releaseAt, or nil.
 func (s *Set) buildSeeds(releaseAt time.Time) *layout {
 	due := s.listDuePairs(s.Pool.ReadClock(releaseAt))
-	if len(due) == 0 || len(due) < min(seedGroupSize, s.getMaxLength(), len(s.listDuePairs(s.getSeedTime(due[0])+maxSeedDelay))) {
+	groupSize, maxDelay := min(seedGroupSize, s.getMaxLength()), maxSeedDelay
+	if spares := slices.DeleteFunc(s.listPairs(pairSeeded), func(r *pair) bool { return r.HasControlBatch }); len(spares) >= 2*s.getMaxLength() {
+		groupSize, maxDelay = s.getMaxLength(), 3*maxSeedDelay // the batches lag behind the seeds, so windows matter more
+	}
+	if len(due) == 0 || len(due) < min(groupSize, len(s.listDuePairs(s.getSeedTime(due[0])+maxDelay))) {
 		return nil
 	}
 	frame := &layout{kind: source.KindPairSeed}
@@ -111,16 +119,16 @@ func (s *Set) buildSeeds(releaseAt time.Time) *layout {
 	return frame
 }
 
-// buildFiller returns the messages that a control channel waits for, as far as they fit at releaseAt, or nil.
-func (s *Set) buildFiller(releaseAt, now time.Time) *layout {
+// buildFiller returns the messages that a demanded control channel waits for, as far as they fit, or nil.
+func (s *Set) buildFiller(turn source.Turn, now time.Time) *layout {
 	length := 0
 	for _, r := range s.listPairs(pairSeeded) {
-		if s.Pool.ReadClock(now) > r.SeededUntil {
+		if s.Pool.ReadClock(now) > r.SeededUntil && slices.Contains(turn.Demand.Uses, measurement.PairUse{Pair: r.getID(), IsControl: true}) {
 			length = max(length, s.countMissingGossip(r, now))
 		}
 	}
 	if length > 0 {
-		length = min(length, s.getMaxLength(), s.CountFreeMessages(releaseAt))
+		length = min(length, s.getMaxLength(), s.CountFreeMessages(turn.ReleaseAt))
 	}
 	if length <= 0 {
 		return nil
@@ -132,7 +140,7 @@ func (s *Set) buildFiller(releaseAt, now time.Time) *layout {
 	return frame
 }
 
-// needsSpareChannel reports whether a seed should give the ignore test or the pool a channel. An open batch gives the pool one
+// needsSpareChannel reports whether a seed should give the pool a channel. An open batch does that
 // itself. From the first due seed until the last filled channel is used, only a pool without an ordinary channel gets one.
 func (s *Set) needsSpareChannel(now time.Time) bool {
 	at := s.Pool.ReadClock(now)
@@ -142,7 +150,7 @@ func (s *Set) needsSpareChannel(now time.Time) bool {
 	isProving := len(s.listDuePairs(at+maxSeedDelay)) > 0 || slices.ContainsFunc(s.record.Pairs, func(r *pair) bool {
 		return r.State == pairSeeding || r.State == pairSeeded && (r.HasControlBatch || at-r.SeededUntil < s.Pool.GetLifetime())
 	})
-	return s.countGossipLeft() > 0 && (s.ignore.needsChannel() || !hasOpenBatch && s.Pool.NeedsSeed(now) && (!isProving || !s.Pool.HasOrdinaryChannel()))
+	return s.countGossipLeft() > 0 && !hasOpenBatch && s.Pool.NeedsSeed(now) && (!isProving || !s.Pool.HasOrdinaryChannel())
 }
 
 // NeedsCredits reports whether a fill or a truncation frame is about to be released or is spreading, or whether a further fill must follow.
@@ -189,7 +197,7 @@ func (s *Set) RecordRelease(_ *source.Entry, now time.Time) {
 	}
 	for _, id := range frame.seeds {
 		if r := s.findPair(uint64(id)); r != nil {
-			r.State, r.IgnoreDuration = pairSeeding, s.ignore.record.Duration
+			r.State, r.IgnoreDuration = pairSeeding, s.ignore.record.Result.Duration
 			p.AddDedicatedChannel(measurement.Slot{Channel: r.FilledChannel, ReleaseSequence: filledReleaseSequence}, filledOwner{s, r}, now)
 		}
 	}
@@ -199,18 +207,18 @@ func (s *Set) RecordRelease(_ *source.Entry, now time.Time) {
 	s.saveRecord(now)
 }
 
-// addSpareChannel gives a channel whose first sequence is being released to the ignore test or to the pool, if either needs it.
+// addSpareChannel gives a channel whose first sequence is being released to the pool, if that needs it.
 func (s *Set) addSpareChannel(id uint64, now time.Time) {
-	if s.ignore.needsChannel() {
-		s.ignore.setChannel(id, now)
-	} else if s.Pool.NeedsSeed(now) {
+	if s.Pool.NeedsSeed(now) {
 		s.Pool.AddSeed(id, now)
 	}
 }
 
 // RecordGossip takes every release in a sweep with pairs, before RecordRelease.
 func (s *Set) RecordGossip(entry *source.Entry, now time.Time) {
-	if entry.Kind == source.KindSeed {
+	if entry.Kind == source.KindSeed && s.ignore.needsChannel() {
+		s.ignore.setChannel(entry.Slot.Channel, now)
+	} else if entry.Kind == source.KindSeed {
 		s.addSpareChannel(entry.Slot.Channel, now)
 	}
 	s.gossipCount += entry.CountMessages()
