@@ -30,17 +30,20 @@ func (p *Pool) recordLoss(peer measurement.PeerIndex) {
 // startEarlyRenewals serves as many channels as a peer has credits for one second.
 func (p *Pool) startEarlyRenewals(now time.Time) {
 	interval, servedCount := p.Expiry.Shortest/earlyRenewalInverse, 0
+	available := slices.DeleteFunc(slices.Clone(p.record.EarlyPeers), func(peer measurement.PeerIndex) bool { return !p.Placement.IsAvailable(peer) })
 	for _, c := range p.channels {
-		if len(p.record.EarlyPeers) == 0 || servedCount == p.Issuer.Ledger.Limit {
+		if len(available) == 0 || servedCount == p.Issuer.Ledger.Limit {
 			return
 		}
-		peers := slices.DeleteFunc(slices.Clone(p.record.EarlyPeers), func(peer measurement.PeerIndex) bool { return !p.Placement.IsAvailable(peer) })
 		// A channel that lacks one of them is served without being counted, so that it displaces no complete one.
-		if !slices.ContainsFunc(peers, c.hasLost) {
+		if !slices.ContainsFunc(available, c.hasLost) {
 			servedCount++
 		}
-		peers = slices.DeleteFunc(peers, c.hasLost)
-		if len(peers) > 0 && min(p.getAge(c, now), now.Sub(c.earlyRenewalAt)) > interval && c.RenewalCount < MaxRenewalCount {
+		if now.Sub(c.earlyRenewalAt) <= interval || p.getAge(c, now) <= interval || c.RenewalCount >= MaxRenewalCount {
+			continue
+		}
+		peers := slices.DeleteFunc(slices.Clone(available), c.hasLost)
+		if len(peers) > 0 {
 			p.addRenewal(c, peers, now)
 			c.renewal.isEarly, c.earlyRenewalAt = true, now
 		}
