@@ -42,3 +42,18 @@ machine serialize them.
 
 Running the probers on a second thread was not built. The shortest prober connection allows a lookahead of about 2 ms, which is
 under 1 ms of work for each handover. We estimated 20% less wall time and more CPU time, and campaigns are limited by CPU time.
+
+## Sweeps that mostly wait
+
+A default sweep of 2,000 peers takes 85 CPU-seconds, and its profile is flat: the leader's ticks 21%, the planner and inference 18%,
+the probers' ticks 15%, pools and links 15%, and the event queue 8%. The figures below are CPU times of `simulate two-link-relays`, run side by
+side on a loaded machine, where equal runs differ by about 10%. Each variant wrote the same `report.json`.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| No delay fit between two rounds of the sampling stage (seed 6; seed 7 does not sample) | 73 s | 47 s | Yes |
+| The available early peers are listed once in a tick (seeds 6 and 7; 4% of a profile) | 73 s, 45 s | 76 s, 41 s | Yes, but the gain is within the noise |
+| Profile-guided optimization (800 simulated seconds, twice) | 21 s, 20 s | 22 s, 20 s | No |
+| `GOGC=400` (the same) | 21 s, 20 s | 25 s, 19 s | No; it doubles the memory |
+
+Longer ticks would save at most the first and third shares, but would change the pacing that the simulation is meant to test.

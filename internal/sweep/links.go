@@ -2,6 +2,7 @@ package sweep
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"gossipmap/internal/measurement"
@@ -42,37 +43,40 @@ type provedMap struct {
 	closureRateBound, likelyRisk float64
 }
 
+// assessRisks returns a map of links without delays, and the part of its likelyRisk that reopened links cause.
+func (e *Engine) assessRisks(links []provedLink) (proved *provedMap, reopeningRisk float64) {
+	rates := estimateChurnRates(e, e.state.HasExclusiveFirstPasses())
+	rates.assignRisks(links, e.state.GetInstant())
+	bounded, reopeningRisk := rates, sumRisks(links)
+	bounded.closureRate = e.computeClosureRateBound(rates)
+	bounded.assignRisks(links, e.state.GetInstant())
+	proved = &provedMap{links: links, churn: rates, closureRateBound: bounded.closureRate, likelyRisk: reopeningRisk}
+	if e.pairs != nil {
+		proved.likelyRisk += e.addTwoPathRisks(links)
+	}
+	return proved, reopeningRisk
+}
+
 // collectProvedMap withholds a proved link that has no delay, or whose delay changed between its proofs.
 func (e *Engine) collectProvedMap() (*provedMap, error) {
 	if e.proved != nil {
 		return e.proved, nil
 	}
 	links, candidateCount := e.collectProvedLinks()
-	churn := make(chan churnRates, 1)
-	var bounded churnRates
-	var likelyRisk, twoPathRisk float64
-	go func() { // the estimator reads neither the state nor the risks
-		rates := estimateChurnRates(e, e.state.HasExclusiveFirstPasses())
-		rates.assignRisks(links, e.state.GetInstant())
-		bounded, likelyRisk = rates, sumRisks(links)
-		bounded.closureRate = e.computeClosureRateBound(rates)
-		bounded.assignRisks(links, e.state.GetInstant())
-		if e.pairs != nil {
-			twoPathRisk = e.addTwoPathRisks(links)
-		}
-		churn <- rates
-	}()
+	var proved *provedMap
+	var likelyRisk float64
+	var assessment sync.WaitGroup
+	assessment.Go(func() { proved, likelyRisk = e.assessRisks(links) }) // the estimator reads neither the state nor the risks
 	transits := make([][]delay.Transit, len(links))
 	for index := range links {
 		transits[index] = links[index].transits
 	}
 	estimates, err := e.estimator.EstimateLinks(transits, e.state.GetInstant())
-	rates := <-churn
+	assessment.Wait()
 	if err != nil {
 		return nil, measurement.NewRefusal(RefusalDelays, "estimate the delays of %d links: %v", len(links), err)
 	}
-	proved := &provedMap{links: links[:0], candidateCount: candidateCount, delayReasons: estimates.DegradedReasons, delays: estimates, churn: rates}
-	proved.closureRateBound, proved.likelyRisk = bounded.closureRate, likelyRisk+twoPathRisk
+	proved.links, proved.candidateCount, proved.delayReasons, proved.delays = links[:0], candidateCount, estimates.DegradedReasons, estimates
 	acceptsSuspects := likelyRisk <= negligibleRisk
 	for index, estimate := range estimates.Links {
 		link := links[index]

@@ -47,12 +47,25 @@ func hasSpareTime(s *sequencer) bool {
 
 // needsChurnSample reports whether the map would withhold links because their churn is uncertain.
 func needsChurnSample(s *sequencer) bool {
-	proved, err := s.collectProvedMap() // BuildSnapshot reports an error
-	if err != nil || s.sampling.earlierTime >= maxSamplingTime || !hasSpareTime(s) {
+	if s.sampling.earlierTime >= maxSamplingTime || !hasSpareTime(s) {
+		return false
+	}
+	proved, err := collectSampledMap(s) // BuildSnapshot reports an error
+	if err != nil {
 		return false
 	}
 	target := sampledRiskShare*s.record.Settings.MaxFalseLinks - s.receipts.EstimateFalseLinks()
 	return sumRisks(proved.links) > target && proved.likelyRisk < maxSampledRiskRatio*target && proved.closureRateBound > minBoundRatio*proved.churn.closureRate
+}
+
+// collectSampledMap omits the delays after the first round, because fitting them again for each round costs more than the rounds.
+func collectSampledMap(s *sequencer) (*provedMap, error) {
+	if s.sampling.earlierTime == 0 {
+		return s.collectProvedMap()
+	}
+	links, _ := s.collectProvedLinks()
+	proved, _ := s.assessRisks(links)
+	return proved, nil
 }
 
 func isSamplingOver(s *sequencer) bool {
