@@ -131,9 +131,19 @@ func TestDirectoryLagsChurnAndOmitsUnreachablePeers(t *testing.T) {
 }
 
 func TestOmittingRedundantFramesChangesNoEcho(t *testing.T) {
+	for _, override := range []string{
+		"network.peer_classes=[]", "network.churn={outages_per_hour: 100, outage_mean: 1s}",
+		"network.peer_classes=[{share: 0.05, pool_size: 8}]", "network.peer_classes=[{share: 0.2, channel_expiry: 1s, ignore_duration: 1s}]",
+	} {
+		t.Run(override, func(t *testing.T) { requireEqualEchoes(t, override) })
+	}
+}
+
+func requireEqualEchoes(t *testing.T, override string) {
+	t.Helper()
 	runTraffic := func(deliversAllFrames bool) (echoes [][]gossip.Message, times [][]time.Duration) {
 		n := startNetwork(t, "network={peers: 60, links: 300, flood_limit: 200, churn: {links_per_hour: 100, peers_per_hour: 20}}",
-			"network.delay={jitter: 2ms, slow_link_fraction: 0.2, slow_link_max: 2s}")
+			"network.delay={jitter: 2ms, slow_link_fraction: 0.2, slow_link_max: 2s}", override)
 		n.deliversAllFrames = deliversAllFrames
 		random := rand.New(rand.NewPCG(1, 1))
 		var clients []*recordingClient
