@@ -11,21 +11,23 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/simulator"
+	"gossipmap/internal/measurement"
 )
 
-// countTestedPeers omits the aliases.
-func countTestedPeers(sweep *simulator.Sweep) (count int) {
+// countTestedPeers omits the aliases. A peer whose expiry test starts again has several calibrations.
+func countTestedPeers(sweep *simulator.Sweep) int {
+	tested := map[measurement.PeerIndex]bool{}
 	for _, event := range sweep.Events {
 		if event.Calibration == nil {
 			continue
 		}
 		for _, calibrated := range event.Calibration.Peers {
 			if calibrated.AliasOf == nil {
-				count++
+				tested[calibrated.Peer] = true
 			}
 		}
 	}
-	return count
+	return len(tested)
 }
 
 func TestClaimsOfSeveralIDsStayWithinALowBudget(t *testing.T) {

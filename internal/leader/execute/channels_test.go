@@ -175,7 +175,7 @@ func TestLateCanariesDoNotCoverEarlierBatches(t *testing.T) {
 	require.True(t, test.CoversSecondProofs())
 }
 
-// A keeper gets a burst only from its neighbors among the sources, and all of those links can be slow.
+// A non-expiring relay gets a burst only from its neighbors among the sources, and all of those links can be slow.
 func TestReleaseAfterACanaryBurstWaitsForTheSlowestLink(t *testing.T) {
 	const lateness = 2 * time.Second
 	s, test := startCanaryScript(t)
