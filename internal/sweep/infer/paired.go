@@ -33,7 +33,8 @@ func (s *State) addStagedPasses(result *measurement.Result, outcomes []*layerOut
 			if link == nil || !link.IsOpen() || isEchoed || !outcome.layer.batch.pairUse.IsControl || !outcome.sources.Contains(held.Source) || !outcome.sinks.Contains(held.Peer) {
 				continue
 			}
-			s.stagedPasses[link] = append(s.stagedPasses[link], trial{layer: outcome.layer, source: held.Source, sink: held.Peer, isSoleHolder: true})
+			staged := &marker{source: held.Source, holders: []measurement.PeerIndex{held.Peer}}
+			s.stagedPasses[link] = append(s.stagedPasses[link], trial{layer: outcome.layer, marker: staged, source: held.Source, sink: held.Peer, isSoleHolder: true})
 			s.changes.addHistory(link)
 		}
 	}
@@ -47,10 +48,12 @@ func (s *State) ControlPasses(link *History, proofs []Proof) iter.Seq[measuremen
 				return
 			}
 		}
+		rule := absenceRule{confirmedOnly: true}
 		for index := range s.stagedPasses[link] {
 			pass := &s.stagedPasses[link][index]
 			isInRun := link.IsOpen() && pass.layer.batch.number >= link.current.getFirstBatch().number
-			if isInRun && !s.hasCarrierPath(pass, absenceRule{confirmedOnly: true}) && !yield(pass.layer.batch.pairUse.Pair) {
+			isDirect := isInRun && !s.hasCarrierPath(pass, rule) && (!link.IsReopened() || !s.hasAdjacentCarrier(pass, rule))
+			if isDirect && !yield(pass.layer.batch.pairUse.Pair) {
 				return
 			}
 		}
