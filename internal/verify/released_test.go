@@ -26,6 +26,7 @@ import (
 
 // releasedArchives has the rules version of each archive that testdata/README.md describes.
 var releasedArchives = map[string]int{
+	"201af64-pairs": 7, "201af64-alarm": 7,
 	"8c0d70b-reused": 6, "8c0d70b-not-reused": 6, "8c0d70b-alarm": 6, "8c0d70b-three-rounds": 6, "2b2f35d-reused": 5, "f838492-reused": 4,
 }
 
@@ -251,4 +252,14 @@ func TestOnlyVersion5AcceptsAFurtherFillRoundInsteadOfAControlProbe(t *testing.T
 	require.ErrorContains(t, verify.CheckSnapshot(tampered.Snapshot, tampered.listEvents()), "no probe on a control channel")
 	tampered.ProofRulesVersion = 5
 	require.NoError(t, verify.CheckSnapshot(tampered.Snapshot, tampered.listEvents()))
+}
+
+func TestLinksOfJoinersNeedTheirStagedMarkers(t *testing.T) {
+	tampered := loadReleasedArchive(t, "201af64-pairs")
+	editResults(func(event measurement.Event) bool { return event.Result != nil }, func(result *measurement.Result) {
+		for _, observation := range result.Observations {
+			observation.StagedHits = nil
+		}
+	})(tampered)
+	require.ErrorContains(t, verify.CheckSnapshot(tampered.Snapshot, tampered.listEvents()), "no probe on control channel")
 }
