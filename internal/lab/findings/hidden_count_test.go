@@ -18,6 +18,7 @@ import (
 var (
 	sweptNetworkCount = flag.Int("swept-network-count", 20, "number of networks in TestHiddenPeerIntervalsCoverTruth")
 	maxPeerCount      = flag.Int("max-peer-count", 150, "size of the largest network in TestHiddenPeerIntervalsCoverTruth")
+	hasDefaultSweeps  = flag.Bool("default-sweeps", false, "use reused channels for half of those networks, which is slower")
 )
 
 // drawHiddenNetwork returns a scenario with up to 75% hidden peers, which have the degrees of the others or are behind NAT.
@@ -29,9 +30,15 @@ func drawHiddenNetwork(seed int) string {
 		outboundCount = drawChoice(random, 2, 4, 8)
 		linkCount = hiddenCount*outboundCount + (peerCount-hiddenCount)*degree/3
 	}
+	// Only the default sweep excludes hidden peers that never expire a channel.
+	hasReusedChannels, peerClasses := *hasDefaultSweeps && random.IntN(2) == 0, ""
+	if hasReusedChannels && hiddenShare > 0 {
+		peerClasses = drawChoice(random, "", "{share: 0.5, unreachable_only: true, channel_expiry: 0s}")
+	}
 	return fmt.Sprintf("seed: %d\nnetwork: {peers: %d, links: %d, topology: {model: %s, max_degree: %d}, unreachable_fraction: %g, unreachable_outbound_links: %d, "+
-		"churn: {links_per_hour: %g, peers_per_hour: %g}}\nmapper: {probers: 4, reused_channels: false}",
-		seed, peerCount, linkCount, model, peerCount/2, hiddenShare, outboundCount, drawChoice(random, 0, 0.05, 0.5), drawChoice(random, 0, 0.05, 0.25))
+		"peer_classes: [%s], churn: {links_per_hour: %g, peers_per_hour: %g}}\nmapper: {probers: 4, reused_channels: %t}",
+		seed, peerCount, linkCount, model, peerCount/2, hiddenShare, outboundCount,
+		peerClasses, drawChoice(random, 0, 0.05, 0.5), drawChoice(random, 0, 0.05, 0.25), hasReusedChannels)
 }
 
 func TestHiddenPeerIntervalsCoverTruth(t *testing.T) {
@@ -80,4 +87,16 @@ func TestHiddenPeersHaveNoUpperBoundWithoutExclusiveBatches(t *testing.T) {
 	t.Parallel()
 	snapshots, _ := simulateSweeps(t, "network: {peers: 60, links: 240}\nmapper: {probers: 3, exclusive_channels: false}", simulator.Options{})
 	assert.Nil(t, snapshots[0].Coverage.HiddenRelayBounds.Upper)
+}
+
+func TestDefaultSweepBoundsHiddenPeers(t *testing.T) {
+	t.Parallel()
+	config, err := scenario.Parse([]byte("network: {peers: 120, links: 600, unreachable_fraction: 0.25}\nmapper: {probers: 4}"), "")
+	require.NoError(t, err)
+	result, err := simulator.Run(t.Context(), config, simulator.Options{})
+	require.NoError(t, err)
+	require.NotNil(t, result.Sweeps[0].Snapshot, result.Sweeps[0].Reason)
+	bounds := result.Sweeps[0].Snapshot.Coverage.HiddenRelayBounds
+	require.NotNil(t, bounds.Upper)
+	assert.IsIncreasing(t, []int{0, bounds.Lower, 30, *bounds.Upper})
 }

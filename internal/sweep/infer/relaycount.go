@@ -33,8 +33,8 @@ const (
 // relayTally summarizes the passes and failures of all pairs.
 type relayTally struct {
 	// failedCount counts the pairs that passed before their first absence. A pass after an absence does not
-	// count, because the number of those depends on the plans. explainedCount is the part that an unaccounted peer may have carried.
-	failedCount, explainedCount float64
+	// count, because the number of those depends on the plans.
+	failedCount float64
 	// openedCount counts the links that have followed an absence. As many of the failed pairs are expected to be links that closed.
 	openedCount float64
 	// clustering is the mean number of other failed pairs at the end of a failed pair, beyond what the degrees explain.
@@ -72,7 +72,8 @@ func (s *State) BoundRelayCount(mapped pairs.Set) *snapshot.CountBounds {
 // fewer. In each batch it connects the peer that it copies to the others.
 func (t relayTally) estimateCount() float64 {
 	pairsPerRelay := min(copiedPeerFactor*max(1, t.meanDegree-1), 1+clusteringFactor*t.clustering)
-	return (t.failedCount - t.openedCount) / (pairsPerRelay * min(1, t.openShare/completeOpenShare))
+	// The pairs that are tested first have more chances to pass, so the count is less than proportional to the share.
+	return (t.failedCount - t.openedCount) / (pairsPerRelay * math.Sqrt(min(1, t.openShare/completeOpenShare)))
 }
 
 // boundCount returns an infinite upper bound if the tally gives none.
@@ -80,7 +81,7 @@ func (t relayTally) boundCount() (lower, upper float64) {
 	pairCount, margin := t.failedCount-t.openedCount, deviationCount*math.Sqrt(t.failedCount+t.openedCount)
 	fewestPairs := max(minPairsPerRelay, min(minDegreeFactor*t.meanDegree, minClusteringFactor*t.clustering)) * min(1, t.openShare/completeOpenShare)
 	mostPairs := max(maxDegreeFactor*max(1, t.meanDegree), maxClusteringFactor*t.clustering)
-	lower, upper = max(0, pairCount-t.explainedCount-margin)/mostPairs, (max(0, pairCount)+margin+deviationCount)/fewestPairs
+	lower, upper = max(0, pairCount-margin)/mostPairs, (max(0, pairCount)+margin+deviationCount)/fewestPairs
 	if t.openShare < minOpenShare || upper > maxRelaysPerPeer*t.peerCount {
 		return lower, math.Inf(1)
 	}
@@ -99,9 +100,6 @@ func (s *State) tallyPairs(mapped pairs.Set) relayTally {
 		tally.failedCount++
 		peerFailures[history.A]++
 		peerFailures[history.B]++
-		if first := &history.failedRuns[0].run; !first.hasExclusivePass() && !s.hasUnexplainedPass(first, passFilter{batchCount: len(s.batches)}) {
-			tally.explainedCount++
-		}
 	}
 	peers := slices.Collect(mapped.All())
 	failures, degrees := make([]float64, len(peers)), make([]float64, len(peers))
