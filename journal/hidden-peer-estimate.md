@@ -29,6 +29,24 @@ batches have tested, relative to 85%. That also took `hidden-majority` from 8,96
 
 Both constants are empirical. In the engine's test model, whose releases start in one region, the factor ranges from 0.8 to 1.8.
 
+## An interval
+
+A default map of `living` stated 0 or 174 of its 2,250 hidden peers, with nothing to show that the figure was worthless. We recorded the pairs' histories
+of 340 simulated networks: 40 to 1,500 peers, up to 75% hidden, four topology models, churn, and hidden peers behind NAT with 2 to 16 links.
+
+| Question | Finding |
+|---|---|
+| What do the failed pairs measure? | Links of hidden peers, not peers: 0.25 to 1.5 pairs a link. With two-link relays in a network of degree 24, the former estimate was 2 to 3% of the truth. |
+| Which failed pairs are closed links? | About as many as the links that opened after an absence. Subtracting those needs no rate, and still counts the pairs of relays that keep channels. |
+| Does a pair's number of passes give the relay's degree? | No. We expected a geometric run with the chance 1/degree, but pairs are hardly ever probed again in open batches. |
+| Do several false sinks of one marker give it? | No: 1 to 5 for two links, 0.4 to 47 for eight. It follows the plan. |
+| Do failed pairs that share a peer give it? | In part. Their excess over the mapped degrees is at most 0.4 for two links, and mostly 2 to 8 from eight links on. Hubs and chains of hidden peers inflate it, so the mean degree caps it. |
+| Should the lower bound omit the pairs that a joiner may have carried? | No. On a large network that is nine tenths of them, and it gave 120 for `living`. |
+| How does the count depend on the share of the pairs that open batches test? | About as its square root. Dividing by the share gave 23,000 for 4,500 at a share of 11%, and no upper bound for 30 of 120 peers. |
+
+The constants were fitted on those networks, where 3 of 340 intervals miss. docs/analysis.md has the check on new seeds. The interval spans a factor of about 15, because the degree
+of hidden peers stays unknown. Mapping them would measure it.
+
 ## First proofs through undetected relays
 
 The estimate is the rate at which a pair opens, times the time from the instant to the refutation, over the pairs that had passed only in open batches. Our first

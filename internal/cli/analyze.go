@@ -27,7 +27,7 @@ func formatAnalysis(t *table, report *finding.Report) {
 	t.addRow("METRIC", "MAP", fmt.Sprintf("%d RANDOM GRAPHS: MEAN (95%% INTERVAL)", report.Options.RandomGraphCount), "MAP IS")
 	for _, row := range listMetrics(&report.Map, report.Bounds) {
 		if random, isCompared := report.Ensemble.Metrics[row.key]; isCompared {
-			t.addRow(row.name, row.text, fmt.Sprintf("%.4g (%.4g to %.4g)", random.Mean, random.Lower, random.Upper), random.Relation)
+			t.addRow(row.name, row.text, fmt.Sprintf("%s (%s to %s)", formatFloat(random.Mean), formatFloat(random.Lower), formatFloat(random.Upper)), random.Relation)
 		} else {
 			t.addRow(row.name, row.text, "-", "-")
 		}

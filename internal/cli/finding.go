@@ -119,10 +119,19 @@ func describeWeakenedResults(kinds []snapshot.ResultKind) string {
 	return cmp.Or(strings.Join(texts, "; "), "possibly all: the map does not record which")
 }
 
+// formatFloat returns at least four significant digits, and no exponent for a large number.
+func formatFloat(number float64) string {
+	const maxRoundedNumber = 1000
+	if number > maxRoundedNumber {
+		return fmt.Sprintf("%.0f", number)
+	}
+	return fmt.Sprintf("%.4g", number)
+}
+
 // formatBounded returns value as the statement about the network that bound allows.
 func formatBounded(bound finding.Bound, value any) string {
 	if number, isFloat := value.(float64); isFloat {
-		value = fmt.Sprintf("%.4g", number)
+		value = formatFloat(number)
 	}
 	formats := map[finding.Bound]string{finding.BoundAtMost: "at most %v", finding.BoundAtLeast: "at least %v", finding.BoundMapOnly: "%v (map only)"}
 	return fmt.Sprintf(cmp.Or(formats[bound], "%v"), value)

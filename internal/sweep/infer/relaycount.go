@@ -72,14 +72,19 @@ func (s *State) BoundRelayCount(mapped pairs.Set) *snapshot.CountBounds {
 // fewer. In each batch it connects the peer that it copies to the others.
 func (t relayTally) estimateCount() float64 {
 	pairsPerRelay := min(copiedPeerFactor*max(1, t.meanDegree-1), 1+clusteringFactor*t.clustering)
-	// The pairs that are tested first have more chances to pass, so the count is less than proportional to the share.
-	return (t.failedCount - t.openedCount) / (pairsPerRelay * math.Sqrt(min(1, t.openShare/completeOpenShare)))
+	return (t.failedCount - t.openedCount) / (pairsPerRelay * t.getObservedShare())
+}
+
+// getObservedShare returns the share of the relays' pairs that the open batches have shown. It
+// exceeds openShare, because the pairs that are tested first have more chances to pass.
+func (t relayTally) getObservedShare() float64 {
+	return math.Sqrt(min(1, t.openShare/completeOpenShare))
 }
 
 // boundCount returns an infinite upper bound if the tally gives none.
 func (t relayTally) boundCount() (lower, upper float64) {
 	pairCount, margin := t.failedCount-t.openedCount, deviationCount*math.Sqrt(t.failedCount+t.openedCount)
-	fewestPairs := max(minPairsPerRelay, min(minDegreeFactor*t.meanDegree, minClusteringFactor*t.clustering)) * min(1, t.openShare/completeOpenShare)
+	fewestPairs := max(minPairsPerRelay, min(minDegreeFactor*t.meanDegree, minClusteringFactor*t.clustering)) * t.getObservedShare()
 	mostPairs := max(maxDegreeFactor*max(1, t.meanDegree), maxClusteringFactor*t.clustering)
 	lower, upper = max(0, pairCount-margin)/mostPairs, (max(0, pairCount)+margin+deviationCount)/fewestPairs
 	if t.openShare < minOpenShare || upper > maxRelaysPerPeer*t.peerCount {
