@@ -17,7 +17,7 @@ import (
 var (
 	listedCount        = flag.Int("listed-nodes", 0, "listed nodes of TestLargeNetwork, which adds a tenth as many hidden ones; 0 skips the test")
 	seed               = flag.Uint64("seed", 1, "seed of that network")
-	transfersPerSecond = flag.Float64("transfers-per-second", 1, "transactions of its users")
+	transfersPerSecond = flag.Float64("transfers-per-second", 0.25, "transactions of its users")
 )
 
 // newUsageLogger returns a function that logs the time and the CPU time since its previous call, and the peak memory.

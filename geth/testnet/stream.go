@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -18,6 +19,9 @@ type delayedStream struct {
 	chunks  []chunk
 	// resumeAt is the time before which nothing is delivered.
 	resumeAt time.Time
+	// chunkInterval is the least time between two chunks, of which the latest ended at deliveredAt.
+	chunkInterval time.Duration
+	deliveredAt   time.Time
 	// readDeadline is zero for no deadline.
 	readDeadline   time.Time
 	isReaderClosed bool
@@ -61,9 +65,7 @@ func (s *delayedStream) readDueData(buffer []byte) (byteCount int, wakeAt time.T
 		return 0, s.readDeadline, nil
 	}
 	head := &s.chunks[0]
-	if wakeAt = head.deliverAt; wakeAt.Before(s.resumeAt) {
-		wakeAt = s.resumeAt
-	}
+	wakeAt = slices.MaxFunc([]time.Time{head.deliverAt, s.resumeAt, s.deliveredAt.Add(s.chunkInterval)}, time.Time.Compare)
 	if now.Before(wakeAt) {
 		if !s.readDeadline.IsZero() && s.readDeadline.Before(wakeAt) {
 			wakeAt = s.readDeadline
@@ -75,7 +77,7 @@ func (s *delayedStream) readDueData(buffer []byte) (byteCount int, wakeAt time.T
 	}
 	byteCount = copy(buffer, head.data)
 	if head.data = head.data[byteCount:]; len(head.data) == 0 {
-		head.data, s.chunks = nil, s.chunks[1:]
+		head.data, s.chunks, s.deliveredAt = nil, s.chunks[1:], now
 	}
 	return byteCount, wakeAt, nil
 }

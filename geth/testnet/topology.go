@@ -149,6 +149,16 @@ func (n *Network) StallLinks(duration time.Duration) {
 	time.Sleep(time.Until(resumeAt))
 }
 
+// CongestLinks makes each direction of all open links deliver one write in each writeInterval, or all at once for 0.
+// Unlike a stall, that can last longer than go-ethereum's read timeout.
+func (n *Network) CongestLinks(writeInterval time.Duration) {
+	for _, link := range n.topology.listHistory() {
+		for _, end := range link.ends {
+			end.input.applyChange(func() { end.input.chunkInterval = writeInterval })
+		}
+	}
+}
+
 // BuildTruth returns the history so far. A link is up from the end of both eth handshakes until either node closes it.
 func (n *Network) BuildTruth() *truth.Truth {
 	actual := n.model.BuildTruth(time.Now(), 0)
