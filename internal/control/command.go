@@ -75,6 +75,8 @@ type Watch struct {
 	measurement.Slot
 	Batch      measurement.BatchID
 	LayerCount int
+	// The last PaddingCount layers have only blockers, and are no part of the observation.
+	PaddingCount int `cbor:",omitempty"`
 	// Ranks holds LayerCount ranks for each of Peers.
 	Peers    []measurement.PeerIndex
 	Ranks    []uint32

@@ -24,9 +24,11 @@ type batchRecorder struct {
 	measurement.Slot
 	id         measurement.BatchID
 	layerCount int
-	firstKey   *measurement.Key
-	state      recorderState
-	epoch      time.Duration
+	// observedLayers omits control.Watch.PaddingCount.
+	observedLayers measurement.LayerMask
+	firstKey       *measurement.Key
+	state          recorderState
+	epoch          time.Duration
 	// peers is indexed by slotIndex.
 	peers []batchPeer
 	// These hold the excess of each injection's round trip over the least of its connection.
@@ -65,7 +67,7 @@ type peerTrace struct {
 func newBatchRecorder(watch *control.Watch, slotCount int, now time.Duration) *batchRecorder {
 	return &batchRecorder{
 		Slot: watch.Slot, id: watch.Batch, layerCount: watch.LayerCount, firstKey: watch.FirstKey, receipts: watch.Receipts, epoch: now,
-		peers: make([]batchPeer, slotCount),
+		peers: make([]batchPeer, slotCount), observedLayers: measurement.LayerMask(uint64(1)<<(watch.LayerCount-watch.PaddingCount) - 1),
 	}
 }
 
@@ -202,9 +204,11 @@ func (b *batchRecorder) appendTrace(o *measurement.Observation, trace *peerTrace
 	if trace.isRoundTripInexact {
 		o.InexactRoundTrips = append(o.InexactRoundTrips, int32(len(o.Peers)))
 	}
-	o.Peers = append(o.Peers, trace.PeerRecord)
+	record := trace.PeerRecord
+	record.Held, record.Echoed = record.Held&b.observedLayers, record.Echoed&b.observedLayers
+	o.Peers = append(o.Peers, record)
 	for _, hit := range trace.hits {
-		if int(hit.Source) >= b.check.PeerCount { // peers choose what they echo
+		if int(hit.Source) >= b.check.PeerCount || !b.observedLayers.Contains(int(hit.Layer)) { // peers choose what they echo
 			continue
 		}
 		if trace.inexactHitLayers.Contains(int(hit.Layer)) {

@@ -24,6 +24,8 @@ type testPeer struct {
 	floodLimit int
 	// The peer receives nothing until offlineUntil.
 	offlineUntil time.Duration
+	// filterFrame, unless nil, returns the part of a frame that the peer receives.
+	filterFrame func([]gossip.Message) []gossip.Message
 	// handleRelay, unless nil, replaces testNetwork.unlistedRelays for this peer.
 	handleRelay func([]gossip.Message)
 }
@@ -78,6 +80,9 @@ func (n *testNetwork) newSender(target *testPeer, delay time.Duration) func([]go
 func (n *testNetwork) receiveFrame(target *testPeer, connection int, messages []gossip.Message) {
 	if n.scheduler.now < target.offlineUntil {
 		return
+	}
+	if target.filterFrame != nil {
+		messages = target.filterFrame(messages)
 	}
 	relay := target.pool.Receive(n.scheduler.now, peer.ConnectionID(connection), messages)
 	if target.handleRelay != nil {

@@ -1,6 +1,7 @@
 package budgettest
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -267,4 +268,29 @@ func TestIgnoreTestIsRepeatedAfterAnOutage(t *testing.T) {
 	pair := c.awaitFilledBatch().Channel.Pair
 	require.Greater(t, pair.IgnoreDuration, shortIgnoreDuration-6*time.Second)
 	require.Less(t, pair.SeededUntil.Sub(pair.FilledAt), 2*time.Minute)
+}
+
+// The relay misses the head of each pair and has its body, like a peer that joins between the two frames.
+func TestRelayWithOnlyTheBodyOfAFillAddsNoMessageToItsBatch(t *testing.T) {
+	c := startPairCluster(t, limitTenSeed)
+	bodyKeys := map[measurement.Key]bool{}
+	c.relay.filterFrame = func(frame []gossip.Message) []gossip.Message {
+		return slices.DeleteFunc(slices.Clone(frame), func(message gossip.Message) bool {
+			return len(frame) > c.network.floodLimit*2/3 && message.Tag == gossip.Tag{} && message.Sequence < 2
+		})
+	}
+	c.relay.handleRelay = func(messages []gossip.Message) {
+		for _, message := range messages {
+			bodyKeys[measurement.Key{Channel: message.Channel, Sequence: message.Sequence}] = message.Tag == gossip.Tag{}
+		}
+	}
+	batch := c.awaitFilledBatch()
+	pair := batch.Channel.Pair
+	lastKey := pair.Frames[1][slices.IndexFunc(pair.Frames[1], func(key measurement.Key) bool { return key.Channel == pair.ControlChannel })+1]
+	require.True(t, bodyKeys[lastKey], "the relay must have released the body")
+	for index, member := range c.network.peers[:listedPeerCount] {
+		own := batch.Channel.Slot.NewRankedVersion(int(lastKey.Sequence)-2, measurement.PeerIndex(index), measurement.BlockerRank)
+		require.True(t, member.pool.Has(c.scheduler.now, &own), "peer %d has taken the last blocker from the relay", index)
+	}
+	c.assertBudgetHolds()
 }

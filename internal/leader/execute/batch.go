@@ -26,8 +26,9 @@ type batchRecord struct {
 
 // progressRecord is the saved part of a batch that only the pipeline sees.
 type progressRecord struct {
-	// UnusedLayerCount blockers of a filled channel follow the layers of the plan. A relay that has only the body of the fill releases them.
-	UnusedLayerCount int `cbor:",omitempty"`
+	// PaddingCount layers of blockers follow those of the plan, up to the end of a filled channel. A relay that has only
+	// the body of the fill would otherwise start a second wave with those sequences.
+	PaddingCount int `cbor:",omitempty"`
 	// Unstaged lists the peers that had not confirmed staging at the release, or the
 	// previous release on the channel. The release is never injected at them.
 	Unstaged []measurement.PeerIndex
@@ -109,7 +110,7 @@ func (b *batch) enterState(next source.State, now time.Time) {
 func (b *batch) isProbe() bool { return b.Kind == source.KindProbe }
 
 func (b *batch) getAllLayers() measurement.LayerMask {
-	return measurement.LayerMask(uint64(1)<<len(b.Batch.Layers) - 1)
+	return measurement.LayerMask(uint64(1)<<b.roles.layerCount - 1)
 }
 
 func (b *batch) hasPeer(peer measurement.PeerIndex) bool {

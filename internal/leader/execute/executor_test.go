@@ -69,12 +69,12 @@ func TestPlanAboveTheBudgetIsNotReleased(t *testing.T) {
 
 func TestCopiedDecoysOfSeveralBumpsCountAsAChain(t *testing.T) {
 	layers := []measurement.Layer{{Sinks: []measurement.PeerIndex{0, 1, 2, 3}}}
-	require.Equal(t, 3, newRoleTable(layers, []int{5, 10, 12, 25}, 5).copiedCount)
-	require.Equal(t, 1, newRoleTable(layers, []int{10, 10, 11, 12}, 10).copiedCount)
+	require.Equal(t, 3, newRoleTable(layers, 0, []int{5, 10, 12, 25}, 5).copiedCount)
+	require.Equal(t, 1, newRoleTable(layers, 0, []int{10, 10, 11, 12}, 10).copiedCount)
 }
 
 func TestPartialStagingKeepsDecoysLast(t *testing.T) {
-	b := batch{roles: newRoleTable([]measurement.Layer{{Sinks: []measurement.PeerIndex{0}}, {}, {}}, []int{10}, 10)}
+	b := batch{roles: newRoleTable([]measurement.Layer{{Sinks: []measurement.PeerIndex{0}}, {}, {}}, 0, []int{10}, 10)}
 	require.EqualValues(t, 0b110, b.selectLayers(0, 0b111, 2))
 }
 

@@ -14,7 +14,7 @@ func (e *Executor) GetSupply(now time.Time) measurement.PairSupply {
 }
 
 // fitPairShape limits the shape of a batch on a pair to what its filled channel can repeat, and reports whether the batch may be planned.
-// A relay that has only the body of the fill releases all of it with that batch, however few layers it has. The sink roles leave
+// That batch has all sequences of the fill, however few layers its plan has. The sink roles leave
 // room for as many of each batch in the backlog, because the repetition cannot avoid the peers that have those.
 func (e *Executor) fitPairShape(request *PlanRequest, chainLength int, hasShape bool, startAt time.Time) bool {
 	depth := max(1, e.guard.CountCopierDepth(len(request.bumps), startAt))

@@ -183,7 +183,7 @@ func (r *releaser) filterOrigins(b, previous *batch, origins []measurement.PeerI
 	}
 	selectOrigins := func(spareCount int) []measurement.PeerIndex {
 		return slices.DeleteFunc(slices.Clone(origins), func(origin measurement.PeerIndex) bool {
-			return !b.peers[origin].isStaged || r.issuer.GetCapacity(origin) < min(len(b.Batch.Layers)+spareCount, r.guard.Limit)
+			return !b.peers[origin].isStaged || r.issuer.GetCapacity(origin) < min(b.roles.layerCount+spareCount, r.guard.Limit)
 		})
 	}
 	if preferred := selectOrigins(2); 2*len(preferred) > len(origins) && b.Batch.ID != r.clockTest.batch {

@@ -21,7 +21,8 @@ type roleTable struct {
 	copiedCount int
 }
 
-func newRoleTable(layers []measurement.Layer, bumps []int, lowestBump int) roleTable {
+func newRoleTable(layers []measurement.Layer, paddingCount int, bumps []int, lowestBump int) roleTable {
+	layers = slices.Concat(layers, make([]measurement.Layer, paddingCount))
 	t := roleTable{
 		layerCount: len(layers), sinkCounts: make([]uint8, len(bumps)),
 		ranks: slices.Repeat([]uint32{measurement.BlockerRank}, len(layers)*len(bumps)),
@@ -82,7 +83,7 @@ func (b *batch) measureLoad(peerCount int) budget.Load {
 			load.UnlistedReplacements, load.Copiers = b.roles.copiedCount, slices.Concat(copiers, []int{peerCount})
 		}
 	}
-	load.ExtraReleaseCount = max(0, len(b.Keys)-1) + b.UnusedLayerCount
+	load.ExtraReleaseCount = max(0, len(b.Keys)-1)
 	if load.CopiedCount > 0 {
 		load.CopiedCount += load.ExtraReleaseCount
 	}

@@ -86,7 +86,7 @@ func (s stager) stagePeers(b, previous *batch, now time.Time) bool {
 		b.progressAt = now
 		lacksFrame = func(peer measurement.PeerIndex) bool { return frame.hasPeer(peer) && !frame.peers[peer].isReleased }
 	}
-	awaitedCapacity := min(len(b.Batch.Layers), s.issuer.GetCommonCapacity(s.placement))
+	awaitedCapacity := min(b.roles.layerCount, s.issuer.GetCommonCapacity(s.placement))
 	b.waiting = slices.DeleteFunc(b.waiting, func(peer measurement.PeerIndex) bool {
 		progress := &b.peers[peer]
 		if progress.isStaged || progress.delivered == b.getAllLayers() {

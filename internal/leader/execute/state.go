@@ -208,7 +208,7 @@ func (e *Executor) restoreBatch(record batchRecord, config Config, now time.Time
 	}
 	b := &batch{
 		Entry: source.Entry{Record: record.Record, State: source.Staging, IsRestored: true}, progressRecord: record.progressRecord, hadSpread: record.HasSpread,
-		source: e.findSource(record.Kind), roles: newRoleTable(plan.Layers, e.rules.bumps, e.rules.getLowestBump()),
+		source: e.findSource(record.Kind), roles: newRoleTable(plan.Layers, record.PaddingCount, e.rules.bumps, e.rules.getLowestBump()),
 	}
 	plan.Origins = b.Batch.Origins
 	b.Batch.Plan, b.peers, e.batches = plan, make([]peerProgress, len(e.rules.bumps)), append(e.batches, b)

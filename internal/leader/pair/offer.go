@@ -14,7 +14,7 @@ type Offer struct {
 	Choice *channel.Choice
 	// GapPeers is that of measurement.Constraints.
 	GapPeers []measurement.PeerIndex
-	// BlockerCount messages follow the release on the filled channel, however few layers its batch has, if a relay has only the body of the fill.
+	// BlockerCount messages follow the release on the filled channel, however few layers the plan of its batch has.
 	BlockerCount int
 }
 
