@@ -33,3 +33,19 @@ func TestBudgetHoldsAtPeersThatJoinOrGainLinks(t *testing.T) {
 		}
 	}
 }
+
+// A peer misses one release, and gets the next on the same channel from its neighbors before its probers have reconnected.
+func TestBudgetHoldsAtPeersThatReturnFromAnOutage(t *testing.T) {
+	for _, seed := range []int{84, 90, 91, 94} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			config, err := scenario.Parse(fmt.Appendf(nil, `{seed: %d, mapper: {probers: 6, reused_channels: false}, network: {peers: 200, links: 900,
+				churn: {outages_per_hour: 30, outage_mean: 3s}, unreachable_fraction: 0.1, unreachable_outbound_links: 2}}`, seed), "")
+			require.NoError(t, err)
+			result, err := simulator.Run(t.Context(), config, simulator.Options{TimeLimit: 5 * time.Minute})
+			require.NoError(t, err)
+			require.Greater(t, result.Sweeps[0].BatchCount, 5)
+			require.Empty(t, score.ListBudgetViolations(result.Network))
+		})
+	}
+}

@@ -62,6 +62,8 @@ type batch struct {
 	// providesChannel is true until the pool has the channel of this open batch.
 	providesChannel bool
 
+	// hasSuccessor is true once a later batch on the channel is released.
+	hasSuccessor bool
 	// echoed is channel.Relay.Echoed.
 	echoed bitset.BitSet
 	// gapSinks holds the peers that are staged although they are no members.

@@ -34,6 +34,16 @@ func (q *batchQueue) findLatestReleased() *batch {
 	return nil
 }
 
+// findPreviousOnChannel returns the latest released batch on the channel of b, which must not be released itself, or nil.
+func (q *batchQueue) findPreviousOnChannel(b *batch) *batch {
+	for _, previous := range slices.Backward(q.batches) {
+		if previous.release != nil && previous.Slot.Channel == b.Slot.Channel {
+			return previous
+		}
+	}
+	return nil
+}
+
 // listUnreleased returns the staging queue.
 func (q *batchQueue) listUnreleased() []*batch {
 	return slices.DeleteFunc(slices.Clone(q.batches), func(b *batch) bool { return b.State > source.Staging })

@@ -120,14 +120,13 @@ func (r *releaser) releaseIfDue(b *batch, now time.Time) {
 // excludeLaggingPeers unstages the peers that lack the previous release on the channel of b.
 // If they got this release first, they would relay both at once.
 func (r *releaser) excludeLaggingPeers(b *batch) {
-	for _, previous := range slices.Backward(r.batches) {
-		if previous.release != nil && previous.Slot.Channel == b.Slot.Channel {
-			for peer := range measurement.PeerIndex(len(b.peers)) {
-				b.peers[peer].isStaged = b.peers[peer].isStaged && previous.hasPeer(peer) && previous.peers[peer].isReleased &&
-					(previous.peers[peer].isStaged || b.Batch.Members != nil) // a joiner can hold a release behind a gap
-			}
-			return
-		}
+	previous := r.findPreviousOnChannel(b)
+	if previous == nil {
+		return
+	}
+	for peer := range measurement.PeerIndex(len(b.peers)) {
+		b.peers[peer].isStaged = b.peers[peer].isStaged && previous.hasPeer(peer) && previous.peers[peer].isReleased &&
+			(previous.peers[peer].isStaged || b.Batch.Members != nil) // a joiner can hold a release behind a gap
 	}
 }
 
@@ -201,6 +200,9 @@ func (r *releaser) recordRoles(b *batch) {
 
 func (r *releaser) startSpreading(b *batch, release *budget.Release, now time.Time) {
 	b.enterState(source.Spreading, now)
+	if previous := r.findPreviousOnChannel(b); previous != nil {
+		previous.hasSuccessor = true
+	}
 	b.isSilent, release.IsTiming = r.pool.IsSilent, b.Batch.IsTiming()
 	b.release, b.progressAt, b.waiting, b.echoDelays = release, now, nil, make([]time.Duration, len(b.peers))
 	for peer := range measurement.PeerIndex(len(b.peers)) {
