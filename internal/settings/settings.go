@@ -54,7 +54,7 @@ func (b *binder) defineAll(s *measurement.Settings, capabilities protocol.Capabi
 	f.BoolVar(&s.ExclusiveChannels, "exclusive-channels", capabilities.ExpiresChannels || !capabilities.Receipts,
 		"prove links on channels that have expired at hidden relays; false waives that defense where peers expire no channel")
 	f.BoolVar(&s.ReusedChannels, "reused-channels", s.ExclusiveChannels,
-		"with exclusive channels, also exclude hidden relays that keep channels; false saves 24 minutes or more, and assumes that hidden peers expire channels")
+		"with exclusive channels, also exclude hidden relays that keep channels; false saves about 12 minutes, and assumes that hidden peers expire channels")
 	f.BoolVar(&s.StrictProofs, "strict-proofs", false, "accept no rechecked star as a link's proof")
 	f.StringVar(&s.Planner, "planner", "", "planning strategy (default: adaptive)")
 	f.StringVar(&s.RelayModel, "relay-model", capabilities.RelayModel, "how peers relay, for delay estimates (default: immediately)")

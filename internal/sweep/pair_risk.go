@@ -18,8 +18,9 @@ func (e *Engine) addTwoPathRisks(links []provedLink) (sum float64) {
 	for pair, isScreened := range e.state.ControlFailures() {
 		groups[isScreened].Failures = append(groups[isScreened].Failures, pair)
 	}
+	passRate := e.pairs.census.EstimatePassRate(e.state.EstimateRelayCount(e.selectMappedPeers()), len(links))
 	for _, isScreened := range [...]bool{false, true} {
-		for index, risk := range pairing.EstimateRisks(*groups[isScreened], e.state.GetTable(), e.pairs.census.GetPassRate(), e.pairs.transits) {
+		for index, risk := range pairing.EstimateRisks(*groups[isScreened], e.state.GetTable(), passRate, e.pairs.transits) {
 			links[indexes[isScreened][index]].risk += risk
 			sum += risk
 		}

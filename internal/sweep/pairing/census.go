@@ -10,8 +10,13 @@ import (
 	"gossipmap/internal/sweep/pairs"
 )
 
-// priorHitCount allows for a census that is too small to show a fresh relay.
-const priorHitCount = 0.5
+const (
+	// Before the census, priorFreshShare of the hidden relays are assumed to lack the fill and never to expire a channel.
+	// That assumption has the weight of priorHitCount hits, and stands for a census that is too small to show such a relay.
+	priorFreshShare, priorHitCount = 0.05, 0.5
+	// undetectedRelayCount is added to the estimated number of hidden relays.
+	undetectedRelayCount = 1
+)
 
 // Census is a batch on a filled channel whose markers can cross no known link. Only a new link, or a
 // hidden relay that lacks the fill, can cause a hit. It relates their number to that of the mapped peers.
@@ -89,8 +94,9 @@ func (c *Census) AddResult(result *measurement.Result, table *pairs.Table) {
 	}
 }
 
-// GetPassRate returns the chance that a pair without a link passes on a filled channel, for each mapped common neighbor that
-// it has. If the census has tested no such pair, that is 1.
-func (c *Census) GetPassRate() float64 {
-	return (c.hitCount + priorHitCount) / (c.pathCount + priorHitCount)
+// EstimatePassRate returns the chance that a pair without a link passes on a filled channel, for each mapped common neighbor that it has.
+// A relay copies one neighbor in a batch, so at the mean degree it adds 1/(2 linkCount) to that rate.
+func (c *Census) EstimatePassRate(relayCount float64, linkCount int) float64 {
+	priorRate := priorFreshShare * (relayCount + undetectedRelayCount) / float64(2*max(1, linkCount))
+	return (c.hitCount + priorHitCount) / (c.pathCount + priorHitCount/priorRate)
 }
