@@ -41,6 +41,8 @@ type provedMap struct {
 	churn        churnRates
 	// closureRateBound gives the risks of links. likelyRisk is their sum at churn.closureRate, which guides the planning.
 	closureRateBound, likelyRisk float64
+	// twoPathRisk is the part of both sums that no closure rate affects.
+	twoPathRisk float64
 }
 
 // assessRisks returns a map of links without delays, and the part of its likelyRisk that reopened links cause.
@@ -52,7 +54,8 @@ func (e *Engine) assessRisks(links []provedLink) (proved *provedMap, reopeningRi
 	bounded.assignRisks(links, e.state.GetInstant())
 	proved = &provedMap{links: links, churn: rates, closureRateBound: bounded.closureRate, likelyRisk: reopeningRisk}
 	if e.pairs != nil {
-		proved.likelyRisk += e.addTwoPathRisks(links)
+		proved.twoPathRisk = e.addTwoPathRisks(links)
+		proved.likelyRisk += proved.twoPathRisk
 	}
 	return proved, reopeningRisk
 }

@@ -33,6 +33,15 @@ func needsCensus(s *sequencer) bool {
 	return s.hasInstant() && !s.pairs.hasCensus && !s.pairs.HasCensusInFlight() && canUsePair(s) && s.pairs.GetSupply() != nil
 }
 
+// needsAnotherCensus reports whether the map would withhold links, and a longer census may lower the estimate of the pass rate.
+func needsAnotherCensus(s *sequencer) bool {
+	if s.pairs == nil || s.pairs.census.IsPrecise() || len(s.pairs.ListUnusedPairs()) == 0 || !canUsePair(s) || !hasSpareTime(s) {
+		return false
+	}
+	proved, err := s.collectProvedMap() // BuildSnapshot reports an error
+	return err == nil && sumRisks(proved.links) > s.record.Settings.MaxFalseLinks && 2*proved.twoPathRisk > s.record.Settings.MaxFalseLinks
+}
+
 func (e *Engine) planCensus(slot batchSlot) measurement.Plan {
 	table, usable := e.state.GetTable(), e.selectDecidedPeers(slot.usable)
 	nonSinks := pairs.NewSet(table.GetPeerCount(), slot.NonSinks...)

@@ -54,8 +54,9 @@ func needsChurnSample(s *sequencer) bool {
 	if err != nil {
 		return false
 	}
-	target := sampledRiskShare*s.record.Settings.MaxFalseLinks - s.receipts.EstimateFalseLinks()
-	return sumRisks(proved.links) > target && proved.likelyRisk < maxSampledRiskRatio*target && proved.closureRateBound > minBoundRatio*proved.churn.closureRate
+	target := sampledRiskShare*(s.record.Settings.MaxFalseLinks-proved.twoPathRisk) - s.receipts.EstimateFalseLinks()
+	return sumRisks(proved.links)-proved.twoPathRisk > target && proved.likelyRisk-proved.twoPathRisk < maxSampledRiskRatio*target &&
+		proved.closureRateBound > minBoundRatio*proved.churn.closureRate
 }
 
 // collectSampledMap omits the delays after the first round, because fitting them again for each round costs more than the rounds.

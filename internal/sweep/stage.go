@@ -162,6 +162,9 @@ func (s *sequencer) chooseStageAfterFinish() measurement.Stage {
 		return s.stage
 	case s.rediscovery == nil:
 		return measurement.StageRediscover
+	case needsAnotherCensus(s):
+		s.pairs.hasCensus = false
+		return measurement.StageProve
 	case needsChurnSample(s):
 		return measurement.StageSample
 	default:

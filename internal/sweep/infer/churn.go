@@ -39,6 +39,7 @@ func (s *State) HasExclusiveFirstPasses() bool {
 
 // MeasureChurn observes each link from its first pass. With exclusiveOnly,
 // that must be exclusive: a pair that a relay has carried looks like a link that closed.
+// Batches on filled channels observe no link, because they refute the pairs of non-expiring relays too.
 func (s *State) MeasureChurn(exclusiveOnly bool) (churn Churn) {
 	parts := make([]Churn, (len(s.peers)+peersPerTask-1)/peersPerTask)
 	parallel.ProcessRanges(len(s.peers), peersPerTask, func(start, end int) { parts[start/peersPerTask] = s.measureChurnInRange(start, end, exclusiveOnly) })
@@ -55,14 +56,31 @@ func (s *State) MeasureChurn(exclusiveOnly bool) (churn Churn) {
 
 func (s *State) measureChurnInRange(start, end int, exclusiveOnly bool) (churn Churn) {
 	for history := range s.listHistories(start, end) {
-		if len(history.failedRuns) > 0 {
+		switch {
+		case len(history.failedRuns) == 0:
+			s.addObservedLink(&churn, history, &history.current, exclusiveOnly)
+		case history.failedRuns[0].refutedBy.isFilled():
+			s.addObservedLink(&churn, history, &history.failedRuns[0].run, exclusiveOnly)
+		default:
 			s.addClosedPair(&churn, history, exclusiveOnly)
-		} else if first := s.findFirstPass(&history.current, exclusiveOnly); first != nil && !history.IsReopened() {
-			churn.Links = append(churn.Links, history)
-			churn.LinkSeconds += history.GetLatestTrialTime().Sub(first.releasedAt).Seconds()
 		}
 	}
 	return churn
+}
+
+// addObservedLink takes the first run of a pair that has not been seen to close.
+func (s *State) addObservedLink(churn *Churn, history *History, passes *run, exclusiveOnly bool) {
+	first := s.findFirstPass(passes, exclusiveOnly)
+	if first == nil || passes.isReopened {
+		return
+	}
+	churn.Links = append(churn.Links, history)
+	for _, latest := range slices.Backward(passes.trials) {
+		if batch := latest.layer.batch; !batch.isFilled() {
+			churn.LinkSeconds += max(0, batch.releasedAt.Sub(first.releasedAt).Seconds())
+			return
+		}
+	}
 }
 
 func (s *State) addClosedPair(churn *Churn, history *History, exclusiveOnly bool) {

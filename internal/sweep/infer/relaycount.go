@@ -45,12 +45,17 @@ type relayTally struct {
 	openShare float64
 }
 
-// EstimateRelayCount returns the number of hidden relays, or 0 if none is detected.
+// EstimateRelayCount returns the number of hidden relays, or 0 if none is detected. A non-expiring relay that always
+// copies one neighbor shows only on filled channels, so with channel pairs a lower bound of 1 is a detection too.
 func (s *State) EstimateRelayCount(mapped pairs.Set) float64 {
-	if !s.isRelayDetected || mapped.Count() == 0 {
+	if !s.isRelayDetected && !s.usesPairs() || mapped.Count() == 0 {
 		return 0
 	}
-	return max(s.tallyPairs(mapped).estimateCount(), float64(s.SelectPeers(s.WasUnreachable).Count()), 1)
+	tally := s.tallyPairs(mapped)
+	if lower, _ := tally.boundCount(); !s.isRelayDetected && lower < 1 {
+		return 0
+	}
+	return max(tally.estimateCount(), float64(s.SelectPeers(s.WasUnreachable).Count()), 1)
 }
 
 // BoundRelayCount returns an interval that contains the result of EstimateRelayCount.

@@ -16,6 +16,8 @@ const (
 	priorFreshShare, priorHitCount = 0.05, 0.5
 	// undetectedRelayCount is added to the estimated number of hidden relays.
 	undetectedRelayCount = 1
+	// preciseHitCount hits give the pass rate within a third.
+	preciseHitCount = 10
 )
 
 // Census is a batch on a filled channel whose markers can cross no known link. Only a new link, or a
@@ -100,3 +102,7 @@ func (c *Census) EstimatePassRate(relayCount float64, linkCount int) float64 {
 	priorRate := priorFreshShare * (relayCount + undetectedRelayCount) / float64(2*max(1, linkCount))
 	return (c.hitCount + priorHitCount) / (c.pathCount + priorHitCount/priorRate)
 }
+
+
+// IsPrecise reports whether a further batch would hardly change the pass rate.
+func (c *Census) IsPrecise() bool { return c.hitCount >= preciseHitCount }
