@@ -27,7 +27,7 @@ type PeerCalibration struct {
 	// stored the last message of its running expiry test. It is 0 if no such test is running.
 	IdleSince time.Duration `cbor:"4,keyasint,omitempty"`
 	// KeepsChannels is true if the peer has kept an idle channel for longer than the sweep waits.
-	// It cannot be a member of an exclusive channel, so it gets no role.
+	// It cannot be a member of a filled channel, so it gets no role.
 	KeepsChannels bool `cbor:"9,keyasint,omitempty"`
 }
 

@@ -64,6 +64,8 @@ type PairStatus struct {
 
 // PairSupply describes the channel pairs of a sweep.
 type PairSupply struct {
+	// At is the cluster time from which the durations of Pairs count. No event may show the time during a wait.
+	At time.Time
 	// Pairs is ordered by the time of the fill.
 	Pairs []PairStatus
 	// LayerCount is the most layers that a batch on a pair can have.

@@ -16,7 +16,6 @@ import (
 	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/sweep/delay"
 	"gossipmap/internal/sweep/infer"
-	"gossipmap/internal/sweep/pairing"
 	"gossipmap/internal/sweep/plan"
 	"gossipmap/internal/sweep/receipt"
 	"gossipmap/snapshot"
@@ -88,7 +87,7 @@ func New(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (*E
 		e.sequencer.channelWait = gossip.ChannelExpiry
 	}
 	if record.Settings.ExclusiveChannels && record.Settings.ReusedChannels {
-		e.pairs = &pairProofs{transits: pairing.Transits{}}
+		e.pairs = &pairProofs{}
 	}
 	return e, nil
 }

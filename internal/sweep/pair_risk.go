@@ -20,7 +20,7 @@ func (e *Engine) addTwoPathRisks(links []provedLink) (sum float64) {
 	}
 	passRate := e.pairs.census.EstimatePassRate(e.state.EstimateRelayCount(e.selectMappedPeers()), len(links))
 	for _, isScreened := range [...]bool{false, true} {
-		for index, risk := range pairing.EstimateRisks(*groups[isScreened], e.state.GetTable(), passRate, e.pairs.transits) {
+		for index, risk := range pairing.EstimateRisks(*groups[isScreened], e.state.GetTable(), passRate, &e.pairs.transits) {
 			links[indexes[isScreened][index]].risk += risk
 			sum += risk
 		}
@@ -50,4 +50,8 @@ func (e *Engine) planCensus(slot batchSlot) measurement.Plan {
 		layers = make([]measurement.Layer, 1)
 	}
 	return measurement.Plan{Layers: layers}
+}
+
+func (e *Engine) hasTransitMismatch(link *infer.History) bool {
+	return e.pairs != nil && e.pairs.transits.IsMismatch(getProbe(link))
 }

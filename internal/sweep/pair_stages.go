@@ -7,6 +7,7 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/sweep/infer"
 	"gossipmap/internal/sweep/pairing"
 	"gossipmap/internal/sweep/pairs"
@@ -180,7 +181,7 @@ func listPairWaitDemand(s *sequencer) demand {
 
 // enterPairRefresh starts the search for the links and the peers that are new since the discovery.
 func enterPairRefresh(s *sequencer) {
-	now := s.state.GetTime()
+	now := clock.GetLater(s.state.GetTime(), s.pairs.GetSupply().At) // the wait ends only with a supply
 	s.surveyor.corePeerCount = max(s.surveyor.corePeerCount, s.state.CountPeersListedBy(now.Add(-joinerAge)))
 	startPairRediscovery(s, now.Add(-refreshedAge))
 	restartSurvey(s)
@@ -210,10 +211,15 @@ func enterControl(s *sequencer) {
 	s.needsProofOrder = true
 }
 
-// countDueControlProbes returns the number of requests that no batch in flight serves, and those of them without a gap peer.
-func countDueControlProbes(s *sequencer) (count, memberCount int) {
+// dueProbes counts the requests for a control channel that no batch in flight serves.
+type dueProbes struct {
+	// memberCount omits those with a gap peer, and requiredCount also those of links that have had a replay.
+	count, memberCount, requiredCount int
+}
+
+func countDueControlProbes(s *sequencer) (due dueProbes) {
 	if len(s.work.requests) == 0 {
-		return 0, 0
+		return due
 	}
 	pending := s.indexPendingProbes()
 	for index := range s.work.requests {
@@ -221,12 +227,16 @@ func countDueControlProbes(s *sequencer) (count, memberCount int) {
 		if pendingCount, _ := pending.countProbes(r.Probe); !r.needsControlChannel || pendingCount > 0 {
 			continue
 		}
-		count++
-		if r.Direction != plan.DirectionRequired {
-			memberCount++
+		due.count++
+		if r.Direction == plan.DirectionRequired {
+			continue
+		}
+		due.memberCount++
+		if s.pairs.transits.CountReplays(r.Probe) == 0 {
+			due.requiredCount++
 		}
 	}
-	return count, memberCount
+	return due
 }
 
 // needsControlBatch reports whether enough probes are due for another pair. Each pair costs a window after the wait.
@@ -235,14 +245,14 @@ func needsControlBatch(s *sequencer) bool {
 	if s.hasInstant() && len(s.pairs.ListDueReplays(s.work.neededPairs)) == 0 {
 		share = leftoverShare / 2
 	}
-	count, memberCount := countDueControlProbes(s)
+	due := countDueControlProbes(s)
 	if len(s.pairs.ListUnusedPairs()) <= countSpares(s) { // a pair serves only one link of a gap peer
-		count = memberCount
+		due.count = due.memberCount
 	}
-	if s.work.isSmallNetwork && share < deferredControlShare && memberCount > 0 {
+	if s.work.isSmallNetwork && share < deferredControlShare && due.memberCount > 0 {
 		return true
 	}
-	return float64(count) > share*float64(s.work.linkCount)
+	return float64(due.count) > share*float64(s.work.linkCount)
 }
 
 // canUsePair reports whether an unused pair is worth waiting for.
@@ -261,8 +271,7 @@ func needsAnotherWait(s *sequencer) bool {
 	if canUsePair(s) || s.pairs.HasBatchInFlight() || s.hasInstant() && len(s.pairs.ListDueReplays(s.work.neededPairs)) > 0 {
 		return false
 	}
-	_, memberCount := countDueControlProbes(s)
-	dueShare := float64(memberCount) / float64(max(1, s.work.linkCount))
+	dueShare := float64(countDueControlProbes(s).requiredCount) / float64(max(1, s.work.linkCount))
 	return dueShare > 0.5 || dueShare > maxLostShare && s.rejectionCount < maxRejectionCount && hasSpareTime(s) // the former would be refused
 }
 

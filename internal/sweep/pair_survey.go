@@ -12,6 +12,8 @@ const (
 	retestPassCount = 12
 	// maxControlAttemptCount limits the pairs that one link can use.
 	maxControlAttemptCount = 6
+	// maxReplayCount limits the replays of a link whose transits differ. Each gives two paths another chance to agree.
+	maxReplayCount = 3
 	// gapProofWeight lets the links of a joiner start first, because it must be the sink of each.
 	gapProofWeight = 4
 )
@@ -108,6 +110,10 @@ func (s *linkSurvey) surveyControlPass(link *infer.History, hasFirstProof bool) 
 // surveyFilledProof leaves out a link without a first proof, which cannot be published.
 func (s *linkSurvey) surveyFilledProof(link *infer.History, hasFirstProof bool) (isFinished bool) {
 	probe := getProbe(link)
+	if s.pairs.transits.IsMismatch(probe) && s.pairs.transits.CountReplays(probe) < maxReplayCount {
+		s.notProvedTwiceCount++
+		return s.surveyControlPass(link, hasFirstProof)
+	}
 	if s.state.GetProofStatus(link) == infer.ProvedTwice {
 		if isFinished = s.state.IsConfirmed(link); !isFinished && s.isAwaited(probe) {
 			s.unconfirmedCount++

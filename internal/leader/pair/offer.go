@@ -23,7 +23,7 @@ func (s *Set) Describe(releaseAt time.Time) measurement.PairSupply {
 	if !s.Sweep.ReusesChannels() {
 		return measurement.PairSupply{}
 	}
-	supply, at, blockerCount := measurement.PairSupply{GossipLeft: s.countGossipLeft()}, s.Pool.ReadClock(releaseAt), countBlockers(s.GetLimit())
+	supply, at, blockerCount := measurement.PairSupply{At: s.Pool.Anchor.Convert(releaseAt), GossipLeft: s.countGossipLeft()}, s.Pool.ReadClock(releaseAt), countBlockers(s.GetLimit())
 	for _, r := range s.record.Pairs {
 		if blockerCount = min(blockerCount, r.BlockerCount); r.State == pairStarted || r.State == pairUsed {
 			continue

@@ -130,5 +130,4 @@ func (h *History) HasStartedAfter(batchCount int) bool {
 // HasFailed reports whether an absence verdict has ever followed a pass of the pair.
 func (h *History) HasFailed() bool { return len(h.failedRuns) > 0 }
 
-
 func (b *batch) isFilled() bool { return b.pairUse.Pair != 0 && !b.pairUse.IsControl }

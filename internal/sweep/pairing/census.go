@@ -103,6 +103,5 @@ func (c *Census) EstimatePassRate(relayCount float64, linkCount int) float64 {
 	return (c.hitCount + priorHitCount) / (c.pathCount + priorHitCount/priorRate)
 }
 
-
 // IsPrecise reports whether a further batch would hardly change the pass rate.
 func (c *Census) IsPrecise() bool { return c.hitCount >= preciseHitCount }

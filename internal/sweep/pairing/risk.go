@@ -1,57 +1,15 @@
 package pairing
 
 import (
-	"math"
-	"math/bits"
-
 	"gonum.org/v1/gonum/floats"
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/pairs"
-	"gossipmap/internal/sweep/plan"
 )
 
 // A link can be false if two paths share its probes: a non-expiring relay or a closing link carries the control channel, and a
 // relay without the fill or an opening link carries the filled one. The pairs that pass on the control channel and then
 // fail count the first kind of path, and the census gives the chance of the second.
-
-// changeShares holds the chances that the delays of two paths between the same peers differ by up to 2, 4, 8, 16 and 32 ms, and by more.
-var changeShares = [...]float64{0.1, 0.1, 0.15, 0.2, 0.2, 0.25}
-
-// unknownChange is the bucket of a link without both transits.
-const unknownChange = len(changeShares)
-
-// Transits holds the transit of each link's latest probe on a control channel, and on the filled channel of that pair.
-type Transits map[[2]measurement.PeerIndex]pairTransits
-
-type pairTransits struct {
-	pair measurement.PairID
-	// control and filled are in milliseconds. filled is NaN until the replay.
-	control, filled float32
-}
-
-// AddResult takes a valid result.
-func (t Transits) AddResult(result *measurement.Result) {
-	use, isPaired := result.Batch.GetPairUse()
-	if !isPaired {
-		return
-	}
-	for probe, transit := range plan.ReadTransits(result) {
-		if known := t[probe.Normalize()]; use.IsControl {
-			t[probe.Normalize()] = pairTransits{use.Pair, transit, float32(math.NaN())}
-		} else if known.pair == use.Pair {
-			t[probe.Normalize()] = pairTransits{use.Pair, known.control, transit}
-		}
-	}
-}
-
-func (t Transits) getChangeBucket(link measurement.Probe) int {
-	known, exists := t[link.Normalize()]
-	if change := math.Abs(float64(known.filled - known.control)); exists && !math.IsNaN(change) {
-		return min(bits.Len(uint(change/2)), len(changeShares)-1)
-	}
-	return unknownChange
-}
 
 // Group holds pairs that have passed the same screening.
 type Group struct {
@@ -61,7 +19,7 @@ type Group struct {
 
 // EstimateRisks returns, for each of group.Links, the chance that two paths have carried its probes.
 // passRate is that of the census, and table holds the mapped links.
-func EstimateRisks(group Group, table *pairs.Table, passRate float64, transits Transits) []float64 {
+func EstimateRisks(group Group, table *pairs.Table, passRate float64, transits *Transits) []float64 {
 	weighPair := newPairWeight(table)
 	weights, buckets := make([]float64, len(group.Links)), make([]int, len(group.Links))
 	var bucketWeights [unknownChange + 1]float64
