@@ -132,14 +132,18 @@ func (e *Engine) isAttemptedLink(link *infer.History, graded pairs.Set) bool {
 	return int(link.B) < e.sequencer.surveyor.corePeerCount && !link.IsReopened() && graded.Contains(link.A) && graded.Contains(link.B)
 }
 
-// citeProofs sets the evidence and the transits of link, if two of proofs are independent.
+// citeProofs sets the evidence and the transits of link, if two of proofs are independent. A peer that
+// was offline between the first and the instant can regain its links only after the instant.
 func (e *Engine) citeProofs(link *provedLink, proofs []infer.Proof) {
 	citations, found := e.state.SelectCitations(proofs)
 	if !found {
 		return
 	}
-	link.evidence = []snapshot.Evidence{e.state.BuildEvidence(citations[0]), e.state.BuildEvidence(citations[1])}
-	link.transits = listTransits(proofs)
+	evidence := []snapshot.Evidence{e.state.BuildEvidence(citations[0]), e.state.BuildEvidence(citations[1])}
+	provedAt, instant := evidence[0].ObservedAt.Time(), e.state.GetInstant()
+	if !e.state.WasInterrupted(link.A, provedAt, instant) && !e.state.WasInterrupted(link.B, provedAt, instant) {
+		link.evidence, link.transits = evidence, listTransits(proofs)
+	}
 }
 
 func listTransits(proofs []infer.Proof) []delay.Transit {

@@ -19,6 +19,8 @@ func (e *Engine) addTwoPathRisks(links []provedLink) (sum float64) {
 		groups[isScreened].Failures = append(groups[isScreened].Failures, pair)
 	}
 	passRate := e.pairs.census.EstimatePassRate(e.state.EstimateRelayCount(e.selectMappedPeers()), len(links))
+	// The census omits the pairs that are candidates at its time. All of them together have about linkCount * meanDegree paths.
+	passRate += float64(e.state.CountFreshPaths()) / max(1, float64(len(links))*e.getMeanDegree())
 	for _, isScreened := range [...]bool{false, true} {
 		for index, risk := range pairing.EstimateRisks(*groups[isScreened], e.state.GetTable(), passRate, &e.pairs.transits) {
 			links[indexes[isScreened][index]].risk += risk

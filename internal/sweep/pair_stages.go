@@ -213,7 +213,7 @@ func enterControl(s *sequencer) {
 
 // dueProbes counts the requests for a control channel that no batch in flight serves.
 type dueProbes struct {
-	// memberCount omits those with a gap peer, and requiredCount also those of links that have had a replay.
+	// memberCount omits those with a gap peer, and requiredCount also the optional ones.
 	count, memberCount, requiredCount int
 }
 
@@ -232,7 +232,7 @@ func countDueControlProbes(s *sequencer) (due dueProbes) {
 			continue
 		}
 		due.memberCount++
-		if s.pairs.transits.CountReplays(r.Probe) == 0 {
+		if !r.isOptional {
 			due.requiredCount++
 		}
 	}

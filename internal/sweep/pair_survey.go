@@ -26,6 +26,9 @@ func (s *linkSurvey) surveyPairedLink(link *infer.History) (isFinished bool) {
 	}
 	hasFirstProof := s.state.FindExclusiveProof(s.proofs)
 	switch stage := s.sequencer.stage; {
+	case s.isStray(link) && s.hasInstant() && link.IsReturnDoubtful():
+		s.notProvedTwiceCount++
+		return s.surveyControlPass(link, false, true)
 	case s.isStray(link):
 		s.notProvedTwiceCount++
 		s.requests = append(s.requests, request{Proof: plan.Proof{Probe: getProbe(link)}, probeCount: 1, isIndirect: true})
@@ -33,7 +36,7 @@ func (s *linkSurvey) surveyPairedLink(link *infer.History) (isFinished bool) {
 	case s.hasInstant():
 		return s.surveyFilledProof(link, hasFirstProof)
 	case stage == measurement.StageControl:
-		return s.surveyControlPass(link, hasFirstProof)
+		return s.surveyControlPass(link, hasFirstProof, false)
 	case !link.HasExclusiveTrial():
 		s.addRequest(s.newFirstProofRequest(link))
 		return false
@@ -72,7 +75,7 @@ func (s *linkSurvey) surveyScreening(link *infer.History, hasFirstProof bool) (i
 
 // surveyControlPass requests a probe on a control channel, unless link has passed on one whose replay is still to come.
 // A probe at a sink with a gap has no echo, so such a link needs its first proof from another channel.
-func (s *linkSurvey) surveyControlPass(link *infer.History, hasFirstProof bool) (isFinished bool) {
+func (s *linkSurvey) surveyControlPass(link *infer.History, hasFirstProof, isOptional bool) (isFinished bool) {
 	p, probe := s.pairs, getProbe(link)
 	for id := range s.state.ControlPasses(link, s.proofs) {
 		if p.AwaitsReplay(id) {
@@ -103,7 +106,7 @@ func (s *linkSurvey) surveyControlPass(link *infer.History, hasFirstProof bool) 
 		}
 		proof.Weight *= gapProofWeight
 	}
-	s.addRequest(request{Proof: proof, probeCount: 1, needsExclusiveBatch: true, needsControlChannel: true})
+	s.addRequest(request{Proof: proof, probeCount: 1, needsExclusiveBatch: true, needsControlChannel: true, isOptional: isOptional})
 	return false
 }
 
@@ -112,7 +115,7 @@ func (s *linkSurvey) surveyFilledProof(link *infer.History, hasFirstProof bool) 
 	probe := getProbe(link)
 	if s.pairs.transits.IsMismatch(probe) && s.pairs.transits.CountReplays(probe) < maxReplayCount {
 		s.notProvedTwiceCount++
-		return s.surveyControlPass(link, hasFirstProof)
+		return s.surveyControlPass(link, hasFirstProof, true)
 	}
 	if s.state.GetProofStatus(link) == infer.ProvedTwice {
 		if isFinished = s.state.IsConfirmed(link); !isFinished && s.isAwaited(probe) {
@@ -135,7 +138,7 @@ func (s *linkSurvey) surveyFilledProof(link *infer.History, hasFirstProof bool) 
 			return false
 		}
 	}
-	return s.surveyControlPass(link, true)
+	return s.surveyControlPass(link, true, false)
 }
 
 func (w *linkWork) addNeededPair(id measurement.PairID) {

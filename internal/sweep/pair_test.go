@@ -59,7 +59,7 @@ func TestSweepWithPairsWaitsOnce(t *testing.T) {
 	network := sweeptest.NewRandomNetwork(60, 240, 1)
 	run := startRunWithPairs(t, network)
 	assert.InDelta(t, 1, checkMap(t, network, finishVerifiedRun(t, run)), 0)
-	assert.Equal(t, []measurement.Stage{"discover", "screen", "wait", "refresh", "control", "instant", "prove", "publish"}, listStages(run))
+	assert.Equal(t, []measurement.Stage{"discover", "screen", "wait", "refresh", "screen", "control", "instant", "prove", "publish"}, listStages(run))
 }
 
 func TestNoSingleRelayGivesAFalseLink(t *testing.T) {

@@ -30,7 +30,8 @@ type request struct {
 	// needsExclusiveBatch is true if a probe in an open batch would add nothing.
 	needsExclusiveBatch bool
 	// needsControlChannel is true if only a probe on a control channel serves the request. No other request gets one.
-	needsControlChannel bool
+	// isOptional is true if such a request is not worth another wait for channel pairs.
+	needsControlChannel, isOptional bool
 	// isVoided is true if the pair has passed, and only an unaccounted peer keeps that from being a proof.
 	isVoided bool
 	// isFirstProof is true if discovery waits for the request. isIndirect is then the result of State.IsProbablyIndirect.

@@ -58,6 +58,7 @@ type peerState struct {
 	// although it was listed.
 	wasExempt     bool
 	mayBeFormerID bool
+	connections   connectionHistory
 }
 
 // Peers holds the state of each roster entry.

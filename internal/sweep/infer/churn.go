@@ -40,6 +40,7 @@ func (s *State) HasExclusiveFirstPasses() bool {
 // MeasureChurn observes each link from its first pass. With exclusiveOnly,
 // that must be exclusive: a pair that a relay has carried looks like a link that closed.
 // Batches on filled channels observe no link, because they refute the pairs of non-expiring relays too.
+// Nor has a pair closed that a relay without the fills carries.
 func (s *State) MeasureChurn(exclusiveOnly bool) (churn Churn) {
 	parts := make([]Churn, (len(s.peers)+peersPerTask-1)/peersPerTask)
 	parallel.ProcessRanges(len(s.peers), peersPerTask, func(start, end int) { parts[start/peersPerTask] = s.measureChurnInRange(start, end, exclusiveOnly) })
@@ -59,7 +60,7 @@ func (s *State) measureChurnInRange(start, end int, exclusiveOnly bool) (churn C
 		switch {
 		case len(history.failedRuns) == 0:
 			s.addObservedLink(&churn, history, &history.current, exclusiveOnly)
-		case history.failedRuns[0].refutedBy.isFilled():
+		case history.failedRuns[0].refutedBy.isFilled() || history.hasFreshPath():
 			s.addObservedLink(&churn, history, &history.failedRuns[0].run, exclusiveOnly)
 		default:
 			s.addClosedPair(&churn, history, exclusiveOnly)
@@ -84,12 +85,7 @@ func (s *State) addObservedLink(churn *Churn, history *History, passes *run, exc
 }
 
 func (s *State) addClosedPair(churn *Churn, history *History, exclusiveOnly bool) {
-	closed := &history.failedRuns[0]
-	needsExclusiveReturn := s.isRelayDetected || s.settings.ExclusiveChannels || s.settings.Receipts
-	returned := s.findFirstPass(&history.current, needsExclusiveReturn)
-	for index := 1; index < len(history.failedRuns) && returned == nil; index++ {
-		returned = s.findFirstPass(&history.failedRuns[index].run, needsExclusiveReturn)
-	}
+	closed, returned := &history.failedRuns[0], s.findReturn(history)
 	closedUntil := s.now
 	if returned != nil && s.isRefutationConfirmed(closed) {
 		churn.ReturnCount++
@@ -103,6 +99,23 @@ func (s *State) addClosedPair(churn *Churn, history *History, exclusiveOnly bool
 		churn.ClosureCount++
 		churn.LinkSeconds += closed.refutedBy.releasedAt.Sub(first.releasedAt).Seconds()
 	}
+}
+
+// findReturn returns the batch in which a refuted pair was a link again, or nil. With channel pairs, a non-expiring
+// relay explains any passes but those that include one on a control channel, and that no absence has followed.
+func (s *State) findReturn(history *History) *batch {
+	if s.usesPairs() {
+		if history.current.hasControlPass() {
+			return history.current.getFirstBatch()
+		}
+		return nil
+	}
+	needsExclusiveReturn := s.isRelayDetected || s.settings.ExclusiveChannels || s.settings.Receipts
+	returned := s.findFirstPass(&history.current, needsExclusiveReturn)
+	for index := 1; index < len(history.failedRuns) && returned == nil; index++ {
+		returned = s.findFirstPass(&history.failedRuns[index].run, needsExclusiveReturn)
+	}
+	return returned
 }
 
 // findFirstPass returns the batch of the first proof of passes, or nil. With channel pairs, non-expiring

@@ -131,3 +131,36 @@ func (h *History) HasStartedAfter(batchCount int) bool {
 func (h *History) HasFailed() bool { return len(h.failedRuns) > 0 }
 
 func (b *batch) isFilled() bool { return b.pairUse.Pair != 0 && !b.pairUse.IsControl }
+
+
+func (h *History) countControlRefutations() (count int) {
+	for index := range h.failedRuns {
+		if h.failedRuns[index].refutedBy.pairUse.IsControl {
+			count++
+		}
+	}
+	return count
+}
+
+// IsReturnDoubtful reports whether an open pair has failed on a control channel once, and has since passed only on other
+// channels. A further control probe tells a link that has returned from a relay without the fills.
+func (h *History) IsReturnDoubtful() bool {
+	return h.countControlRefutations() == 1 && !h.current.hasControlPass()
+}
+
+func (r *run) hasControlPass() bool {
+	return slices.ContainsFunc(r.trials, func(pass trial) bool { return pass.layer.batch.pairUse.IsControl })
+}
+
+// CountFreshPaths returns the number of pairs that a relay without the fills is known to carry.
+func (s *State) CountFreshPaths() (count int) {
+	for history := range s.failedPairs {
+		if history.hasFreshPath() {
+			count++
+		}
+	}
+	return count
+}
+
+// hasFreshPath reports whether the pair has failed on control channels twice, and has passed in between.
+func (h *History) hasFreshPath() bool { return h.countControlRefutations() > 1 }

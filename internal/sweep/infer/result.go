@@ -18,6 +18,7 @@ func (s *State) applyResult(result *measurement.Result) error {
 	s.applyHorizons(result)
 	responses, hits := mergeObservations(result, len(s.peers))
 	s.tracker.ApplyResponses(record, responses)
+	s.tracker.ApplyConnections(result)
 	s.addUnseenPeers()
 	if peer, found := s.tracker.FindRelayingNonMember(record, responses); found && s.exclusionError == nil {
 		s.exclusionError = fmt.Errorf("peer %q relayed batch %d on a channel that should have expired there", s.GetRoster().Peers[peer].ID, record.ID)

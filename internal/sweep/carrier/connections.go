@@ -1,0 +1,78 @@
+package carrier
+
+import (
+	"slices"
+	"time"
+
+	"gossipmap/internal/measurement"
+)
+
+// maxConnectionCount limits the connections that are remembered for one peer. It has two at a time, and others after a move.
+const maxConnectionCount = 4
+
+type connectionID struct {
+	incarnation uint64
+	number      uint32
+}
+
+// interruption is a period in which a peer has lost its connections to probers that kept their others. Its links have probably closed too.
+type interruption struct {
+	// from and until are the releases of the batches around it. until is zero while it lasts.
+	from, until time.Time
+}
+
+// connectionHistory follows the connections of one peer.
+type connectionHistory struct {
+	// known holds the latest connections, and seenAt the release of the latest batch with one.
+	known         []connectionID
+	seenAt        time.Time
+	interruptions []interruption
+}
+
+// ApplyConnections adds the connections of a valid result.
+func (t *Tracker) ApplyConnections(result *measurement.Result) {
+	current := make([][]connectionID, result.Batch.PeerCount)
+	// steadyProbers holds the incarnations of which at least half of the connections are known.
+	steadyProbers := map[uint64]bool{}
+	for _, observation := range result.Observations {
+		knownCount := 0
+		for _, record := range observation.Peers {
+			id := connectionID{observation.Incarnation, record.Connection}
+			current[record.Peer] = append(current[record.Peer], id)
+			if slices.Contains(t.peers[record.Peer].connections.known, id) {
+				knownCount++
+			}
+		}
+		steadyProbers[observation.Incarnation] = knownCount > 0 && 2*knownCount >= len(observation.Peers)
+	}
+	for peer, ids := range current {
+		if len(ids) > 0 || result.Batch.Members.Contains(measurement.PeerIndex(peer)) {
+			t.peers[peer].connections.addBatch(ids, steadyProbers, result.Batch.ReleasedAt)
+		}
+	}
+}
+
+func (h *connectionHistory) addBatch(current []connectionID, steadyProbers map[uint64]bool, releasedAt time.Time) {
+	hasPersisted := slices.ContainsFunc(current, func(id connectionID) bool { return slices.Contains(h.known, id) })
+	isOpen := len(h.interruptions) > 0 && h.interruptions[len(h.interruptions)-1].until.IsZero()
+	if !isOpen && !hasPersisted && slices.ContainsFunc(h.known, func(id connectionID) bool { return steadyProbers[id.incarnation] }) {
+		h.interruptions, isOpen = append(h.interruptions, interruption{from: h.seenAt}), true
+	}
+	switch last := len(h.interruptions) - 1; {
+	case len(current) == 0:
+		return
+	case isOpen && hasPersisted: // the peer has only missed batches
+		h.interruptions = h.interruptions[:last]
+	case isOpen:
+		h.interruptions[last].until = releasedAt
+	}
+	h.known = append(slices.DeleteFunc(h.known, func(id connectionID) bool { return slices.Contains(current, id) }), current...)
+	h.known, h.seenAt = h.known[max(0, len(h.known)-maxConnectionCount):], releasedAt
+}
+
+// WasInterrupted reports whether peer may have been offline at some time from start to end.
+func (p *Peers) WasInterrupted(peer measurement.PeerIndex, start, end time.Time) bool {
+	return slices.ContainsFunc(p.peers[peer].connections.interruptions, func(period interruption) bool {
+		return period.from.Before(end) && (period.until.IsZero() || period.until.After(start))
+	})
+}

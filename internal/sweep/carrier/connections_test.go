@@ -1,0 +1,44 @@
+package carrier
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"gossipmap/gossip"
+	"gossipmap/internal/measurement"
+)
+
+// Peer 0 has connection 1 to prober 1, like three others, and batches are 10 s apart.
+func TestOnlyAConnectionThatBreaksAloneIsAnInterruption(t *testing.T) {
+	// step gives the prober's incarnation, the connection of peer 0 (0 for none), and that of the others.
+	type step struct{ incarnation, connection, others uint32 }
+	for name, test := range map[string]struct {
+		steps         []step
+		isInterrupted bool
+	}{
+		"steady":                     {[]step{{1, 1, 1}, {1, 1, 1}}, false},
+		"reconnected":                {[]step{{1, 2, 1}}, true},
+		"offline":                    {[]step{{1, 0, 1}, {1, 0, 1}}, true},
+		"back at another prober":     {[]step{{1, 0, 1}, {2, 1, 1}}, true},
+		"missed a batch":             {[]step{{1, 0, 1}, {1, 1, 1}}, false},
+		"prober restarted":           {[]step{{2, 1, 1}}, false},
+		"prober reconnected to all":  {[]step{{1, 2, 2}}, false},
+		"offline after the interval": {[]step{{1, 1, 1}, {1, 0, 1}, {1, 2, 1}}, false},
+	} {
+		start, tracker := time.Unix(0, 0), Tracker{}
+		tracker.ApplyRosterChange(&measurement.RosterChange{Joined: make([]gossip.DirectoryEntry, 4)})
+		for index, step := range append([]step{{1, 1, 1}}, test.steps...) {
+			observation := &measurement.Observation{Incarnation: uint64(step.incarnation)}
+			for peer, connection := range []uint32{step.connection, step.others, step.others, step.others} {
+				if connection != 0 {
+					observation.Peers = append(observation.Peers, measurement.PeerRecord{Peer: measurement.PeerIndex(peer), Connection: connection})
+				}
+			}
+			batch := &measurement.Batch{PeerCount: 4, ReleasedAt: start.Add(time.Duration(index) * 10 * time.Second)}
+			tracker.ApplyConnections(&measurement.Result{Batch: batch, Observations: []*measurement.Observation{observation}})
+		}
+		assert.Equal(t, test.isInterrupted, tracker.WasInterrupted(0, start.Add(time.Second), start.Add(5*time.Second)), name)
+	}
+}
