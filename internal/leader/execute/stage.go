@@ -32,7 +32,7 @@ func (s stager) stageNextBatch(now time.Time) *batch {
 	if b.State == source.Queued {
 		s.startStaging(b, now)
 	}
-	if now.Sub(b.EnteredAt) > min(timing.MaxStagedTime, s.rules.expiry.Shortest*2/3) {
+	if age := now.Sub(b.EnteredAt); age > timing.MaxStagedTime || age > s.rules.expiry.Shortest*2/3 && !b.Kind.IsAtomic() { // a frame stages nothing
 		s.abandonBatch(b, now)
 		return nil
 	}
