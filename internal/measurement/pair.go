@@ -70,6 +70,8 @@ type PairSupply struct {
 	Pairs []PairStatus
 	// LayerCount is the most layers that a batch on a pair can have.
 	LayerCount int
+	// IsFull is true if the budget cannot renew another pair until one of Pairs is used.
+	IsFull bool
 	// GossipLeft is the number of messages that batches may gossip before the oldest unseeded pair is seeded.
 	GossipLeft int
 }

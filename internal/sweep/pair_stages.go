@@ -271,6 +271,9 @@ func needsAnotherWait(s *sequencer) bool {
 	if canUsePair(s) || s.pairs.HasBatchInFlight() || s.hasInstant() && len(s.pairs.ListDueReplays(s.work.neededPairs)) > 0 {
 		return false
 	}
+	if !s.hasInstant() && s.pairs.GetSupply().IsFull && len(s.pairs.ListUnusedPairs()) == 0 { // no fill could start
+		return false
+	}
 	dueShare := float64(countDueControlProbes(s).requiredCount) / float64(max(1, s.work.linkCount))
 	return dueShare > 0.5 || dueShare > maxLostShare && s.rejectionCount < maxRejectionCount && hasSpareTime(s) // the former would be refused
 }

@@ -226,3 +226,23 @@ func (s *Set) getPairLimit() int {
 	creditTime := time.Duration(s.GetLimit()-1) * (s.Pool.Expiry.Shortest - renewalLead)
 	return min(maxPairCount, int(creditTime/pairCreditTime))
 }
+
+// hasRoom reports whether the budget can renew both channels of a further pair, besides those that the others have or will get.
+func (s *Set) hasRoom() bool {
+	channelCount := 2 + len(s.record.Pairs)
+	for _, r := range s.record.Pairs {
+		if r.State != pairUsed && s.Pool.FindChannel(r.ControlChannel) != nil {
+			channelCount++
+		}
+	}
+	return channelCount <= 2*s.getPairLimit()
+}
+
+// removeProbedControlChannels makes room for further pairs, at the cost of the retries on these.
+func (s *Set) removeProbedControlChannels(now time.Time) {
+	for _, r := range s.record.Pairs {
+		if r.HasControlRelease {
+			s.Pool.RemoveChannel(r.ControlChannel, now)
+		}
+	}
+}

@@ -75,7 +75,10 @@ func (s *Set) buildFill(pairCount int, now time.Time) *layout {
 	case unusedCount < pairCount && s.extraCount == 0:
 		s.extraCount = max(0, min(pairCount/4, pairCount-s.record.FirstDemand))
 	}
-	needsHead := unusedCount < pairCount+s.extraCount && len(s.record.Pairs) < s.getPairLimit() && s.countGossipLeft() > 3*s.GetLimit()
+	if unusedCount < pairCount && !s.hasRoom() {
+		s.removeProbedControlChannels(now)
+	}
+	needsHead := unusedCount < pairCount+s.extraCount && s.hasRoom() && s.countGossipLeft() > 3*s.GetLimit()
 	if !needsHead {
 		s.extraCount = 0
 	}
