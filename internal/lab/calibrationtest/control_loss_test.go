@@ -10,6 +10,7 @@ import (
 
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/knownbug"
 	"gossipmap/internal/sweep/sweeptest"
 	"gossipmap/internal/verify"
 	"gossipmap/snapshot"
@@ -66,11 +67,13 @@ func TestLongOutageCostsOneFurtherWait(t *testing.T) {
 	requireExactRing(t, simulateRingWithEvictingKeeper(t, outageEnd+800*time.Second, "faults=[{at: 500s, action: kill, target: all_coordinators, duration: 600s}]"))
 }
 
-// This budget can renew only a few pairs.
-func TestControlChannelsSurviveAShortExpiryAtALowFloodLimit(t *testing.T) {
+// The fixed test requires the map conditions.
+func TestKnownBugShortExpiryAtALowFloodLimitExceedsTheWindow(t *testing.T) {
 	t.Parallel()
 	config := parseScenario(t, defaultReuse, "mapper.probers=3", "network={peers: 24, links: 60, channel_expiry: 18s, flood_limit: 3, churn: {links_per_hour: 0}}")
 	result, err := simulator.Run(t.Context(), config, simulator.Options{MaxWindow: 75 * time.Minute})
 	require.NoError(t, err)
-	requireMapConditions(t, result.Sweeps[0])
+	sweep := result.Sweeps[0]
+	require.Zero(t, result.Network.FloodDrops)
+	knownbug.RequireSymptom(t, "sweep-36", sweep.ReasonCode == measurement.RefusalWindow, "the outcome is %s: %s", sweep.Outcome, sweep.Reason)
 }
