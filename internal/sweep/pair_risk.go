@@ -18,11 +18,9 @@ func (e *Engine) addTwoPathRisks(links []provedLink) (sum float64) {
 	for pair, isScreened := range e.state.ControlFailures() {
 		groups[isScreened].Failures = append(groups[isScreened].Failures, pair)
 	}
-	passRate := e.pairs.census.EstimatePassRate(e.state.EstimateRelayCount(e.selectMappedPeers()), len(links))
-	// The census omits the pairs that are candidates at its time. All of them together have about linkCount * meanDegree paths.
-	passRate += float64(e.state.CountFreshPaths()) / max(1, float64(len(links))*e.getMeanDegree())
+	passRates := e.pairs.census.EstimatePassRates(e.state.EstimateRelayCount(e.selectMappedPeers()), e.state.CountFreshPaths(), e.state.GetTable())
 	for _, isScreened := range [...]bool{false, true} {
-		for index, risk := range pairing.EstimateRisks(*groups[isScreened], e.state.GetTable(), passRate, &e.pairs.transits) {
+		for index, risk := range pairing.EstimateRisks(*groups[isScreened], e.state.GetTable(), passRates, &e.pairs.transits) {
 			links[indexes[isScreened][index]].risk += risk
 			sum += risk
 		}

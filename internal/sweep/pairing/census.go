@@ -23,8 +23,9 @@ const (
 // Census is a batch on a filled channel whose markers can cross no known link. Only a new link, or a
 // hidden relay that lacks the fill, can cause a hit. It relates their number to that of the mapped peers.
 type Census struct {
-	// hitCount counts the markers that have reached a sink, and pathCount the paths from a source to a sink through one mapped peer.
-	hitCount, pathCount float64
+	// hitCount counts the markers that have reached a sink, and tested sums the pairs of a source and a sink.
+	hitCount float64
+	tested   Weights
 }
 
 // PlanCensus returns up to layerCount layers with random sinks, each of which is a sink once. A source is adjacent to no sink
@@ -82,25 +83,35 @@ func (c *Census) AddResult(result *measurement.Result, table *pairs.Table) {
 	}
 	c.hitCount += float64(len(hits))
 	unconfirmed := pairs.NewSet(table.GetPeerCount(), result.Batch.Unconfirmed...)
-	countNeighbors := func(peers []measurement.PeerIndex) []float64 {
-		counts := make([]float64, table.GetPeerCount())
+	countNeighbors := func(peers []measurement.PeerIndex) (counts []float64, degreeWeight float64) {
+		counts = make([]float64, table.GetPeerCount())
 		for _, peer := range slices.DeleteFunc(slices.Clone(peers), unconfirmed.Contains) {
+			degreeWeight += weighDegree(table, peer)
 			for _, neighbor := range table.GetNeighbors(peer) {
 				counts[neighbor]++
 			}
 		}
-		return counts
+		return counts, degreeWeight
 	}
+	randomFactor := getRandomFactor(table)
 	for _, layer := range result.Batch.Layers {
-		c.pathCount += floats.Dot(countNeighbors(layer.Sources), countNeighbors(layer.Sinks))
+		sourceCounts, sourceWeight := countNeighbors(layer.Sources)
+		sinkCounts, sinkWeight := countNeighbors(layer.Sinks)
+		c.tested.add(Weights{Clustered: floats.Dot(sourceCounts, sinkCounts), Random: randomFactor * sourceWeight * sinkWeight})
 	}
 }
 
-// EstimatePassRate returns the chance that a pair without a link passes on a filled channel, for each mapped common neighbor that it has.
-// A relay copies one neighbor in a batch, so at the mean degree it adds 1/(2 linkCount) to that rate.
-func (c *Census) EstimatePassRate(relayCount float64, linkCount int) float64 {
-	priorRate := priorFreshShare * (relayCount + undetectedRelayCount) / float64(2*max(1, linkCount))
-	return (c.hitCount + priorHitCount) / (c.pathCount + priorHitCount/priorRate)
+// EstimatePassRates returns the chance that a pair without a link passes on a filled channel, for each unit of its Weights.
+// freshPairCount pairs are known to have a fresh path: the census omits those that are candidates at its time.
+func (c *Census) EstimatePassRates(relayCount float64, freshPairCount int, table *pairs.Table) Weights {
+	// A relay copies one neighbor in a batch, so at the mean degree it adds 1/endCount to the rate.
+	endCount := float64(2 * max(1, table.GetCandidateCount()))
+	priorWeight := priorHitCount * endCount / (priorFreshShare * (relayCount + undetectedRelayCount))
+	knownRate := float64(2*freshPairCount*table.GetPeerCount()) / (endCount * endCount)
+	return Weights{
+		Clustered: knownRate + (c.hitCount+priorHitCount)/(c.tested.Clustered+priorWeight),
+		Random:    knownRate + (c.hitCount+priorHitCount)/(c.tested.Random+priorWeight),
+	}
 }
 
 // IsPrecise reports whether a further batch would hardly change the pass rate.

@@ -81,14 +81,14 @@ func TestRiskFollowsTheFailuresAndTheChangedTransit(t *testing.T) {
 	var transits Transits
 	replayRing(&transits, 10, 1, 4*time.Millisecond)
 	group, table := Group{Links: listRingLinks()}, newRingTable()
-	assert.Zero(t, floats.Sum(EstimateRisks(group, table, 0.01, &transits)))
+	assert.Zero(t, floats.Sum(EstimateRisks(group, table, Weights{0.01, 0.01}, &transits)))
 
 	group.Failures = []measurement.Probe{{Source: 0, Sink: 20}}
-	distant := EstimateRisks(group, table, 0.01, &transits)
+	distant := EstimateRisks(group, table, Weights{0.01, 0.01}, &transits)
 	assert.Greater(t, distant[0], 10*distant[1])
 
 	group.Failures = []measurement.Probe{{Source: 0, Sink: 2}}
-	assert.Greater(t, floats.Sum(EstimateRisks(group, table, 0.01, &transits)), 2*floats.Sum(distant), "with a common neighbor")
+	assert.Greater(t, floats.Sum(EstimateRisks(group, table, Weights{0.01, 0.01}, &transits)), 2*floats.Sum(distant), "with a common neighbor")
 }
 
 func TestCensusCrossesNoKnownLink(t *testing.T) {
@@ -111,7 +111,9 @@ func TestCensusCrossesNoKnownLink(t *testing.T) {
 
 func TestPassRateStartsAtThePriorAndApproachesTheCensus(t *testing.T) {
 	var empty Census
-	assert.InDelta(t, priorFreshShare*100/2000, empty.EstimatePassRate(99, 1000), 1e-9)
-	large := Census{hitCount: 1000, pathCount: 1e6}
-	assert.InEpsilon(t, 1e-3, large.EstimatePassRate(99, 1000), 0.01)
+	table := newRingTable()
+	assert.InDelta(t, priorFreshShare*10/80, empty.EstimatePassRates(9, 0, table).Random, 1e-9)
+	large := Census{hitCount: 1000, tested: Weights{1e6, 2e6}}
+	assert.InEpsilon(t, 1e-3, large.EstimatePassRates(9, 0, table).Clustered, 0.01)
+	assert.InEpsilon(t, 5e-4+1.0/80, large.EstimatePassRates(9, 1, table).Random, 0.01)
 }

@@ -18,19 +18,21 @@ type Group struct {
 }
 
 // EstimateRisks returns, for each of group.Links, the chance that two paths have carried its probes.
-// passRate is that of the census, and table holds the mapped links.
-func EstimateRisks(group Group, table *pairs.Table, passRate float64, transits *Transits) []float64 {
-	weighPair := newPairWeight(table)
+// passRates is the result of Census.EstimatePassRates, and table holds the mapped links.
+func EstimateRisks(group Group, table *pairs.Table, passRates Weights, transits *Transits) []float64 {
+	randomFactor := getRandomFactor(table)
 	weights, buckets := make([]float64, len(group.Links)), make([]int, len(group.Links))
 	var bucketWeights [unknownChange + 1]float64
 	for index, link := range group.Links {
-		weights[index], buckets[index] = weighPair(link), transits.getChangeBucket(link)
+		both := weighPair(table, randomFactor, link)
+		weights[index], buckets[index] = both.Clustered+both.Random, transits.getChangeBucket(link)
 		bucketWeights[buckets[index]] += weights[index]
 	}
-	expectedCount := 0.0
+	var failed Weights
 	for _, failure := range group.Failures {
-		expectedCount += min(1, passRate*weighPair(failure))
+		failed.add(weighPair(table, randomFactor, failure))
 	}
+	expectedCount := max(passRates.Clustered*failed.Clustered, passRates.Random*failed.Random)
 	// A false link has the transits of two paths, so it is in a bucket with that bucket's share. A bucket without a link holds none.
 	unknownShare := bucketWeights[unknownChange] / floats.Sum(bucketWeights[:])
 	risks := make([]float64, len(group.Links))
@@ -44,27 +46,40 @@ func EstimateRisks(group Group, table *pairs.Table, passRate float64, transits *
 	return risks
 }
 
-// newPairWeight returns a function that predicts how many hidden common neighbors a pair has, relative to the mapped ones:
-// those that it has, which shows clusters, and as many as its degrees would give it at random. It is above 0.
-func newPairWeight(table *pairs.Table) func(measurement.Probe) float64 {
+// Weights predicts how many hidden common neighbors pairs have, relative to the mapped ones, in two ways. Hidden peers
+// may be in the clusters of the mapped ones, or may choose their neighbors at random.
+type Weights struct{ Clustered, Random float64 }
+
+func (w *Weights) add(other Weights) {
+	w.Clustered, w.Random = w.Clustered+other.Clustered, w.Random+other.Random
+}
+
+// getRandomFactor returns the common neighbors that a pair has at random, for each unit of the product of its weighDegree.
+func getRandomFactor(table *pairs.Table) float64 {
 	var endCount, pathCount float64
 	for peer := range measurement.PeerIndex(table.GetPeerCount()) {
 		degree := float64(len(table.GetNeighbors(peer)))
-		endCount, pathCount = endCount+degree, pathCount+degree*degree
+		endCount, pathCount = endCount+weighDegree(table, peer), pathCount+degree*(degree-1)
 	}
-	return func(pair measurement.Probe) float64 {
-		first, second := table.GetNeighbors(pair.Source), table.GetNeighbors(pair.Sink)
-		weight := float64(1+len(first)) * float64(1+len(second)) * (1 + pathCount) / (1 + endCount*endCount)
-		for len(first) > 0 && len(second) > 0 {
-			switch {
-			case first[0] < second[0]:
-				first = first[1:]
-			case first[0] > second[0]:
-				second = second[1:]
-			default:
-				weight, first, second = weight+1, first[1:], second[1:]
-			}
+	return (1 + pathCount) / (endCount * endCount)
+}
+
+// weighDegree is above 0, because a peer without a mapped link can have hidden ones.
+func weighDegree(table *pairs.Table, peer measurement.PeerIndex) float64 {
+	return float64(1 + len(table.GetNeighbors(peer)))
+}
+
+func weighPair(table *pairs.Table, randomFactor float64, pair measurement.Probe) Weights {
+	weights := Weights{Random: randomFactor * weighDegree(table, pair.Source) * weighDegree(table, pair.Sink)}
+	for first, second := table.GetNeighbors(pair.Source), table.GetNeighbors(pair.Sink); len(first) > 0 && len(second) > 0; {
+		switch {
+		case first[0] < second[0]:
+			first = first[1:]
+		case first[0] > second[0]:
+			second = second[1:]
+		default:
+			weights.Clustered, first, second = weights.Clustered+1, first[1:], second[1:]
 		}
-		return weight
 	}
+	return weights
 }
