@@ -5,7 +5,7 @@ import "time"
 // Stage is the part of a sweep that is running. internal/sweep/stage.go has the transitions.
 type Stage string
 
-// The stages, in their usual order. A sweep without channel pairs omits StageFill, StageScreen and StageControl.
+// The stages, in their usual order. A sweep without channel pairs omits StageFill, StageScreen, StageControl and StageBracket.
 const (
 	// StageBackOff waits for another cluster to leave the network.
 	StageBackOff Stage = "back-off"
@@ -26,6 +26,8 @@ const (
 	StageReceipts Stage = "receipts"
 	// StageControl proves each link on a control channel.
 	StageControl Stage = "control"
+	// StageBracket probes each link just before the instant, and again just after it, where links may reopen.
+	StageBracket Stage = "bracket"
 	// StageInstant waits for the instant to be saved.
 	StageInstant Stage = "instant"
 	// StageStars proves the links of hubs after the instant, and StageProve all others.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/parallel"
@@ -23,6 +24,8 @@ type provedLink struct {
 	// transits holds all proofs of the link.
 	transits []delay.Transit
 	delay    snapshot.Delay
+	// lastPassAt and nextPassAt are the times of its nearest proofs before and after the instant.
+	lastPassAt, nextPassAt time.Time
 	// risk is the chance that the pair had no link at the instant.
 	risk float64
 }
@@ -141,8 +144,18 @@ func (e *Engine) citeProofs(link *provedLink, proofs []infer.Proof) {
 	}
 	evidence := []snapshot.Evidence{e.state.BuildEvidence(citations[0]), e.state.BuildEvidence(citations[1])}
 	provedAt, instant := evidence[0].ObservedAt.Time(), e.state.GetInstant()
-	if !e.state.WasInterrupted(link.A, provedAt, instant) && !e.state.WasInterrupted(link.B, provedAt, instant) {
-		link.evidence, link.transits = evidence, listTransits(proofs)
+	if e.state.WasInterrupted(link.A, provedAt, instant) || e.state.WasInterrupted(link.B, provedAt, instant) {
+		return
+	}
+	link.evidence, link.transits, link.lastPassAt, link.nextPassAt = evidence, listTransits(proofs), provedAt, evidence[1].ObservedAt.Time()
+	for _, proof := range proofs {
+		switch releasedAt := proof.GetReleaseTime(); {
+		case e.pairs == nil || !proof.IsExclusive(): // only a bracket is nearer than the cited proofs
+		case proof.IsBefore(instant) && releasedAt.After(link.lastPassAt):
+			link.lastPassAt = releasedAt
+		case proof.IsAfter(instant) && releasedAt.Before(link.nextPassAt):
+			link.nextPassAt = releasedAt
+		}
 	}
 }
 

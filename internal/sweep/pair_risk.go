@@ -52,6 +52,9 @@ func (e *Engine) planCensus(slot batchSlot) measurement.Plan {
 	return measurement.Plan{Layers: layers}
 }
 
+// hasTransitMismatch reports whether link is withheld for its transits. A link beside a faster path through an old relay has a slower
+// replay too, and needs no relay without the fills. It only bears more of the risk, unless the census shows that such a relay may exist.
 func (e *Engine) hasTransitMismatch(link *infer.History) bool {
-	return e.pairs != nil && e.pairs.transits.IsMismatch(getProbe(link))
+	p, probe := e.pairs, getProbe(link)
+	return p != nil && p.transits.IsMismatch(probe) && (p.census.HasHit() || !p.transits.IsReplaySlower(probe))
 }

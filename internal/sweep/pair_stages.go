@@ -39,8 +39,6 @@ const (
 	maxScreeningPassCount = 8
 	// A pair that is usable later than maxPairDelay is worth another wait, with its refresh.
 	maxPairDelay = 3 * time.Minute
-	// earlyInstantRiskFactor is the growth of the risk of reopened links if the rediscovery precedes the second proofs.
-	earlyInstantRiskFactor = 4
 )
 
 // pairProofs is the engine's state of the channel pairs.
@@ -59,6 +57,7 @@ type pairProofs struct {
 	// screeningStart is the number of results before the latest screening.
 	screeningStart int
 	trend          discoveryTrend
+	bracket        bracketState
 	// lastResultAt is the probing time at the latest result on a pair.
 	lastResultAt time.Duration
 	// peerCount is the roster length at the start of the control stage, or 0 before. Later joiners get no role.
@@ -113,19 +112,15 @@ func estimatePairPassTime(s *sequencer) time.Duration {
 	return time.Duration(estimatePassBatchCount(s)) * period
 }
 
-// getControlDelay returns the time until the control pass should start. If hardly any link reopens, that is as soon as possible,
-// and the rediscovery fills the wait for the filled channels. Otherwise the two passes are adjacent.
+// getControlDelay returns the time until the control pass should start. The rediscovery or the bracket takes two passes
+// between it and the pass on the filled channels.
 func getControlDelay(s *sequencer) time.Duration {
 	unused := s.pairs.ListUnusedPairs()
 	if len(unused) == 0 {
 		return math.MaxInt64 / 2
 	}
 	last, passTime := unused[min(len(unused), estimatePassBatchCount(s))-1], estimatePairPassTime(s)
-	workTime := 2*passTime + resultDelay
-	if earlyInstantRiskFactor*s.forecast.estimateRefreshedRisk(s) < s.getHighRisk() {
-		workTime += 2 * passTime
-	}
-	return max(unused[0].ControlIn, last.FilledIn-workTime)
+	return max(unused[0].ControlIn, last.FilledIn-4*passTime-resultDelay)
 }
 
 func estimateRefreshTime(s *sequencer) time.Duration {
@@ -241,12 +236,13 @@ func countDueControlProbes(s *sequencer) (due dueProbes) {
 
 // needsControlBatch reports whether enough probes are due for another pair. Each pair costs a window after the wait.
 func needsControlBatch(s *sequencer) bool {
-	share := deferredControlShare
-	if s.hasInstant() && len(s.pairs.ListDueReplays(s.work.neededPairs)) == 0 {
+	// The last pairs wait for the results in flight, whose failures they then serve too.
+	share, arePairsScarce := deferredControlShare, len(s.pairs.ListUnusedPairs()) <= countSpares(s)
+	if s.hasInstant() && len(s.pairs.ListDueReplays(s.work.neededPairs)) == 0 && (!arePairsScarce || !s.pairs.HasBatchInFlight()) {
 		share = leftoverShare / 2
 	}
 	due := countDueControlProbes(s)
-	if len(s.pairs.ListUnusedPairs()) <= countSpares(s) { // a pair serves only one link of a gap peer
+	if arePairsScarce { // a pair serves only one link of a gap peer
 		due.count = due.memberCount
 	}
 	if s.work.isSmallNetwork && share < deferredControlShare && due.memberCount > 0 {

@@ -89,7 +89,7 @@ func (r churnRates) assignRisks(links []provedLink, instant time.Time) {
 	}
 	for index, returnRate := range r.listReturnRates(histories) {
 		link := &links[index]
-		before, after := instant.Sub(link.evidence[0].ObservedAt.Time()), link.evidence[1].ObservedAt.Time().Sub(instant)
+		before, after := instant.Sub(link.lastPassAt), link.nextPassAt.Sub(instant)
 		link.risk = reopenedCountMargin * r.closureRate * before.Seconds() * min(1, returnRate*(after+retryDelay).Seconds())
 	}
 }

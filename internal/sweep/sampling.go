@@ -31,12 +31,15 @@ type samplingState struct {
 }
 
 func enterSampling(s *sequencer) {
+	pass := startLinkPass(s)
+	s.sampling = samplingState{pass: pass, linkCount: len(pass.links), startedAt: s.pace.probingTime, earlierTime: s.sampling.earlierTime}
+}
+
+// startLinkPass returns a pass over the candidate links between usable members.
+func startLinkPass(s *sequencer) repetition {
 	usable := s.selectUsableMembers()
 	links := slices.DeleteFunc(listCandidates(&s.state), func(link *infer.History) bool { return !usable.Contains(link.A) || !usable.Contains(link.B) })
-	s.sampling = samplingState{
-		pass:      repetition{links: links, startedAt: s.state.GetTime(), earlierBatchCount: s.state.GetBatchCount()},
-		linkCount: len(links), startedAt: s.pace.probingTime, earlierTime: s.sampling.earlierTime,
-	}
+	return repetition{links: links, startedAt: s.state.GetTime(), earlierBatchCount: s.state.GetBatchCount()}
 }
 
 // hasSpareTime reports whether optional probes risk neither max_window nor a long wait for a channel.

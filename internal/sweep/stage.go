@@ -4,9 +4,9 @@ import "gossipmap/internal/measurement"
 
 // This file is the state machine of a sweep. The stages from back-off to fill precede it, and belong to the executor.
 //
-//	with channel pairs:  discover -> screen -> wait -> refresh -> screen -> control -> instant
+//	with channel pairs:  discover -> screen -> wait -> refresh -> screen -> control -> [bracket] -> instant
 //	without:             discover -> wait -> refresh -> [receipts] -> instant
-//	after the instant:   [stars] -> prove -> finish -> rediscover -> prove -> finish -> [sample] -> publish
+//	after the instant:   [bracket or stars] -> prove -> finish -> rediscover -> prove -> finish -> [sample] -> publish
 //
 // With channel pairs, the stage prove includes the work of stars and rediscover. A sweep with exclusive channels first runs the
 // stages before the instant in open batches. A change of the objective returns to discover, or to the first stage after the instant.
@@ -37,6 +37,8 @@ func (s *sequencer) getStageRule() stageRule {
 		return stageRule{enterReceipts, listReceiptDemand}
 	case s.stage == measurement.StageControl:
 		return stageRule{enterControl, listControlDemand}
+	case s.stage == measurement.StageBracket:
+		return stageRule{enterBracket, listBracketDemand}
 	case s.stage == measurement.StageStars:
 		return stageRule{enterStars, listStarDemand}
 	case s.stage == measurement.StageProve && usesPairs:
@@ -57,6 +59,8 @@ func (s *sequencer) getStageRule() stageRule {
 // chooseFirstStage returns the stage with which an objective starts.
 func (s *sequencer) chooseFirstStage() measurement.Stage {
 	switch {
+	case s.hasInstant() && s.pairs != nil && s.pairs.bracket.isOpen:
+		return measurement.StageBracket
 	case s.hasInstant() && s.pairs != nil:
 		return measurement.StageProve
 	case s.hasInstant():
@@ -94,7 +98,9 @@ func (s *sequencer) chooseStageWithPairs() measurement.Stage {
 	case stage == measurement.StageRefresh && isPairRefreshOver(s):
 		leavePairRefresh(s)
 		return measurement.StageScreen
-	case stage == measurement.StageControl && isControlOver(s):
+	case stage == measurement.StageControl && isControlOver(s) && needsBracket(s):
+		return measurement.StageBracket
+	case stage == measurement.StageControl && isControlOver(s), stage == measurement.StageBracket && isBracketOver(s):
 		return measurement.StageInstant
 	case stage == measurement.StageControl && needsAnotherWait(s):
 		return measurement.StageWait
@@ -131,7 +137,7 @@ func (s *sequencer) chooseStageWithoutPairs() measurement.Stage {
 
 func (s *sequencer) chooseStageAfterInstant() measurement.Stage {
 	switch stage := s.stage; {
-	case stage == measurement.StageStars && areStarsOver(s):
+	case stage == measurement.StageStars && areStarsOver(s), stage == measurement.StageBracket && isBracketOver(s):
 		return measurement.StageProve
 	case stage == measurement.StageProve && needsLaterInstant(s):
 		s.rejectInstant()

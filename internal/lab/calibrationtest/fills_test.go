@@ -5,11 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/lab/simulator"
+	"gossipmap/internal/lab/truth"
 	"gossipmap/internal/measurement"
-	"gossipmap/snapshot"
 )
 
 // simulateRing returns the sweep of a ring of 20 peers, of which one is a hidden keeper.
@@ -82,9 +83,25 @@ func TestLinksNewerThanTheFillsArePublished(t *testing.T) {
 }
 
 func TestLinksOfPeersThatJoinDuringTheWaitArePublished(t *testing.T) {
-	sweep := runSmallNetwork(t, simulator.Options{}, defaultReuse, "network.peers=200", "network.links=1000",
-		"network.unreachable_fraction=0.15", "network.churn={links_per_hour: 0.05, peers_per_hour: 0.2}").Sweeps[0]
+	result := runSmallNetwork(t, simulator.Options{}, defaultReuse, "network.peers=200", "network.links=1000",
+		"network.unreachable_fraction=0.15", "network.churn={links_per_hour: 0.05, peers_per_hour: 0.2}")
+	sweep := result.Sweeps[0]
 	requireMapConditions(t, sweep)
-	require.GreaterOrEqual(t, sweep.Score.Recall.Instant.GetFraction(), 0.98)
-	require.Equal(t, snapshot.GradeGood, sweep.Snapshot.Quality.Grade, sweep.Snapshot.Quality.Reasons)
+	// A joiner must be a member of an exclusive channel at the refresh, and the other end must have the control channels.
+	window, joinTimes, isReachable, isPublished := sweep.Snapshot.Window, map[string]time.Time{}, map[string]bool{}, map[[2]string]bool{}
+	for _, peer := range result.Truth.Peers {
+		joinTimes[peer.ID], isReachable[peer.ID] = peer.Joined, peer.Kind == truth.KindNormal
+	}
+	for _, link := range sweep.Snapshot.Links {
+		isPublished[[2]string{link.A, link.B}], isPublished[[2]string{link.B, link.A}] = true, true
+	}
+	linkCount := 0
+	for _, link := range result.Truth.Links {
+		if isReachable[link.A] && isReachable[link.B] && joinTimes[link.A].IsZero() != joinTimes[link.B].IsZero() &&
+			link.IsAliveThroughout(window.Instant.Time().Add(-4*time.Minute), window.End.Time()) {
+			assert.True(t, isPublished[[2]string{link.A, link.B}], "link %s-%s", link.A, link.B)
+			linkCount++
+		}
+	}
+	require.Greater(t, linkCount, 20)
 }

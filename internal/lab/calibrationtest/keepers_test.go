@@ -39,7 +39,7 @@ func TestAlarmLeadsToReusedChannelsAcrossLeadersAndSweeps(t *testing.T) {
 	require.NotZero(t, getAlarmTime(sweeps[0]))
 	requireMapConditions(t, sweeps[1])
 	require.True(t, sweeps[1].Snapshot.Settings.ReusedChannels)
-	require.WithinDuration(t, getAlarmTime(sweeps[0]), getAlarmTime(sweeps[1]), 0)
+	require.Zero(t, getAlarmTime(sweeps[1]), "it inherits the alarm")
 }
 
 // With a mean degree of 3, some relays have two links, and no canary detects those.

@@ -15,6 +15,8 @@ type Owner interface {
 	// GetHiddenExpiry returns the time after which every hidden peer that can relay on the channel has lost it,
 	// if that can be later than its lifetime implies, and otherwise 0.
 	GetHiddenExpiry() Time
+	// HasFilled reports whether peer has received blockers at the sequences of the channel's batch.
+	HasFilled(peer measurement.PeerIndex) bool
 	// CanRelease is false if the planned batch must be abandoned.
 	CanRelease() bool
 	// RecordPlan reports whether the channel has room for a batch of layerCount layers, and then takes that batch.

@@ -103,6 +103,8 @@ func (o controlOwner) GetEarliestRelease() channel.Time { return o.pair.SeededUn
 
 func (controlOwner) GetHiddenExpiry() channel.Time { return 0 }
 
+func (controlOwner) HasFilled(measurement.PeerIndex) bool { return false }
+
 // CanRelease is false if a batch on whose messages the offer relied was abandoned.
 func (o controlOwner) CanRelease() bool { return o.pair.PostSeedCount >= minPostSeedCount }
 
@@ -124,6 +126,12 @@ func (o filledOwner) GetHiddenExpiry() channel.Time {
 		return 0
 	}
 	return o.set.getExclusiveTime(o.pair, o.pair.SeededUntil, o.pair.IgnoreDuration)
+}
+
+// HasFilled is false for a peer that lacks the control channel, whose start was in the same frames.
+func (o filledOwner) HasFilled(peer measurement.PeerIndex) bool {
+	control := o.set.Pool.FindChannel(o.pair.ControlChannel)
+	return control == nil || control.Confirmed.Test(uint(peer))
 }
 
 func (filledOwner) CanRelease() bool { return true }

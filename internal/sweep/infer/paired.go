@@ -80,7 +80,7 @@ func (s *State) excludesRelays(earlier []Proof, second Proof) bool {
 
 // FindExclusiveProof reports whether one of proofs is exclusive, and precedes the instant if there is one.
 func (s *State) FindExclusiveProof(proofs []Proof) bool {
-	return slices.ContainsFunc(proofs, func(proof Proof) bool { return proof.isExclusive() && (!s.HasInstant() || proof.IsBefore(s.instant)) })
+	return slices.ContainsFunc(proofs, func(proof Proof) bool { return proof.IsExclusive() && (!s.HasInstant() || proof.IsBefore(s.instant)) })
 }
 
 // FindFilledProof returns the latest of proofs that follows the instant and excludes relays, a strict one if possible.
@@ -131,7 +131,6 @@ func (h *History) HasStartedAfter(batchCount int) bool {
 func (h *History) HasFailed() bool { return len(h.failedRuns) > 0 }
 
 func (b *batch) isFilled() bool { return b.pairUse.Pair != 0 && !b.pairUse.IsControl }
-
 
 func (h *History) countControlRefutations() (count int) {
 	for index := range h.failedRuns {

@@ -83,7 +83,7 @@ func (s *State) RequestProofRechecks(link *History, usable pairs.Set) {
 func (s *State) findMissingStars(link *History, usable pairs.Set) (stars [2]*trial, isPossible bool) {
 	proofs := s.AppendExpectedProofs(make([]Proof, 0, usualProofCount), link, usable)
 	if !s.HasFirstProof(proofs) {
-		if stars[0] = s.findStar(link, usable, func(_ []Proof, star Proof) bool { return star.isExclusive() && star.IsBefore(s.instant) }); stars[0] == nil {
+		if stars[0] = s.findStar(link, usable, func(_ []Proof, star Proof) bool { return star.IsExclusive() && star.IsBefore(s.instant) }); stars[0] == nil {
 			return stars, false
 		}
 	}

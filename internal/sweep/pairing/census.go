@@ -116,3 +116,6 @@ func (c *Census) EstimatePassRates(relayCount float64, freshPairCount int, table
 
 // IsPrecise reports whether a further batch would hardly change the pass rate.
 func (c *Census) IsPrecise() bool { return c.hitCount >= preciseHitCount }
+
+// HasHit reports whether a marker has crossed a pair without a known link.
+func (c *Census) HasHit() bool { return c.hitCount > 0 }

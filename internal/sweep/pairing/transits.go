@@ -33,10 +33,10 @@ type linkTransits struct {
 	// pair and control are those of the latest probe on a control channel.
 	pair    measurement.PairID
 	control float32
-	// change and isMismatch describe the latest of replayCount replays.
-	change      float32
-	isMismatch  bool
-	replayCount uint8
+	// change, isSlower and isMismatch describe the latest of replayCount replays.
+	change               float32
+	isSlower, isMismatch bool
+	replayCount          uint8
 }
 
 // AddResult takes a valid result.
@@ -56,7 +56,7 @@ func (t *Transits) AddResult(result *measurement.Result) {
 		case use.IsControl:
 			link.pair, link.control = use.Pair, transit
 		case link != nil && link.pair == use.Pair:
-			link.change, link.replayCount = max(transit-link.control, link.control-transit), link.replayCount+1
+			link.change, link.isSlower, link.replayCount = max(transit-link.control, link.control-transit), transit > link.control, link.replayCount+1
 			replayed = append(replayed, link)
 		}
 	}
@@ -87,6 +87,12 @@ func (t *Transits) markMismatches(replayed []*linkTransits) {
 func (t *Transits) IsMismatch(link measurement.Probe) bool {
 	known := t.links[link.Normalize()]
 	return known != nil && known.isMismatch
+}
+
+// IsReplaySlower reports whether the latest replay of link took longer than its control probe.
+func (t *Transits) IsReplaySlower(link measurement.Probe) bool {
+	known := t.links[link.Normalize()]
+	return known != nil && known.isSlower
 }
 
 func (t *Transits) getChangeBucket(link measurement.Probe) int {
