@@ -41,7 +41,7 @@ func TestLowestBudgetIsTestedBeforeTheFirstBatch(t *testing.T) {
 		seeds      []uint64
 		flags      []string
 	}{
-		"set by a gap frame after the second frame":  {firstLimit: 8, seeds: []uint64{34, 38}},
+		"set by a gap frame after the second frame":  {firstLimit: 8, seeds: []uint64{34, 63}},
 		"measured by a full frame":                   {firstLimit: 3, seeds: []uint64{14, 25, 28, 30}},
 		"set by a gap frame without reused channels": {firstLimit: 8, seeds: []uint64{2, 29}, flags: []string{"--reused-channels=false"}},
 	} {
