@@ -271,7 +271,7 @@ func needsAnotherWait(s *sequencer) bool {
 		return false
 	}
 	dueShare := float64(countDueControlProbes(s).requiredCount) / float64(max(1, s.work.linkCount))
-	return dueShare > 0.5 || dueShare > maxLostShare && s.rejectionCount < maxRejectionCount && hasSpareTime(s) // the former would be refused
+	return dueShare > 0.5 || dueShare > maxLostShare && s.rejectionCount == 0 && hasSpareTime(s) // the former would be refused
 }
 
 func listControlDemand(*sequencer) demand { return demand{isPaused: true} }

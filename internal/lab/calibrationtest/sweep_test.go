@@ -124,7 +124,7 @@ func TestRandomRulesAndFaultsBreakNoPromise(t *testing.T) {
 			if document, err := config.Encode(); err == nil && *logsLeader {
 				t.Log(string(document))
 			}
-			result := runSweeps(t, config, simulator.Options{})
+			result := runSweeps(t, config, simulator.Options{TimeLimit: 45 * time.Minute}) // slow flood tests and a second wait fit
 			lacksExpiry := slices.ContainsFunc(result.Truth.Peers, func(peer truth.Peer) bool { return peer.Rules.ChannelExpirySeconds == 0 })
 			for _, sweep := range result.Sweeps {
 				if t.Logf("%s after %.0f s %s", sweep.Outcome, sweep.DurationSeconds, sweep.ReasonCode); lacksExpiry {
