@@ -1,4 +1,4 @@
-# map-26: links that are newer than the fills stay undecided (open)
+# map-26: links that are newer than the fills stay undecided (fixed)
 
 **Found by** simulations of reused channels.
 
@@ -14,3 +14,5 @@ A model-run tester found a simulated `good` map with a false link under that rul
 Where churn keeps the first baseline in force, the links of both waits are lost. A third round after the instant could confirm the newer links. It was not built.
 
 **Test.** `TestKnownBugLinksNewerThanTheFillsStayUndecided` (lab/calibrationtest).
+
+**Since.** [Channel pairs](channel-pairs.md) have replaced the fill rounds, and the text above describes those.

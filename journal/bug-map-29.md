@@ -1,4 +1,4 @@
-# map-29: a keeper that is disconnected during the fills is published as a link (partly fixed)
+# map-29: a keeper that is disconnected during the fills is published as a link (fixed)
 
 **Found by** reasoning about the fix of [map-16](bug-map-16.md), and shown in the simulator.
 
@@ -35,3 +35,5 @@ A new control channel that starts in the frame of each fill would exclude it too
 
 **Tests** (lab/calibrationtest). `TestKeeperThatIsDisconnectedDuringTheFillsIsNoLink`, whose outage after the control channels gave a false link before.
 `TestKnownBugKeeperThatMissesTheFillsOfBothRoundsIsPublishedAsALink` is expected to fail. `TestOnlyLinksWithAPassInAnEarlierFillRoundVerify` is in `internal/sweep`.
+
+**Since.** [Channel pairs](channel-pairs.md) have replaced the fill rounds, and the text above describes those.

@@ -1,4 +1,4 @@
-# map-34: default maps at the churn of `living` are degraded (open)
+# map-34: default maps at the churn of `living` are degraded (fixed at the churn of `living`)
 
 **Found by** a model-run tester of the operator's tools, on real processes.
 
@@ -10,3 +10,5 @@ The full-size `living` had 5.3%, simulated on seed 9101. All had every stable li
 **No fix.** map-26 records the attempt to publish such links, which admitted a false one. A higher limit would only loosen the grade.
 
 **Test.** `TestKnownBugLinksNewerThanTheFillsStayUndecided` shows the undecided links. No test shows the grade.
+
+**Since.** [Channel pairs](channel-pairs.md) have replaced the fill rounds, and the text above describes those.

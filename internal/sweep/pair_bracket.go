@@ -7,7 +7,7 @@ const (
 	// unbracketedRiskFactor is the risk without those passes, as a multiple of the risk with them.
 	unbracketedRiskFactor = 4
 	// A pass ends when unbracketedShare of the links lack their probe, or after maxBracketPassCount times the batches of a pass on channel pairs.
-	unbracketedShare, maxBracketPassCount = 0.02, 2
+	unbracketedShare, maxBracketPassCount = 0.005, 2
 )
 
 type bracketState struct {
@@ -33,10 +33,14 @@ func isBracketOver(s *sequencer) bool {
 }
 
 func listBracketDemand(s *sequencer) demand {
-	requests, table := s.pairs.bracket.pass.listRequests(true), s.state.GetTable()
+	pass := &s.pairs.bracket.pass
+	requests, table := pass.listRequests(true), s.state.GetTable()
 	for index := range requests { // among adjacent sinks, strict probes are overtaken less often
 		r := &requests[index]
 		r.Strict = float64(max(len(table.GetNeighbors(r.Source)), len(table.GetNeighbors(r.Sink)))) <= strictLoadLimit
+		if s.hasInstant() {
+			r.Weight = s.surveyor.weighSecondProof(pass.links[index])
+		}
 	}
 	return demand{requests: requests}
 }

@@ -125,11 +125,12 @@ func (v *surveyor) surveyWork(s *sequencer, isNewObjective bool) *work {
 	}
 	if s.stage != measurement.StageStars && (s.pairs == nil || s.rediscovery != nil) { // otherwise more stars follow
 		for _, link := range survey.recheckLinks {
-			if s.pairs != nil {
+			switch {
+			case s.pairs != nil:
 				state.RequestProofRechecks(link, survey.usable)
-			} else if s.hasInstant() {
+			case s.hasInstant():
 				state.RequestRechecks(link, survey.usable)
-			} else {
+			default:
 				state.RequestFirstRechecks(link, survey.usable)
 			}
 		}
