@@ -21,18 +21,11 @@ type ChannelHistory struct {
 	// Lacking lists, in ascending order, the peers that answered the query of a renewal
 	// without the channel's first sequence.
 	Lacking []PeerIndex `cbor:",omitempty"`
-	// Fill is nil unless the channel is reused.
+	// Fill is set only for a reused channel under proof rules up to 6.
 	Fill *Fill `cbor:",omitempty"`
 	// Pair is nil unless the channel is one of a pair.
 	Pair *Pair `cbor:",omitempty"`
 }
-
-// IgnoreDuration is how long a peer ignores an expired channel from which it has relayed.
-const IgnoreDuration = 10 * time.Minute
-
-// MinFillRoundCount is the least number of fill rounds of a sweep on reused channels. A round follows each
-// baseline, and consists of fills, their wait and a proof of each link. A keeper that once misses or loses fills relays in one round only.
-const MinFillRoundCount = 2
 
 // Fill describes the first use of a reused channel, in which every peer got versions that no marker replaces.
 type Fill struct {
@@ -45,7 +38,7 @@ type Fill struct {
 // GetLongestExpiry returns the longest expiry with which a peer can have accepted a second seed
 // by seededUntil. With a longer one, it ignored the channel or still held the fill.
 func (f *Fill) GetLongestExpiry(seededUntil time.Time) time.Duration {
-	return seededUntil.Sub(f.ReleasedAt) - IgnoreDuration
+	return seededUntil.Sub(f.ReleasedAt) - UsualIgnoreDuration
 }
 
 // Renewal is a set of writes whose messages stay staged, and so postpone a channel's expiry only at Peers.

@@ -146,7 +146,7 @@ func (s *Session) followSweep(ctx context.Context, result *SweepResult, options 
 				Phase: sweep.Progress.Phase, Fraction: sweep.Progress.Fraction, IsIdle: isIdle(sweep), OutageSeconds: outage.Seconds(),
 			})
 			outage = 0
-		case reusesChannels && time.Since(advancedAt) < measurement.IgnoreDuration+2*stallTimeout+options.ExtraTimeout:
+		case reusesChannels && time.Since(advancedAt) < measurement.UsualIgnoreDuration+2*stallTimeout+options.ExtraTimeout:
 		case time.Since(advancedAt) > stallTimeout+options.ExtraTimeout:
 			return fmt.Errorf("%w: batch_count has been %d for %v", ErrStalled, result.Record.BatchCount, time.Since(advancedAt).Round(time.Second))
 		}
