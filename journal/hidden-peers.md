@@ -5,7 +5,7 @@ leaves about 250 open batches. The targets for links between hidden and reachabl
 processes, 35% at 99.5% on `nat-majority`, and 30% at 99% on `hidden-majority`. [The manual](../docs/hidden-peers.md) has the method.
 
 Unless a row says "real", a figure is simulated by `internal/lab/hiddentest`: the lab's peers in virtual time, with asymmetric prober connections, drifting clocks,
-a `Observation.EpochTime` that is wrong by 30 ms, and known delays that are wrong by 1.5 ms. Its probers are simplified, and its batches do not overlap.
+an `Observation.EpochTime` that is wrong by 30 ms, and known delays that are wrong by 1.5 ms. Its probers are simplified, and its batches do not overlap.
 "A third of `living`" has 5,000 peers. Options were compared on one seed each, so differences under a point are noise.
 
 ## The prototype
@@ -42,7 +42,7 @@ sinks, and verifies less. That is why markers stay in the wave where it does not
 | A sink without a hit counts as a failure even if its check was not answered, with partners counted in both directions | The same, deferred | 99.20% | 99.37% |
 | 33% sources and 65% sinks instead of 45% and 48% (another seed) | The same, lag | 92.0% | 93.9% |
 | Targeted probes | `nat-majority`, before confirmation | 27% at 91% (240 batches, 12% sources) | 38% at 86% |
-| Three partners for every link instead of two | The same, no targets | 27% at 91% | 10% at 96% |
+| Three partners for every link instead of two, and seeds only from recurring pairs | The same, no targets | 27% at 91% | 10% at 96% |
 | Duplicates by shared sources | A quarter of `mainnet`, replayed | 37.6% at 89.9% | 26.8% at 96.9% |
 
 The work limit, the tolerance's quantile, the ownership of hits and the levels of sources were not measured alone.
@@ -86,7 +86,20 @@ the cautious weights. A direct test for links between hidden peers would let `na
 
 ## Results
 
-See [the manual](../docs/hidden-peers.md).
+[The manual](../docs/hidden-peers.md#results) has the full-size simulations. `living` meets its target there. `hidden-majority` (25.4%) and `nat-majority` (4.2%) miss theirs, because most confirmed
+links are withheld. Full-size `mainnet` and `rotating`, and runs of an hour, were not measured. The longest call, probably `SetInstant`, took 2.2 to 2.7 s on `living`, 9 s on `hidden-majority`
+and 19 s on `nat-majority`, on one core. It uses up to eight.
+
+One real run used a temporary wiring behind a finished sweep: 3,750 peers of `living`, seed 7, with the whole lab on 3 cores. The executor ran 220 deferred batches of 5 or 6 layers, about 1.9 s apart, and 41 more after
+the instant, without a flood drop. The machine was saturated: echoes lagged by 229 ms at the median and 1,016 ms at p99, and deferred references were off by -86 to +55 ms (p10 to p90).
+
+| Links | Recall | Precision | Delay coverage | Median error, half-width |
+|---|---|---|---|---|
+| Confirmed | 86.8% | 99.35% | | |
+| Published | 53.0% | 99.91% | 100% | 13 ms, 100 ms |
+
+That misses the target of 92%. The marker window was fixed at 1 s, which was a wrong guess: the timing batches of a sweep take 0.37 to 0.7 s for each layer. It now grows with the tolerance,
+up to 2.5 s. That change has not run on real processes, and the simulations above precede it. If lag still reaches the markers, use fewer sources.
 
 ## Wiring
 

@@ -13,8 +13,10 @@ import (
 
 const (
 	levelCount = math.MaxUint8 + 1
-	// markerWindow spreads a batch's markers and hits, which are about as many as the echoes of a wave.
-	markerWindow = time.Second
+	// The marker window spreads a batch's markers and hits, which are about as many as the echoes of a wave. It
+	// lasts windowPerTolerance times the tolerance of a pass, so it grows while those markers lag.
+	minMarkerWindow, maxMarkerWindow = time.Second, 2500 * time.Millisecond
+	windowPerTolerance               = 25
 )
 
 // layerLimits holds what the roles of a peer's neighbors in one layer leave to it.
@@ -56,11 +58,16 @@ type draft struct {
 	// margin is the lead by which a burst arrives first in spite of jitter.
 	margin                 float32
 	layerCount             int
+	markerWindow           time.Duration
 	isDeferred             bool
 	peers                  []peerDraft
 	starDrafts             []starDraft
 	references             []measurement.Probe
 	sourceCount, sinkCount int
+}
+
+func (w window) chooseMarkerWindow() time.Duration {
+	return min(max(minMarkerWindow, time.Duration(windowPerTolerance*w.tolerance)*time.Millisecond), maxMarkerWindow)
 }
 
 func (d *draft) getLinks(peer peerIndex) []*link {
@@ -156,7 +163,7 @@ func (d *draft) predictHits() {
 func (d *draft) buildPlan() (measurement.Plan, bool) {
 	built := measurement.Plan{Layers: slices.Repeat([]measurement.Layer{{IsDeferred: d.isDeferred}}, d.layerCount)}
 	if d.isDeferred {
-		built.MarkerWindow = markerWindow
+		built.MarkerWindow = d.markerWindow
 	}
 	for index := range d.peers {
 		p, peer := &d.peers[index], peerIndex(index)

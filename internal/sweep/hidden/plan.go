@@ -97,7 +97,8 @@ func (m *Mapper) newDraft(constraints measurement.Constraints, usable pairs.Set,
 		// The levels of deferred markers take turns, so no probe of a confirmation overtakes another.
 		isDeferred: m.view.IsWaveLagging() || !m.instant.IsZero(),
 		view:       m.view, stars: &m.stars, random: m.planner.random, margin: min(m.table.noise.window.tolerance/2, maxMargin),
-		layerCount: min(constraints.Shape.LayerCount, maxLayerCount), peers: make([]peerDraft, peerCount), starDrafts: make([]starDraft, len(m.stars.stars)),
+		markerWindow: m.table.noise.window.chooseMarkerWindow(),
+		layerCount:   min(constraints.Shape.LayerCount, maxLayerCount), peers: make([]peerDraft, peerCount), starDrafts: make([]starDraft, len(m.stars.stars)),
 	}
 	nonSinks, limits := pairs.NewSet(peerCount, constraints.NonSinks...), constraints.SinkRoleLimits
 	var order []peerIndex
