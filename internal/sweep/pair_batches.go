@@ -128,7 +128,7 @@ func (e *Engine) planControlBatch(slot batchSlot) measurement.Plan {
 	}
 	built := e.planner.buildRequest(e, slot, demand{requests: s.work.requests})
 	built.Discover, built.Doubtful, built.Table = false, nil, e.state.GetTable()
-	planned := measurement.Plan{Layers: e.planner.PlanLayers(built)}
+	planned := measurement.Plan{Layers: p.SeparateRetries(e.planner.PlanLayers(built), &slot.Constraints)}
 	if slices.ContainsFunc(s.work.requests, func(r request) bool { return r.isOptional }) { // a relay beside a link then copies another neighbor
 		planned.OriginRule = measurement.OriginsVaried
 	}
