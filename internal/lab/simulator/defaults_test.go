@@ -39,17 +39,10 @@ func TestFaultsCostOnlyTimeWithDefaultSettings(t *testing.T) {
 	}
 }
 
-// phaseStarts match, in order, the first event of the baseline, the fills, the probes on reused channels and the second proofs.
-var phaseStarts = []func(measurement.Event) bool{
-	func(event measurement.Event) bool { return event.Result != nil },
-	func(event measurement.Event) bool { return event.Alarm != nil },
-	func(event measurement.Event) bool {
-		return event.Result != nil && event.Result.Batch.Channel != nil && event.Result.Batch.Channel.Fill != nil
-	},
-	func(event measurement.Event) bool { return event.Instant != nil },
-}
+// faultStages have a fault at their first start. They are in order.
+var faultStages = []measurement.Stage{measurement.StageFill, measurement.StageDiscover, measurement.StageControl, measurement.StageProve}
 
-func TestFaultInEachPhaseCostsOnlyTimeWithDefaultSettings(t *testing.T) {
+func TestFaultInEachStageCostsOnlyTimeWithDefaultSettings(t *testing.T) {
 	t.Parallel()
 	for _, action := range []scenario.Action{scenario.ActionKill, scenario.ActionPause, scenario.ActionPartition} {
 		for _, target := range []scenario.Target{scenario.TargetProber, scenario.TargetLeader, scenario.TargetEverything} {
@@ -57,17 +50,17 @@ func TestFaultInEachPhaseCostsOnlyTimeWithDefaultSettings(t *testing.T) {
 				t.Parallel()
 				fault := scenario.Fault{Action: action, Target: target, Count: 3, Duration: 20 * time.Second}
 				var cluster *Cluster
-				pending := phaseStarts
+				pending := faultStages
 				runDefaultSweepWithKeepers(t, Options{
 					HandleCluster: func(started *Cluster) { cluster = started },
 					HandleEvent: func(event measurement.Event, _ *Sweep) {
-						if len(pending) > 0 && pending[0](event) {
+						if len(pending) > 0 && event.Stage != nil && event.Stage.Stage == pending[0] {
 							pending = pending[1:]
 							cluster.ScheduleAfter(2*time.Second, func() { cluster.ApplyFault(fault) })
 						}
 					},
 				})
-				require.Empty(t, pending, "a phase had no fault")
+				require.Empty(t, pending, "a stage had no fault")
 			})
 		}
 	}

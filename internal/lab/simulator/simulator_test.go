@@ -38,7 +38,7 @@ func runScenario(t *testing.T, options Options, overrides ...string) *Result {
 func requirePassingMap(t *testing.T, sweep *Sweep) {
 	t.Helper()
 	require.Equal(t, measurement.OutcomePublished, sweep.Outcome, sweep.Reason)
-	require.Empty(t, sweep.Score.ListFailures())
+	require.Empty(t, sweep.Score.ListFailures(), sweep.Snapshot.Quality.Reasons)
 }
 
 func TestSweepsPassAllConditionsAndVerify(t *testing.T) {
