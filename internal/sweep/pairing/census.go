@@ -108,10 +108,11 @@ func (c *Census) EstimatePassRates(relayCount float64, freshPairCount int, table
 	endCount := float64(2 * max(1, table.GetCandidateCount()))
 	priorWeight := priorHitCount * endCount / (priorFreshShare * (relayCount + undetectedRelayCount))
 	knownRate := float64(2*freshPairCount*table.GetPeerCount()) / (endCount * endCount)
-	return Weights{
-		Clustered: knownRate + (c.hitCount+priorHitCount)/(c.tested.Clustered+priorWeight),
-		Random:    knownRate + (c.hitCount+priorHitCount)/(c.tested.Random+priorWeight),
+	hitCount := priorHitCount
+	if relayCount > 0 { // otherwise the hits are new links and the failures closed ones, which the risk of reopened links covers
+		hitCount += c.hitCount
 	}
+	return Weights{Clustered: knownRate + hitCount/(c.tested.Clustered+priorWeight), Random: knownRate + hitCount/(c.tested.Random+priorWeight)}
 }
 
 // IsPrecise reports whether a further batch would hardly change the pass rate.
