@@ -72,4 +72,9 @@ That risk is proportional to (time from the first proof to the instant) times (t
 |---|---|---|
 | C as soon as it is usable | 0.15 | 52% |
 | A pass of stars on ordinary channels on each side of the instant | 0.076 | 85% |
-CLUSTERED
+| Strict probes in those passes, which are overtaken less often | 0.059 | 96% |
+| They miss 0.5% of the links instead of 2%, and the second follows the order of the first | 0.053 | 98% |
+| Census hits do not count where no relay shows | 0.048 | 99.99% |
+
+That is seed 9106, on which the steps were tuned. Seed 9107 has 0.058 and 94%. Release 8c0d70b had every stable link of seed 9106, after 2,625 s instead of 975 s.
+Each of these passes still takes 24 s, against 17 s in a sweep without pairs.

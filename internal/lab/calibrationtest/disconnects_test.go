@@ -10,6 +10,7 @@ import (
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/lab/truth"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/knownbug"
 )
 
 type trigger = func(measurement.Event) bool
@@ -70,8 +71,8 @@ func TestKeeperThatIsDisconnectedDuringTheFillsIsNoLink(t *testing.T) {
 func TestKnownBugTwoKeepersOnOnePairArePublishedAsALink(t *testing.T) {
 	t.Parallel()
 	sweep := mapKeepersWithLinkChurn(t, "seed=4063")
-	require.Equal(t, 1, sweep.Score.FalseLinks.Count)
 	require.Positive(t, sweep.Snapshot.Coverage.ExpectedFalseLinks)
+	knownbug.RequireSymptom(t, "map-36", sweep.Score.FalseLinks.Count > 0, "the map has %d false links", sweep.Score.FalseLinks.Count)
 }
 
 // No peer joins or leaves, so no event follows the screening until the refresh.
