@@ -37,4 +37,20 @@ The frames of 3, which an earlier search had found safe in 84,000 runs, fail at 
 **What remains.** Each remaining case that was inspected has three hidden peers, a lower flood limit that all tests have missed, a link of over 2 s and outages during one fill. The relay then gets a body in pieces and loses a middle one.
 Two relays on one pair of peers, which no order excludes, passed in 1 to 7% of these runs.
 
-`internal/lab/relaytest` runs a smaller form of this search against the real leader and verifier.
+## The real leader (simulated)
+
+`internal/lab/relaytest` runs a smaller form of this search against the real leader and verifier. Its seeds 100 to 129 gave 180 maps with no link through a single relay.
+They had 6 other false links, against 31 expected, with no limit on the risk.
+
+Default sweeps of 24a5a00, on seeds from 700000. The small networks have 16 to 60 peers, of which 10 to 40% are hidden and mostly do not expire channels, with random churn and outages.
+
+| Networks | Sweeps | Refused | `degraded` | False links | Sum of `expected_false_links` | Instant recall |
+|---|---|---|---|---|---|---|
+| Small | 839 | 28 | 306 | 7 | 11.2 | 93.4% |
+| `two-link-relays` | 39 | 0 | 39 | 0 | 0.37 | 86.8% |
+| `hidden-no-expiry` | 40 | 0 | 0 | 0 | under 0.01 | 99.9% |
+
+No map had a false absence, a flood drop or a link that the verifier rejected. Six false links had two relays, and one had a relay and a link that opened after the instant.
+The estimate is too low where it is small: the 223 small maps that expected under 0.002 each, and 0.18 together, had 3 of the 7.
+
+Before 319e5e8, 9 maps of `two-link-relays` had 24 false links against 0.31 expected. Those inspected had closed just before the instant and reopened after it, as in a peer's outage.
