@@ -33,3 +33,6 @@ Untried: with reused channels, hidden peers that expire channels relay only the 
 **No complete fix exists.** A hidden peer with one link relays to nobody, so no echo or answer depends on its limit, or on its link. Only a budget at or below that limit protects it.
 
 **Tests.** `TestExtendedTestMeasuresARareHiddenFloodLimit` and `TestExtendedTestContinuesAfterALeaderChange` (lab/audittest). `TestKnownBugMissedHiddenFloodLimitClosesLinks` shows what remains under the default settings.
+
+**With channel pairs** (simulated, 20 peers, hidden limits of 8 and 2, seeds 0 to 299): 71 sweeps closed links, against 64 under 8c0d70b, and 68 without the seeds that test the clocks.
+The gap frames have the same origins. The seeds that differ are those where jitter decides whether the hidden peer delivers first, but 8 became worse and 1 better. No cause was found.

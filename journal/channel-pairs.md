@@ -76,5 +76,6 @@ That risk is proportional to (time from the first proof to the instant) times (t
 | They miss 0.5% of the links instead of 2%, and the second follows the order of the first | 0.053 | 98% |
 | Census hits do not count where no relay shows | 0.048 | 99.99% |
 
-That is seed 9106, on which the steps were tuned. Seed 9107 has 0.058 and 94%. Release 8c0d70b had every stable link of seed 9106, after 2,625 s instead of 975 s.
+That is seed 9106, on which the steps were tuned. Seed 9107 had 0.058 and 94%, and a test with other settings 98.4%. Sampling now starts if the closure rate's bound is 1.1 times its estimate, instead of 1.2.
+Seed 9107 then has every stable link after 1,286 s, and the new seed 9108 after 972 s, without sampling. Release 8c0d70b had every stable link of seed 9106, after 2,625 s instead of 975 s.
 Each of these passes still takes 24 s, against 17 s in a sweep without pairs.

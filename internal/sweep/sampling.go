@@ -13,7 +13,7 @@ const (
 	// sampledRiskShare of max_false_links is the target of sampling.
 	sampledRiskShare = 0.9
 	// minBoundRatio is the ratio of the closure rate's bound to its estimate below which sampling gains too little.
-	minBoundRatio = 1.2
+	minBoundRatio = 1.1
 	// A sweep does not sample if provedMap.likelyRisk, which sampling cannot lower, is maxSampledRiskRatio times the target.
 	maxSampledRiskRatio = 2
 	// Optional probes end at spareWindowShare of max_window.
