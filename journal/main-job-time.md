@@ -10,8 +10,10 @@ and 30 s for one pass and the absence horizon. [Channel pairs](channel-pairs.md)
 | 1279e2a | `living`, 41001 | 879.5 | 1.17 | 99.51% | 71.9% | 29,467 | `degraded`: the verifier rejected one link |
 | Between 1279e2a and 24a5a00 | `observatory`, 41002 | 863.5 | 1.15 | 99.86% | 99.86% | 32,160 | `good` |
 | Shortly after 24a5a00 | `living`, 41003 | 871.2 | 1.16 | 99.32% | 71.9% | 32,457 | `good` |
+| 0b3ff03 | `living`, 41004 | 892.7 | 1.19 | 99.50% | 72.1% | 32,832 | `good` |
 
 Each new map met every map condition. The rejected link was a fault of the engine, which had accepted a joiner's staged marker beside an unaccounted peer; that is fixed.
+Seed 41004 shared its cores with tests for its first minutes, and its stage `prove` took 47 batches instead of 33.
 An earlier run of `observatory` was stopped after 4 minutes, when a simulation showed that its refresh would repeat no absence.
 
 ## Seed 41003
