@@ -10,6 +10,9 @@
 A link is undecided if that happened to an end between its first proof and the instant. A missed batch alone is no such sign, and nor is a prober that restarts or redials everything.
 Twelve simulated maps of that network and six with a later build had no false link.
 
+**A first fix was incomplete.** With 60 probers for 16 peers, a prober has one connection, so losing it looked like its own fault: a model-run tester found 76 false links in 71 maps.
+Now fewer than four lost connections are never the prober's fault, and a batch in which most of all connections are new shows nothing. That gave none in 31 maps.
+
 **Cost.** Both probers of a peer can move in one batch at the instant, which looks the same. An outage while all of its probers fail is not seen.
 
 **Tests.** `TestPeersThatAreOfflineAtTheInstantLeaveNoFalseLink` (lab/calibrationtest) and `TestOnlyAConnectionThatBreaksAloneIsAnInterruption` (sweep/carrier).

@@ -38,3 +38,15 @@ Figures are simulated unless marked otherwise. No network had more than 100 peer
 - A default map of 8c0d70b has the same snapshot and archive bytes after an upgrade in place, and verifies, also from a restored backup. A sweep that 8c0d70b left running is refused with "an earlier release started the sweep".
 - Three opt-outs in one coordinator's file held under leaders without that file, and in a restored cluster without it.
   The map, the evidence and the data set had none of their ids, and no address. The data sets had no original id, also with a withdrawal whose reason named peers.
+
+## A second tester
+
+Another model-run tester reviewed the changed tests, and attacked the mechanisms that came last (simulated, at ee918e6).
+
+| Finding | State |
+|---|---|
+| Outages gave false links if probers far outnumber peers | Fixed: [map-37](bug-map-37.md) |
+| After an outage at the instant, a sweep gave up that instant for another wait, declined the wait, and was refused: 4 of 40 | Fixed: all 16 reruns were published. It has no regression test. |
+| A small clustered network with 50% churn omits the bracket and is refused: 4 of 46, of which 8c0d70b published at least one | Open (map-17). Its links probably end their screening late, so the closure rate has a short sample. |
+| No later instant follows a stalled echo | Open (map-14) |
+| 262 clustered maps had 3 false links against 13.1 expected, and 12 faults in the bracket caused no hang | |

@@ -49,6 +49,8 @@ type pairProofs struct {
 	hasCensus bool
 	// isRefreshed is true from a refresh until another wait, and hasControlBatch from the first control batch after it.
 	isRefreshed, hasControlBatch bool
+	// hasWaitedAgain is true from the second wait on.
+	hasWaitedAgain bool
 	// unavailable and gapPeers are those of the latest offer of a control channel.
 	unavailable, gapPeers pairs.Set
 	// isOfferDeclined is true if that offer got no plan, until the next event.
@@ -165,6 +167,7 @@ func listScreeningDemand(s *sequencer) demand {
 }
 
 func enterPairWait(s *sequencer) {
+	s.pairs.hasWaitedAgain = s.pairs.hasWaitedAgain || s.pairs.isRefreshed
 	s.pairs.isRefreshed, s.pairs.hasControlBatch, s.pairs.peerCount = false, false, 0
 	s.pairs.ResetAttempts()
 }
@@ -219,7 +222,10 @@ func needsAnotherWait(s *sequencer) bool {
 		return false
 	}
 	dueShare := float64(countDueControlProbes(s).requiredCount) / float64(max(1, s.work.linkCount))
-	return dueShare > 0.5 || dueShare > maxLostShare && s.rejectionCount == 0 && hasSpareTime(s) // the former would be refused
+	if dueShare > 0.5 { // the sweep would be refused
+		return true
+	}
+	return dueShare > maxLostShare && !s.pairs.hasWaitedAgain && (!s.hasInstant() || s.rejectionCount == 0) && hasSpareTime(s)
 }
 
 func listControlDemand(*sequencer) demand { return demand{isPaused: true} }

@@ -7,8 +7,12 @@ import (
 	"gossipmap/internal/measurement"
 )
 
-// maxConnectionCount limits the connections that are remembered for one peer. It has two at a time, and others after a move.
-const maxConnectionCount = 4
+const (
+	// maxConnectionCount limits the connections that are remembered for one peer. It has two at a time, and others after a move.
+	maxConnectionCount = 4
+	// minProberLossCount is the fewest lost connections that can show a fault of their prober.
+	minProberLossCount = 4
+)
 
 type connectionID struct {
 	incarnation uint64
@@ -32,8 +36,10 @@ type connectionHistory struct {
 // ApplyConnections adds the connections of a valid result.
 func (t *Tracker) ApplyConnections(result *measurement.Result) {
 	current := make([][]connectionID, result.Batch.PeerCount)
-	// steadyProbers holds the incarnations of which at least half of the connections are known.
-	steadyProbers := map[uint64]bool{}
+	// steadyProbers holds the incarnations that have kept half of their connections, or have lost too few to tell.
+	steadyProbers, earlierCounts := map[uint64]bool{}, t.connectionCounts
+	t.connectionCounts = map[uint64]int{}
+	knownSum, recordSum := 0, 0
 	for _, observation := range result.Observations {
 		knownCount := 0
 		for _, record := range observation.Peers {
@@ -43,7 +49,12 @@ func (t *Tracker) ApplyConnections(result *measurement.Result) {
 				knownCount++
 			}
 		}
-		steadyProbers[observation.Incarnation] = knownCount > 0 && 2*knownCount >= len(observation.Peers)
+		steadyProbers[observation.Incarnation] = earlierCounts[observation.Incarnation]-knownCount <= max(minProberLossCount-1, knownCount)
+		t.connectionCounts[observation.Incarnation] = len(observation.Peers)
+		knownSum, recordSum = knownSum+knownCount, recordSum+len(observation.Peers)
+	}
+	if 2*knownSum < recordSum { // the probers have redialed, as after an outage of the coordinators
+		clear(steadyProbers)
 	}
 	for peer, ids := range current {
 		if len(ids) > 0 || result.Batch.Members.Contains(measurement.PeerIndex(peer)) {

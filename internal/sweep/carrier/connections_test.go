@@ -42,3 +42,19 @@ func TestOnlyAConnectionThatBreaksAloneIsAnInterruption(t *testing.T) {
 		assert.Equal(t, test.isInterrupted, tracker.WasInterrupted(0, start.Add(time.Second), start.Add(5*time.Second)), name)
 	}
 }
+
+// Each of four peers has a prober of its own, and peer 0 reconnects.
+func TestProberWithOneConnectionShowsAnInterruption(t *testing.T) {
+	start, tracker := time.Unix(0, 0), Tracker{}
+	tracker.ApplyRosterChange(&measurement.RosterChange{Joined: make([]gossip.DirectoryEntry, 4)})
+	for index, connections := range [][]uint32{{1, 1, 1, 1}, {2, 1, 1, 1}} {
+		result := &measurement.Result{Batch: &measurement.Batch{PeerCount: 4, ReleasedAt: start.Add(time.Duration(index) * 10 * time.Second)}}
+		for peer, connection := range connections {
+			records := []measurement.PeerRecord{{Peer: measurement.PeerIndex(peer), Connection: connection}}
+			result.Observations = append(result.Observations, &measurement.Observation{Incarnation: uint64(peer), Peers: records})
+		}
+		tracker.ApplyConnections(result)
+	}
+	assert.True(t, tracker.WasInterrupted(0, start.Add(time.Second), start.Add(5*time.Second)))
+	assert.False(t, tracker.WasInterrupted(1, start.Add(time.Second), start.Add(5*time.Second)))
+}

@@ -31,6 +31,8 @@ type Tracker struct {
 	// UsesPairs is true if the sweep has channel pairs, and so expects non-expiring relays.
 	UsesPairs bool
 	unseen    []UnseenPeer
+	// connectionCounts holds the peer records of each incarnation in the latest result.
+	connectionCounts map[uint64]int
 }
 
 // UnseenPeer may have relayed from Since until the directory listed it.
