@@ -2,7 +2,7 @@
 
 **Found by** a model-run tester, and by the test of [map-35](bug-map-35.md). Figures are simulated. It is open, and 8c0d70b published this map.
 
-**Symptom.** With 24 peers, a flood limit of 3 and an expiry of 18 s, a sweep exceeds a window of 75 minutes. Of three seeds with a longer window, one had 63% of the links after 7,017 s, and two had not ended after 9,000 s.
+**Symptom.** With 24 peers, a flood limit of 3 and an expiry of 18 s, a sweep exceeds a window of 75 minutes, or publishes a `degraded` map with 57% of the links after 2,619 s. Of three seeds with a longer window, one had 63% of the links after 7,017 s, and two had not ended after 9,000 s.
 
 **Cause.** Every filled channel of a pass is renewed from its seed until the instant. The owner's two credits renew about 10 channels beside the batches, and a pass needs more pairs than that. Fill rounds used their channels one after the other.
 
@@ -13,4 +13,4 @@
 
 A fix would prove the remaining links after the instant, with further waits.
 
-**Test.** `TestKnownBugShortExpiryAtALowFloodLimitExceedsTheWindow` (lab/calibrationtest).
+**Test.** `TestKnownBugShortExpiryAtALowFloodLimitGivesNoCompleteMap` (lab/calibrationtest).

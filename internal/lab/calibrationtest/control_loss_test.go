@@ -68,12 +68,17 @@ func TestLongOutageCostsOneFurtherWait(t *testing.T) {
 }
 
 // The fixed test requires the map conditions.
-func TestKnownBugShortExpiryAtALowFloodLimitExceedsTheWindow(t *testing.T) {
+func TestKnownBugShortExpiryAtALowFloodLimitGivesNoCompleteMap(t *testing.T) {
 	t.Parallel()
 	config := parseScenario(t, defaultReuse, "mapper.probers=3", "network={peers: 24, links: 60, channel_expiry: 18s, flood_limit: 3, churn: {links_per_hour: 0}}")
 	result, err := simulator.Run(t.Context(), config, simulator.Options{MaxWindow: 75 * time.Minute})
 	require.NoError(t, err)
 	sweep := result.Sweeps[0]
 	require.Zero(t, result.Network.FloodDrops)
-	knownbug.RequireSymptom(t, "sweep-36", sweep.ReasonCode == measurement.RefusalWindow, "the outcome is %s: %s", sweep.Outcome, sweep.Reason)
+	isIncomplete := sweep.Score != nil && sweep.Score.Recall.Stable.GetFraction() < 0.999
+	if isIncomplete {
+		require.Empty(t, sweep.Score.ListBrokenPromises())
+		require.Equal(t, snapshot.GradeDegraded, sweep.Snapshot.Quality.Grade)
+	}
+	knownbug.RequireSymptom(t, "sweep-36", sweep.ReasonCode == measurement.RefusalWindow || isIncomplete, "the sweep is %s without all stable links", sweep.Outcome)
 }
