@@ -8,6 +8,9 @@ type Capabilities struct {
 	ExpiresChannels bool
 	// Receipts is true if each Connection is a ReceiptQuerier, which excludes them too.
 	Receipts bool
+	// CutLayers maps the network with cut layers, which exclude hidden relays without expiry. It requires
+	// a RoundPreparer, a RoundConfigurer and CutConnections.
+	CutLayers bool
 	// RelayModel and MaxLinkDelay, unless zero, replace the defaults of their flags.
 	RelayModel   string
 	MaxLinkDelay time.Duration
