@@ -41,6 +41,8 @@ type (
 	LayerMask       = measurement.LayerMask
 	ReceiptRecord   = measurement.ReceiptRecord
 	TimedReceipt    = measurement.TimedReceipt
+	CutAnswer       = measurement.CutAnswer
+	DelaySample     = measurement.DelaySample
 	HorizonRecord   = measurement.HorizonRecord
 	DirectoryStatus = measurement.DirectoryStatus
 	DialError       = measurement.DialError

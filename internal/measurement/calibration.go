@@ -29,6 +29,8 @@ type PeerCalibration struct {
 	// KeepsChannels is true if the peer has kept an idle channel for longer than the sweep waits.
 	// It cannot be a member of a filled channel, so it gets no role.
 	KeepsChannels bool `cbor:"9,keyasint,omitempty"`
+	// HasFailed is true if the peer does not follow the rules of cut layers. It gets no further write, and its pairs are undecided.
+	HasFailed bool `cbor:"10,keyasint,omitempty"`
 }
 
 // GetUsableBump returns 0 if the peer cannot take a role. c may be nil.

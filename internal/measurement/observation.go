@@ -41,6 +41,9 @@ type Observation struct {
 	Receipts []ReceiptRecord `json:"receipts,omitempty"`
 	// TimedReceipts holds the earlier answers of its origins.
 	TimedReceipts []TimedReceipt `json:"timed_receipts,omitempty"`
+	// An observation of a round with a CutPlan has CutAnswers or DelaySamples, and no other list.
+	CutAnswers   []CutAnswer   `json:"cut_answers,omitempty" cbor:",omitempty"`
+	DelaySamples []DelaySample `json:"delay_samples,omitempty" cbor:",omitempty"`
 	// These lists hold the indexes into Peers, Peers and Hits of the times that are only upper bounds.
 	InexactEchoes     []int32 `json:"inexact_echoes,omitempty"`
 	InexactRoundTrips []int32 `json:"inexact_round_trips,omitempty"`

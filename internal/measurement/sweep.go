@@ -56,6 +56,8 @@ type Settings struct {
 	// StrictProofs requires every cited proof to be strict. It is off because rechecked stars need
 	// far fewer layers at hubs. Turn it on to compare the two (journal/rechecked-stars.md).
 	StrictProofs bool `json:"strict_proofs,omitempty"`
+	// CutLayers maps the network in rounds of cut layers, instead of batches of markers.
+	CutLayers bool `json:"cut_layers,omitempty"`
 	// Receipts requires each link to pass the peer protocol's receipt test.
 	Receipts bool `json:"receipts,omitempty"`
 	// MinReceiptLayers is the least number of receipt layers of any link. Earlier releases have 0, which counts as 16.

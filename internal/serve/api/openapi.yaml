@@ -555,6 +555,7 @@ components:
         reused_channels: {type: boolean}
         alarm_retention_ns: {type: integer, format: int64}
         strict_proofs: {type: boolean}
+        cut_layers: {type: boolean, description: The links come from cut layers.}
         receipts: {type: boolean, description: Each link has passed the peer protocol's receipt test.}
         min_receipt_layers: {type: integer}
         max_link_stall_ns: {type: integer, format: int64}
@@ -632,6 +633,8 @@ components:
         hits: {type: array, nullable: true, items: {$ref: "#/components/schemas/Hit"}}
         horizons: {type: array, items: {type: object, additionalProperties: true}, description: The sinks of earlier batches that still held a decoy.}
         receipts: {type: array, items: {type: object, additionalProperties: true}}
+        cut_answers: {type: array, items: {type: object, additionalProperties: true}, description: The versions of a cut layer that have reached each peer.}
+        delay_samples: {type: array, items: {type: object, additionalProperties: true}, description: The ranges of one-way delays from a delay round.}
         inexact_echoes: {type: array, items: {type: integer}, description: Indexes of peers whose echo time is an upper bound.}
         inexact_round_trips: {type: array, items: {type: integer}}
         inexact_hits: {type: array, items: {type: integer}}
