@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/draft"
 	"gossipmap/internal/sweep/pairs"
 )
 
@@ -101,7 +102,7 @@ func (p *pace) estimateMissedLinks(current *work, isSlow bool) float64 {
 	if decidedCount <= 0 && !isSlow {
 		return latest.undecidedPairCount
 	}
-	meanDensity := latest.linkCount / float64(max(1, countPairs(current.awaited.Count())))
+	meanDensity := latest.linkCount / float64(max(1, draft.CountPairs(current.awaited.Count())))
 	return latest.undecidedPairCount * min(1, max(meanDensity, linkDensityMargin*(latest.historyCount-oldest.historyCount)/max(1, decidedCount)))
 }
 
@@ -109,7 +110,7 @@ func (p *pace) estimateMissedLinks(current *work, isSlow bool) float64 {
 // +Inf without progress. The logarithm of its share of all pairs grows as a power of
 // time. Its exponent is measured, and is 1 among hubs and about 4 without them.
 func (p *pace) estimateDiscoverySeconds(current *work) float64 {
-	pairCount, finalCount := float64(countPairs(current.awaited.Count())), leftoverShare*float64(current.linkCount)
+	pairCount, finalCount := float64(draft.CountPairs(current.awaited.Count())), leftoverShare*float64(current.linkCount)
 	oldest, latest := p.recent[0], p.getLatest()
 	done, left := math.Log((1+pairCount)/(1+latest.remainingCount)), math.Log((1+latest.remainingCount)/(1+finalCount))
 	if left <= 0 {

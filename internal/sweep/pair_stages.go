@@ -8,6 +8,7 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
+	"gossipmap/internal/sweep/draft"
 	"gossipmap/internal/sweep/infer"
 	"gossipmap/internal/sweep/pairing"
 	"gossipmap/internal/sweep/pairs"
@@ -138,7 +139,7 @@ func isPairDiscoveryOver(s *sequencer) bool {
 
 // needsOpenBatches reports whether too few pairs are decided for the count of hidden peers, which show only in open batches.
 func needsOpenBatches(s *sequencer) bool {
-	return s.pairs != nil && s.stage == measurement.StageDiscover && 2*s.work.undecidedPairCount > countPairs(s.work.awaited.Count()) && !s.stall.isSlow()
+	return s.pairs != nil && s.stage == measurement.StageDiscover && 2*s.work.undecidedPairCount > draft.CountPairs(s.work.awaited.Count()) && !s.stall.isSlow()
 }
 
 // hasDiscoveryPlateau reports whether the last undecided pairs resist. Non-expiring relays carry most probes of some pairs.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep/draft"
 	"gossipmap/snapshot"
 )
 
@@ -50,14 +51,14 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 			End:     max(snapshot.NewTime(end), snapshot.NewTime(e.state.GetTime())),
 		},
 		Coverage: coverage,
-		Peers:    e.buildPeers(),
+		Peers:    draft.BuildPeers(e.state.GetRoster(), e.state.GetCalibration),
 	}
 	result.Links = e.buildLinks(proved.links, result.Peers)
 	e.describeCoverage(result, proved.links)
 	result.Quality = e.gradeSnapshot(result, proved)
 	if len(uncertain) > 0 {
 		result.UncertainLinks = e.buildLinks(uncertain, result.Peers)
-		result.Quality.AddReason(missingLinks,
+		result.Quality.AddReason(draft.MissingLinks,
 			"%d proved links may have closed and reopened around the instant or be two hidden paths, and are in uncertain_links to keep within max_false_links (%g)",
 			len(uncertain), e.record.Settings.MaxFalseLinks)
 	}
@@ -77,17 +78,4 @@ func (e *Engine) buildLinks(proved []provedLink, peers []snapshot.Peer) []snapsh
 		links[index] = snapshot.Link{A: peers[link.A].ID, B: peers[link.B].ID, Delay: link.delay, Evidence: link.evidence}
 	}
 	return links
-}
-
-// buildPeers returns the roster with the results of calibration, and without statuses.
-func (e *Engine) buildPeers() []snapshot.Peer {
-	identities := e.state.GetRoster().ResolveIdentities(e.state.GetCalibration)
-	peers := make([]snapshot.Peer, len(identities))
-	for index, identity := range identities {
-		peers[index] = snapshot.Peer{ID: identity.ID, Region: identity.Region, Attributes: identity.Attributes, Aliases: identity.Aliases, AliasOf: identity.AliasOf}
-		if tested := e.state.GetCalibration(measurement.PeerIndex(index)); tested != nil && tested.AliasOf == nil {
-			peers[index].Rules = tested.Rules
-		}
-	}
-	return peers
 }

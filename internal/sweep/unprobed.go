@@ -5,6 +5,7 @@ import (
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/carrier"
+	"gossipmap/internal/sweep/draft"
 	"gossipmap/internal/sweep/pairs"
 )
 
@@ -23,6 +24,6 @@ func (e *Engine) estimateUnprobedLinks(graded pairs.Set) int {
 		}
 	}
 	undecidedCount := table.CountUndecidedWithin(peers)
-	density := float64(linkCount) / float64(max(1, countPairs(peers.Count())-undecidedCount))
+	density := float64(linkCount) / float64(max(1, draft.CountPairs(peers.Count())-undecidedCount))
 	return int(math.Round(density * float64(undecidedCount)))
 }
