@@ -132,7 +132,7 @@ func (r release) requireSweeps(t *testing.T, store *archive.Archive) {
 	r.requireJSONFields(t, "sweeps.json", sweeps)
 	for id, expectedCount := range r.eventCounts {
 		var events []measurement.Event
-		for event, err := range store.ReadEvents(t.Context(), id) {
+		for event, err := range store.ReadEvents(t.Context(), id, 0) {
 			require.NoError(t, err)
 			if r.omitsAddresses && event.Roster != nil {
 				for index := range event.Roster.Joined {

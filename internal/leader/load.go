@@ -84,7 +84,7 @@ func (r *sweepRun) loadPreviousSnapshot(ctx context.Context, number uint64) *sna
 func (s *savedSweep) load(ctx context.Context, store Store, engine Engine) (err error) {
 	config, latestTime := &s.config, s.config.Sweep.StartedAt
 	config.Sweep.BatchCount, config.Sweep.LayerCount = 0, 0
-	for event, err := range store.ReadEvents(ctx, config.Sweep.ID) {
+	for event, err := range store.ReadEvents(ctx, config.Sweep.ID, 0) {
 		switch {
 		case err != nil:
 			return err

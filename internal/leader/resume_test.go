@@ -74,7 +74,7 @@ func TestSweepResumesOnlyOnItsNetworkAndWithCurrentSafeguards(t *testing.T) {
 			require.Equal(t, measurement.OutcomeRefused, record.Outcome)
 			require.Contains(t, record.Reason, test.expectedReason)
 			joinedCount := 0
-			for event, err := range s.runtime.Store.ReadEvents(t.Context(), record.ID) {
+			for event, err := range s.runtime.Store.ReadEvents(t.Context(), record.ID, 0) {
 				if require.NoError(t, err); event.Roster != nil {
 					joinedCount += len(event.Roster.Joined)
 				}

@@ -26,7 +26,7 @@ type Store interface {
 	Prune(ctx context.Context, before time.Time) error
 
 	AppendEvent(ctx context.Context, id measurement.SweepID, event measurement.Event) error
-	ReadEvents(ctx context.Context, id measurement.SweepID) iter.Seq2[measurement.Event, error]
+	ReadEvents(ctx context.Context, id measurement.SweepID, skippedCount int) iter.Seq2[measurement.Event, error]
 	// SaveObservation returns another ID than the observation's if that has other content.
 	SaveObservation(ctx context.Context, observation *measurement.Observation) (measurement.ObservationID, error)
 	// FindObservation returns nil for an unknown id.

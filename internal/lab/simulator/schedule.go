@@ -31,9 +31,9 @@ func (s *scheduleStore) AppendEvent(_ context.Context, id measurement.SweepID, e
 	return nil
 }
 
-func (s *scheduleStore) ReadEvents(_ context.Context, id measurement.SweepID) iter.Seq2[measurement.Event, error] {
+func (s *scheduleStore) ReadEvents(_ context.Context, id measurement.SweepID, skippedCount int) iter.Seq2[measurement.Event, error] {
 	return func(yield func(measurement.Event, error) bool) {
-		slices.Values(s.eventsBySweep[id])(func(event measurement.Event) bool { return yield(event, nil) })
+		slices.Values(s.eventsBySweep[id][skippedCount:])(func(event measurement.Event) bool { return yield(event, nil) })
 	}
 }
 

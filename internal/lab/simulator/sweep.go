@@ -55,7 +55,7 @@ func (s *simulation) runSweep(ctx context.Context) (*Sweep, error) {
 			s.cluster.GetLeader().CancelSweep(id, s.network.GetWallTime(), func(bool) {})
 		}
 	}
-	for event, err := range s.cluster.Store.ReadEvents(ctx, id) {
+	for event, err := range s.cluster.Store.ReadEvents(ctx, id, 0) {
 		if err != nil {
 			return nil, err
 		}

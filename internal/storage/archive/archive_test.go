@@ -24,7 +24,7 @@ func TestMissingRecordsAreNotFound(t *testing.T) {
 		getError(store.GetObservation(ctx, "1-1-p0")), getError(store.GetObservation(ctx, "malformed")),
 		writer.UpdateSweep(ctx, measurement.Sweep{ID: 1}),
 	}
-	for _, err := range store.ReadEvents(ctx, 1) {
+	for _, err := range store.ReadEvents(ctx, 1, 0) {
 		errs = append(errs, err)
 	}
 	require.Len(t, errs, 8)

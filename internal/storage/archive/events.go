@@ -77,14 +77,14 @@ func (w *Writer) prepareEvent(ctx context.Context, id measurement.SweepID, recor
 }
 
 // ReadEvents yields, in order, the events that sweep id had when the iteration
-// started. Results include their observations. An error ends the sequence.
-func (a *Archive) ReadEvents(ctx context.Context, id measurement.SweepID) iter.Seq2[measurement.Event, error] {
-	return iterateEvents(ctx, a, id, a.readEvent)
+// started, after the first skippedCount. Results include their observations. An error ends the sequence.
+func (a *Archive) ReadEvents(ctx context.Context, id measurement.SweepID, skippedCount int) iter.Seq2[measurement.Event, error] {
+	return iterateEvents(ctx, a, id, skippedCount, a.readEvent)
 }
 
-// iterateEvents yields the result of read for the key of each event of sweep id.
+// iterateEvents yields the result of read for the key of each event of sweep id, after the first skippedCount.
 // It reads the next events while the caller processes the current one.
-func iterateEvents[T any](ctx context.Context, a *Archive, id measurement.SweepID, read func(context.Context, string) (T, error)) iter.Seq2[T, error] {
+func iterateEvents[T any](ctx context.Context, a *Archive, id measurement.SweepID, skippedCount int, read func(context.Context, string) (T, error)) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		prefix := makeSweepPrefix(prefixEvent, id)
 		var eventCount uint64
@@ -98,7 +98,7 @@ func iterateEvents[T any](ctx context.Context, a *Archive, id measurement.SweepI
 			return
 		}
 		sequences := func(yieldSequence func(uint64) bool) {
-			for sequence := uint64(1); sequence <= eventCount; sequence++ {
+			for sequence := uint64(skippedCount) + 1; sequence <= eventCount; sequence++ {
 				if !yieldSequence(sequence) {
 					return
 				}

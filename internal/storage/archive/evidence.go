@@ -19,7 +19,7 @@ type rawResult struct {
 
 // ReadEncodedEvents is ReadEvents with each event in the encoding that the evidence digest covers.
 func (a *Archive) ReadEncodedEvents(ctx context.Context, id measurement.SweepID) evidence.Events {
-	return iterateEvents(ctx, a, id, a.readEncodedEvent)
+	return iterateEvents(ctx, a, id, 0, a.readEncodedEvent)
 }
 
 func (a *Archive) readEncodedEvent(ctx context.Context, key string) ([]byte, error) {
@@ -90,7 +90,7 @@ func (a *Archive) readEventChecksum(ctx context.Context, key string) (evidence.C
 
 func (a *Archive) computeEvidenceDigest(ctx context.Context, id measurement.SweepID, documentChecksum evidence.Checksum) (string, error) {
 	checksums := evidence.Checksums{Document: documentChecksum}
-	for checksum, err := range iterateEvents(ctx, a, id, a.readEventChecksum) {
+	for checksum, err := range iterateEvents(ctx, a, id, 0, a.readEventChecksum) {
 		if err != nil {
 			return "", err
 		}

@@ -76,7 +76,7 @@ func publishSweep(t testing.TB, writer *Writer) snapshot.Manifest {
 }
 
 func collectEvents(t testing.TB, store *Archive, id measurement.SweepID) (events []measurement.Event) {
-	for event, err := range store.ReadEvents(t.Context(), id) {
+	for event, err := range store.ReadEvents(t.Context(), id, 0) {
 		require.NoError(t, err)
 		events = append(events, event)
 	}

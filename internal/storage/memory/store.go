@@ -74,9 +74,9 @@ func (s *store) AppendEvent(_ context.Context, _ measurement.SweepID, event meas
 	return nil
 }
 
-func (s *store) ReadEvents(context.Context, measurement.SweepID) iter.Seq2[measurement.Event, error] {
+func (s *store) ReadEvents(_ context.Context, _ measurement.SweepID, skippedCount int) iter.Seq2[measurement.Event, error] {
 	return func(yield func(measurement.Event, error) bool) {
-		slices.Values(s.events)(func(event measurement.Event) bool { return yield(event, nil) })
+		slices.Values(s.events[skippedCount:])(func(event measurement.Event) bool { return yield(event, nil) })
 	}
 }
 

@@ -5,6 +5,9 @@ import (
 	"errors"
 )
 
+// GetIncarnationID changes whenever the store is reopened. Otherwise the local state changes only by committed writes.
+func (n *Node) GetIncarnationID() uint64 { return n.current.Load().id }
+
 // GetValue returns the locally applied value of key, or nil if key is absent.
 func (n *Node) GetValue(key string) (value []byte, err error) {
 	err = n.useContents(func(current *incarnation) error {
