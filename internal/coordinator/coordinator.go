@@ -5,6 +5,7 @@ package coordinator
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -78,13 +79,14 @@ func (c *Coordinator) Run(ctx context.Context, listener net.Listener) error {
 	background.Go(func() { c.watchShortages(ctx) })
 	background.Go(func() { c.watchOptOutFile(ctx) })
 	for {
-		term, err := c.node.AwaitLeadership(ctx)
+		replay := leader.NewReplay(newEngine, rand.Uint64(), c.logger)
+		term, err := c.followUntilElected(ctx, replay)
 		if err != nil {
 			return err
 		}
 		c.latestTerm.Store(term)
 		c.logger.Info("leadership started", "term", term.Term)
-		err = c.runLeadership(ctx, term)
+		err = c.runLeadership(ctx, term, replay)
 		c.reportLeadershipEnd(ctx, term, err)
 		if err := sleep(ctx, restartDelay); err != nil {
 			return err

@@ -3,12 +3,10 @@ package coordinator
 import (
 	"context"
 	"math/rand/v2"
-	"runtime/debug"
 	"sync"
 	"time"
 
 	"gossipmap/internal/leader"
-	"gossipmap/internal/measurement"
 	"gossipmap/internal/storage/replica"
 )
 
@@ -20,7 +18,7 @@ type leadership struct {
 	jobs   sync.WaitGroup
 }
 
-func (c *Coordinator) runLeadership(ctx context.Context, term *replica.Leadership) error {
+func (c *Coordinator) runLeadership(ctx context.Context, term *replica.Leadership, replay *leader.Replay) error {
 	l, writer := &leadership{}, c.archive.NewWriter(term)
 	l.ctx, l.cancel = context.WithCancelCause(term.Context)
 	defer context.AfterFunc(ctx, func() { l.cancel(nil) })()
@@ -32,14 +30,14 @@ func (c *Coordinator) runLeadership(ctx context.Context, term *replica.Leadershi
 	}
 	runtime := leader.Runtime{
 		Term: term.Term, RestoreCount: replica.CountRestores(term.Term),
-		Store: NewStore(c.archive, writer, c.metrics.observations.Inc), NewEngine: leader.NewSweepEngine,
+		Store: NewStore(c.archive, writer, c.metrics.observations.Inc), NewEngine: newEngine, Replay: replay,
 		OpenDirectory: func() leader.DirectoryReader { return c.openDirectory(writer) },
 		StartJob:      func(job *leader.Job) { l.jobs.Go(func() { c.runJob(l, job) }) },
 		ListWallTimes: func(now time.Time) []time.Time {
 			votes := c.wallClock.ReadVotes(now)
 			return votes[:]
 		},
-		HandleEvent: c.handleEvent, HandleOutcome: c.metrics.countOutcome,
+		HandleEvent: c.metrics.countEvent, HandleOutcome: c.metrics.countOutcome,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: c.logger,
 	}
 	c.runInLoop(func(now time.Time) {
@@ -53,19 +51,6 @@ func (c *Coordinator) runLeadership(ctx context.Context, term *replica.Leadershi
 		c.closeIdleConnections()
 	})
 	return c.announceShortages(l, writer, term.Term)
-}
-
-// From largeRosterSize peers the pair table dominates the heap. It has no pointers, so
-// frequent collections are cheap.
-const (
-	largeRosterSize      = 30_000
-	largeRosterGCPercent = 35
-)
-
-func (c *Coordinator) handleEvent(event measurement.Event) {
-	if c.metrics.countEvent(event); event.Roster != nil && len(event.Roster.Joined) > largeRosterSize || event.Result != nil && event.Result.Batch.PeerCount > largeRosterSize {
-		debug.SetGCPercent(largeRosterGCPercent)
-	}
 }
 
 func (c *Coordinator) runJob(l *leadership, job *leader.Job) {

@@ -14,15 +14,17 @@ type metrics struct {
 	failures                           failureLog
 	observations, layers, breakerTrips prometheus.Counter
 	sweeps                             *prometheus.CounterVec
+	followedEvents                     prometheus.Gauge
 }
 
 func newMetrics(c *Coordinator, registerer prometheus.Registerer) *metrics {
 	factory := promauto.With(registerer)
 	m := &metrics{
-		observations: factory.NewCounter(prometheus.CounterOpts{Name: "gossipmap_observations_saved_total", Help: "Observations saved as leader."}),
-		layers:       factory.NewCounter(prometheus.CounterOpts{Name: "gossipmap_layers_total", Help: "Layers completed as leader."}),
-		breakerTrips: factory.NewCounter(prometheus.CounterOpts{Name: "gossipmap_circuit_breaker_trips_total", Help: "Sweeps stopped on signs of harm."}),
-		sweeps:       factory.NewCounterVec(prometheus.CounterOpts{Name: "gossipmap_sweeps_total", Help: "Sweeps ended as leader."}, []string{"outcome"}),
+		observations:   factory.NewCounter(prometheus.CounterOpts{Name: "gossipmap_observations_saved_total", Help: "Observations saved as leader."}),
+		layers:         factory.NewCounter(prometheus.CounterOpts{Name: "gossipmap_layers_total", Help: "Layers completed as leader."}),
+		breakerTrips:   factory.NewCounter(prometheus.CounterOpts{Name: "gossipmap_circuit_breaker_trips_total", Help: "Sweeps stopped on signs of harm."}),
+		sweeps:         factory.NewCounterVec(prometheus.CounterOpts{Name: "gossipmap_sweeps_total", Help: "Sweeps ended as leader."}, []string{"outcome"}),
+		followedEvents: factory.NewGauge(prometheus.GaugeOpts{Name: "gossipmap_followed_events", Help: "Events of the running sweep applied as follower."}),
 	}
 	// Prometheus sees no increase in a series whose first sample is 1.
 	for _, outcome := range []measurement.Outcome{measurement.OutcomePublished, measurement.OutcomeRefused, measurement.OutcomeCancelled} {

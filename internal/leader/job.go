@@ -17,6 +17,8 @@ type JobKind uint8
 const (
 	JobStore JobKind = iota
 	JobNetwork
+	// JobLoad reads the store, and replays the events of a sweep.
+	JobLoad
 	JobPlan
 	JobInfer
 	JobBuild

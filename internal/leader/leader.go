@@ -22,7 +22,6 @@ import (
 	"gossipmap/internal/leader/state"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
-	"gossipmap/snapshot"
 )
 
 // Runtime is what a core needs from its event loop. No function blocks or calls the core.
@@ -34,7 +33,9 @@ type Runtime struct {
 	Store         Store
 	OpenDirectory func() DirectoryReader
 	StartJob      func(*Job)
-	NewEngine     func(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (Engine, error)
+	NewEngine     EngineFactory
+	// Replay, unless nil, is what this process has applied as a follower. The core owns it from New on.
+	Replay *Replay
 	// ListWallTimes returns this process's votes on the wall-clock time of now.
 	ListWallTimes func(now time.Time) []time.Time
 	// HandleEvent and HandleOutcome report what has been saved.
@@ -79,6 +80,8 @@ type Leader struct {
 
 // New returns a core for a valid config, and starts to load the saved state.
 func New(config Config, runtime Runtime, now time.Time) *Leader {
+	replay := runtime.Replay
+	runtime.Replay = nil // its engine is freed unless its sweep is resumed
 	l := &Leader{
 		config: config, runtime: runtime, startedAt: now, executorStoppedAt: now, schedule: schedule{lacksProbers: true},
 		fleet: fleet.NewFleet(runtime.Term, now), sessions: map[string]control.Sender{}, savedProbers: map[string]bool{},
@@ -108,9 +111,8 @@ func New(config Config, runtime Runtime, now time.Time) *Leader {
 		l.restoreFleet(saved)
 		l.schedule.suspendedAfter = suspendedAfter
 		if l.isLoaded, l.schedule.isPaused = true, isPaused; latest.Outcome == measurement.OutcomeRunning {
-			latest.Settings.Budget = min(latest.Settings.Budget, config.Settings.Budget)
-			l.run = &sweepRun{Leader: l, record: latest, isResumed: true, state: sweepCreating}
-			if l.run.loadSweep(now); isPaused { // the cluster of the backup may still be running it
+			l.run = &sweepRun{Leader: l, record: config.limitBudget(latest), isResumed: true, state: sweepCreating}
+			if l.run.loadSweep(replay, now); isPaused { // the cluster of the backup may still be running it
 				l.run.endSweep(measurement.OutcomeCancelled, &measurement.RefusalError{Reason: "the store was restored from a backup"}, nil, now)
 			}
 		} else {

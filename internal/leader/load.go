@@ -2,7 +2,6 @@ package leader
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"gossipmap/internal/leader/execute"
@@ -10,39 +9,41 @@ import (
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/timing"
-	"gossipmap/snapshot"
 )
 
 // savedSweep is what the store holds of a running sweep.
 type savedSweep struct {
-	// config.Sweep has the counts of the saved results.
-	config       execute.Config
+	replayedSweep
 	observations []*measurement.Observation
-	stages       []measurement.StageChange
-	refusal      *measurement.RefusalError
 }
 
-// loadSweep builds the engine from what is saved of the sweep.
-func (r *sweepRun) loadSweep(now time.Time) {
+// loadSweep builds the engine from what is saved of the sweep. It continues replay, which may be nil.
+func (r *sweepRun) loadSweep(replay *Replay, now time.Time) {
 	r.runtime.Logger.Info("sweep started", "sweep", r.record.ID, "resumed", r.isResumed)
 	r.enterState(sweepLoading, now)
 	r.preparer = newSweepPreparer(r.config.Preparer, r.runtime.Logger)
 	r.fleet.SetSweepStart(r.record.StartedAt)
-	if refusal := r.checkResumption(); refusal != nil {
+	if refusal := r.config.checkResumption(&r.record); refusal != nil {
 		r.refuseSweep(refusal, now)
 		return
 	}
-	saved, seed := savedSweep{config: execute.Config{Sweep: r.record, RestoreCount: r.runtime.RestoreCount}}, r.runtime.Random.Uint64()
-	r.startEngineJob(JobStore, func(ctx context.Context) (err error) {
-		previous := r.loadPreviousSnapshot(ctx, saved.config.Sweep.WarmStart)
-		if r.engine, err = r.runtime.NewEngine(saved.config.Sweep, previous, seed); err != nil {
-			saved.refusal = measurement.NewRefusal(measurement.RefusalSettings, "%v", err)
-			return nil
-		}
-		if err := saved.load(ctx, r.runtime.Store, r.engine); err != nil {
+	if replay == nil {
+		replay = NewReplay(r.runtime.NewEngine, r.runtime.Random.Uint64(), r.runtime.Logger)
+	}
+	var saved savedSweep
+	record := r.record
+	r.startEngineJob(JobLoad, func(ctx context.Context) error {
+		err := replay.applyNewEvents(ctx, record, r.runtime.Store)
+		saved.replayedSweep, r.engine = replay.replayedSweep, replay.engine
+		if replay.Reset(); err != nil || saved.refusal != nil {
 			return err
 		}
-		if err := r.directory.loadHistory(ctx, r.runtime.Store, saved.config.State, previous); err != nil {
+		record.BatchCount, record.LayerCount, record.AlarmAt = saved.config.Sweep.BatchCount, saved.config.Sweep.LayerCount, saved.config.Sweep.AlarmAt
+		saved.config.Sweep, saved.config.RestoreCount = record, r.runtime.RestoreCount
+		if err := saved.loadState(ctx, r.runtime.Store); err != nil {
+			return err
+		}
+		if err := r.directory.loadHistory(ctx, r.runtime.Store, saved.config.State, saved.previous); err != nil {
 			return err
 		}
 		return saved.prepare(ctx, r.runtime.Store, r.preparer)
@@ -51,6 +52,8 @@ func (r *sweepRun) loadSweep(now time.Time) {
 			r.refuseSweep(saved.refusal, now)
 			return
 		}
+		r.runtime.Logger.Info("sweep loaded", "sweep", r.record.ID, "event_count", saved.eventCount, "followed_event_count", saved.followedEventCount,
+			"loading_ms", now.Sub(r.enteredAt).Milliseconds())
 		for _, change := range saved.config.RosterChanges {
 			r.roster.Apply(change)
 		}
@@ -61,56 +64,13 @@ func (r *sweepRun) loadSweep(now time.Time) {
 	})
 }
 
-// loadPreviousSnapshot returns only the latest one's peers for a cold start, which needs them for the directory's history.
-func (r *sweepRun) loadPreviousSnapshot(ctx context.Context, number uint64) *snapshot.Snapshot {
-	isColdStart := number == 0
-	if isColdStart {
-		latest, _ := r.runtime.Store.GetLatestManifest(ctx) // the caller's next read reports a failure of the store
-		number = latest.Number
-	}
-	if number == 0 {
-		return nil
-	}
-	previous, err := r.runtime.Store.LoadSnapshot(ctx, number)
-	if err != nil {
-		r.runtime.Logger.Warn("starting cold: the previous snapshot is not readable", "snapshot", number, "error", err)
-	} else if isColdStart {
-		return &snapshot.Snapshot{Peers: previous.Peers}
-	}
-	return previous
-}
-
-// load applies the saved events to engine. It leaves their latest time in config.Anchor.
-func (s *savedSweep) load(ctx context.Context, store Store, engine Engine) (err error) {
-	config, latestTime := &s.config, s.config.Sweep.StartedAt
-	config.Sweep.BatchCount, config.Sweep.LayerCount = 0, 0
-	for event, err := range store.ReadEvents(ctx, config.Sweep.ID, 0) {
-		switch {
-		case err != nil:
-			return err
-		case event.Roster != nil:
-			config.RosterChanges, latestTime = append(config.RosterChanges, *event.Roster), clock.GetLater(latestTime, event.Roster.At)
-		case event.Result != nil:
-			config.LastResult, latestTime = event.Result.Batch.ID, clock.GetLater(latestTime, event.Result.Batch.CheckedAt)
-			config.LastHorizonBatch = slices.Max(append([]measurement.BatchID{config.LastHorizonBatch}, event.Result.Batch.HorizonBatches...))
-			countResult(&config.Sweep, event.Result)
-		case event.Calibration != nil:
-			config.Calibrations, latestTime = append(config.Calibrations, event.Calibration), clock.GetLater(latestTime, event.Calibration.At)
-		case event.Alarm != nil:
-			config.Sweep.AlarmAt, latestTime = event.Alarm.At, clock.GetLater(latestTime, event.Alarm.At)
-		case event.Stage != nil:
-			s.stages = append(s.stages, *event.Stage)
-		case event.Instant != nil:
-			latestTime = clock.GetLater(latestTime, *event.Instant)
-		}
-		engine.Apply(event)
-	}
-	config.Anchor.Cluster = latestTime
-	if config.State, err = store.LoadState(ctx); err != nil {
+// loadState reads the working state, and the observations of the batches that it has in flight.
+func (s *savedSweep) loadState(ctx context.Context, store Store) (err error) {
+	if s.config.State, err = store.LoadState(ctx); err != nil {
 		return err
 	}
 	// Probers do not send again what an earlier leader has acknowledged.
-	for _, id := range config.ListExpectedObservations() {
+	for _, id := range s.config.ListExpectedObservations() {
 		if observation, err := store.FindObservation(ctx, id); err != nil {
 			return err
 		} else if observation != nil {
@@ -153,11 +113,6 @@ func (s *savedSweep) prepare(ctx context.Context, store Store, preparer *sweepPr
 		return err
 	}
 	return store.SaveState(ctx, changes)
-}
-
-func countResult(record *measurement.Sweep, result *measurement.Result) {
-	record.BatchCount++
-	record.LayerCount += len(result.Batch.Layers)
 }
 
 // awaitProbers creates the executor once enough probers work.

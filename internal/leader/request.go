@@ -90,7 +90,7 @@ func (l *Leader) createSweep(request sweepRequest, refusal *measurement.RefusalE
 		return err
 	}, func(now time.Time) {
 		if l.run.record = record; refusal == nil {
-			l.run.loadSweep(now)
+			l.run.loadSweep(nil, now)
 		} else {
 			l.run = nil
 			l.reportOutcome(record)

@@ -16,18 +16,24 @@ func (c *Config) getDirectoryChecksum() uint32 {
 	return crc32.ChecksumIEEE([]byte(c.DirectoryLocation))
 }
 
+// limitBudget returns record with at most the configured budget.
+func (c *Config) limitBudget(record measurement.Sweep) measurement.Sweep {
+	record.Settings.Budget = min(record.Settings.Budget, c.Settings.Budget)
+	return record
+}
+
 // checkResumption returns a refusal unless the sweep has the safeguards of this release, and is one of the configured network.
-func (r *sweepRun) checkResumption() *measurement.RefusalError {
-	switch started, configured := r.record.Provenance, r.config.Provenance; {
-	case r.record.ProofRulesVersion < verify.RulesVersion:
+func (c *Config) checkResumption(record *measurement.Sweep) *measurement.RefusalError {
+	switch started, configured := record.Provenance, c.Provenance; {
+	case record.ProofRulesVersion < verify.RulesVersion:
 		return measurement.NewRefusal(measurement.RefusalSettings, "an earlier release started the sweep")
-	case r.record.ProofRulesVersion > verify.RulesVersion:
+	case record.ProofRulesVersion > verify.RulesVersion:
 		return measurement.NewRefusal(measurement.RefusalSettings, "a later release started the sweep")
 	case started.Network != configured.Network:
 		return measurement.NewRefusal(measurement.RefusalSettings, "the sweep started with network-name %q, but the leader has %q", started.Network, configured.Network)
 	case started.Simulated != configured.Simulated:
 		return measurement.NewRefusal(measurement.RefusalSettings, "the sweep started with simulated-network=%t, but the leader has %t", started.Simulated, configured.Simulated)
-	case r.record.Settings.Receipts != r.config.Settings.Receipts:
+	case record.Settings.Receipts != c.Settings.Receipts:
 		return measurement.NewRefusal(measurement.RefusalSettings, "the sweep started with another peer protocol than the leader has")
 	}
 	return nil

@@ -10,8 +10,21 @@ import (
 	"gossipmap/snapshot"
 )
 
+// SweepReader is the part of a Store that a Replay reads, also on a follower.
+type SweepReader interface {
+	// GetLatestSweep asks a quorum. It returns the zero value if there is no sweep.
+	GetLatestSweep(ctx context.Context) (measurement.Sweep, error)
+	// ReadEvents yields the events after the first skippedCount.
+	ReadEvents(ctx context.Context, id measurement.SweepID, skippedCount int) iter.Seq2[measurement.Event, error]
+	// GetLatestManifest returns the zero value if there is no snapshot.
+	GetLatestManifest(ctx context.Context) (snapshot.Manifest, error)
+	LoadSnapshot(ctx context.Context, number uint64) (*snapshot.Snapshot, error)
+}
+
 // Store is the archive, as the leader of one term uses it. A write returns once it is saved.
 type Store interface {
+	SweepReader
+
 	LoadState(ctx context.Context) (map[string][]byte, error)
 	// SaveState is atomic. A nil value deletes its key.
 	SaveState(ctx context.Context, changes map[string][]byte) error
@@ -19,25 +32,19 @@ type Store interface {
 	CreateSweep(ctx context.Context, record measurement.Sweep) (measurement.Sweep, error)
 	UpdateSweep(ctx context.Context, record measurement.Sweep) error
 	ListSweeps(ctx context.Context) ([]measurement.Sweep, error)
-	// GetLatestSweep asks a quorum. It returns the zero value if there is no sweep.
-	GetLatestSweep(ctx context.Context) (measurement.Sweep, error)
 	// IsSchedulePaused reports whether no client has requested a sweep since a restore.
 	IsSchedulePaused(ctx context.Context) (bool, error)
 	Prune(ctx context.Context, before time.Time) error
 
 	AppendEvent(ctx context.Context, id measurement.SweepID, event measurement.Event) error
-	ReadEvents(ctx context.Context, id measurement.SweepID, skippedCount int) iter.Seq2[measurement.Event, error]
 	// SaveObservation returns another ID than the observation's if that has other content.
 	SaveObservation(ctx context.Context, observation *measurement.Observation) (measurement.ObservationID, error)
 	// FindObservation returns nil for an unknown id.
 	FindObservation(ctx context.Context, id measurement.ObservationID) (*measurement.Observation, error)
 
 	Publish(ctx context.Context, record measurement.Sweep, content *snapshot.Snapshot) (snapshot.Manifest, error)
-	// GetLatestManifest returns the zero value if there is no snapshot.
-	GetLatestManifest(ctx context.Context) (snapshot.Manifest, error)
 	// ListManifests returns them in ascending order of number.
 	ListManifests(ctx context.Context) ([]snapshot.Manifest, error)
-	LoadSnapshot(ctx context.Context, number uint64) (*snapshot.Snapshot, error)
 }
 
 // DirectoryReader returns the directory, or nil if it is that of the previous call.

@@ -27,6 +27,8 @@ const (
 	DirectoryPollInterval = time.Second
 	// OptOutPollInterval is how often every coordinator reads its opt-out file.
 	OptOutPollInterval = 500 * time.Millisecond
+	// FollowInterval is how often a follower applies the new events of the running sweep.
+	FollowInterval = 250 * time.Millisecond
 	// ReplanInterval is how often an engine without work is asked again, if no event arrives.
 	ReplanInterval = 250 * time.Millisecond
 )

@@ -2,7 +2,6 @@ package replica_test
 
 import (
 	"bytes"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -49,11 +48,6 @@ func removeFiles(t *testing.T, disk vfs.FS, pattern string) {
 	}
 }
 
-func hasQuarantinedStore(disk vfs.FS) bool {
-	names, _ := disk.List("/data")
-	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "corrupt-") })
-}
-
 func TestCorruptStoreIsQuarantinedAndRebuilt(t *testing.T) {
 	t.Parallel()
 	for name, damage := range map[string]func(*testing.T, vfs.FS){
@@ -80,7 +74,7 @@ func TestCorruptStoreIsQuarantinedAndRebuilt(t *testing.T) {
 				damage(t, member.Disk)
 
 				member.Start()
-				replicatest.WaitUntil(t, "the store is quarantined", func() bool { return hasQuarantinedStore(member.Disk) })
+				replicatest.WaitUntil(t, "the store is quarantined", func() bool { return member.HasQuarantinedStore() })
 				require.Empty(t, listLostKeys(t, cluster, keys))
 			})
 		})
@@ -109,7 +103,7 @@ func TestCorruptionOfEveryCopyDoesNotCreateEmptyCluster(t *testing.T) {
 			}
 		}
 		require.ErrorContains(t, single.Members[0].Open(), "restore a backup")
-		require.False(t, hasQuarantinedStore(single.Members[0].Disk))
+		require.False(t, single.Members[0].HasQuarantinedStore())
 		require.ErrorIs(t, triple.Start().Members[0].GetNode().AwaitReadIndex(t.Context()), replica.ErrUnavailable)
 	})
 }
@@ -121,7 +115,7 @@ func TestLaterFormatVersionIsRefused(t *testing.T) {
 		err := member.Open()
 		require.ErrorIs(t, err, replica.ErrUnsupportedFormat)
 		require.ErrorContains(t, err, "has version 5")
-		require.False(t, hasQuarantinedStore(member.Disk))
+		require.False(t, member.HasQuarantinedStore())
 	})
 }
 
@@ -191,7 +185,7 @@ func TestFullDisksStopAcknowledgementsUntilSpaceReturns(t *testing.T) {
 			member.Crash()
 		}
 		require.Empty(t, listLostKeys(t, cluster.Start(), keys))
-		require.False(t, hasQuarantinedStore(leader.Disk))
+		require.False(t, leader.HasQuarantinedStore())
 	}
 }
 
@@ -217,7 +211,7 @@ func TestOpenOnFullDiskFailsWithoutQuarantine(t *testing.T) {
 	member.Crash()
 	isFull[member].Store(true)
 	require.ErrorContains(t, member.Open(), syscall.ENOSPC.Error())
-	require.False(t, hasQuarantinedStore(member.Disk))
+	require.False(t, member.HasQuarantinedStore())
 	isFull[member].Store(false)
 	replicatest.WaitUntil(t, "the failed start has released its lock", func() bool { return member.Open() == nil })
 	require.Empty(t, listLostKeys(t, cluster, keys))

@@ -81,12 +81,12 @@ func TestUnreadableBlockIsRepaired(t *testing.T) {
 	member, keys := fillStore(t, cluster, 100, 1)
 	injectErrors(member, func(op errorfs.Op) error {
 		// A start does not read the block at these offsets.
-		if op.Kind == errorfs.OpFileReadAt && op.Offset > 100<<10 && op.Offset < 140<<10 && !hasQuarantinedStore(member.Disk) {
+		if op.Kind == errorfs.OpFileReadAt && op.Offset > 100<<10 && op.Offset < 140<<10 && !member.HasQuarantinedStore() {
 			return syscall.EIO
 		}
 		return nil
 	})
 	member.Start()
-	replicatest.WaitUntil(t, "the store is quarantined", func() bool { return hasQuarantinedStore(member.Disk) })
+	replicatest.WaitUntil(t, "the store is quarantined", func() bool { return member.HasQuarantinedStore() })
 	require.Empty(t, listLostKeys(t, cluster, keys))
 }

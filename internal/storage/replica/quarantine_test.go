@@ -20,7 +20,7 @@ func startDamageableMember(t *testing.T, cluster *replicatest.Cluster) (member *
 	var isDamaged atomic.Bool
 	member = cluster.Members[0]
 	injectErrors(member, func(op errorfs.Op) error {
-		if isDamaged.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") && !hasQuarantinedStore(member.Disk) {
+		if isDamaged.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") && !member.HasQuarantinedStore() {
 			member.SetIsolated(true)
 			return syscall.EIO
 		}
@@ -38,7 +38,7 @@ func startDamageableMember(t *testing.T, cluster *replicatest.Cluster) (member *
 				isExpected := errors.Is(err, replica.ErrNotLeader) || leader == member && errors.Is(err, replica.ErrUnavailable) // member can win an election
 				require.True(t, err == nil || isExpected, "%v", err)
 			}
-			return hasQuarantinedStore(member.Disk) && len(node.GetStatus().WaitingFor) > 0
+			return member.HasQuarantinedStore() && len(node.GetStatus().WaitingFor) > 0
 		})
 	}
 }

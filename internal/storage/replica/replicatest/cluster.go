@@ -11,6 +11,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -264,3 +265,9 @@ func (m *Member) CopyDisk() *vfs.MemFS { return m.Disk.CrashClone(vfs.CrashClone
 
 // SetIsolated cuts or restores all connections of the member.
 func (m *Member) SetIsolated(isIsolated bool) { m.network.setIsolated(m.getAddress(), isIsolated) }
+
+// HasQuarantinedStore reports whether Disk has a store that was found to be corrupt.
+func (m *Member) HasQuarantinedStore() bool {
+	names, _ := m.Disk.List(m.Config.DataDirectory)
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "corrupt-") })
+}
