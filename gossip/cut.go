@@ -37,7 +37,7 @@ const (
 
 // CutMessage is the meaning of a Message in a sweep with cut layers. Number is 0 unless Kind defines it.
 type CutMessage struct {
-	// Round counts from 1 in each sweep, and Layer from 0 in each round.
+	// Round increases over the sweeps of a cluster. Layer counts from 0 in each round.
 	Round  uint32
 	Layer  uint8
 	Kind   CutKind

@@ -29,6 +29,7 @@ type RoundPreparer interface {
 	//
 	// previous is the latest saved result of PrepareSweep or PrepareRound. The result replaces it, also as the argument of
 	// RecordUsage and ResumeSweep, and is saved before the round's first message. A new leader can repeat a call.
+	// It replaces the key counts of RecordUsage, which are nil, and its Parameters can also reach ConfigureSweep.
 	// Its InitialCost is the cost of the sweep up to the clean-up of that round.
 	//
 	// It may block until ctx ends with the sweep. An error is the public reason of a refusal.
@@ -54,6 +55,7 @@ type CutConnection interface {
 	QueryReceipts(ctx context.Context, own gossip.Message, others []gossip.Message) ([]bool, error)
 	// MeasureDelays runs one delay layer. It is called at all peers at the same moment, once they accept the round's messages.
 	// It writes only own and replacement. neighbors holds the delay versions of the peer's neighbors, and the result is parallel to it.
+	// It can be empty.
 	MeasureDelays(ctx context.Context, own, replacement gossip.Message, neighbors []gossip.Message) ([]DelayRange, error)
 }
 

@@ -190,6 +190,8 @@ const (
 	ProofStrict        ProofKind = "strict"
 	ProofStar          ProofKind = "star"
 	ProofRecheckedStar ProofKind = "rechecked-star"
+	// ProofCut is the receipt of a delayed peer's version at an origin. docs/cut-layers.md defines it.
+	ProofCut ProofKind = "cut"
 )
 
 // Evidence is one proof of a link.
@@ -201,7 +203,7 @@ type Evidence struct {
 	ReleasedAt    Time          `json:"released_at"`
 	ObservedAt    Time          `json:"observed_at"`
 	Layer         int           `json:"layer"`
-	// Source is the ID of the end that held the marker.
+	// Source is the ID of the end that held the marker, or was delayed in a cut layer.
 	Source string    `json:"source"`
 	Kind   ProofKind `json:"kind"`
 }

@@ -30,6 +30,8 @@ type Command struct {
 	Scope     *Scope `cbor:",omitempty"`
 	// IsFleetSteady lets a prober leave the queries of Checks to the probers that have staged the peers.
 	IsFleetSteady bool `cbor:",omitempty"`
+	// CutRound precedes the assignments, because a peer offers its messages to a new connection at once.
+	CutRound *CutRound `cbor:",omitempty"`
 	// Assignments describes the peers that are new in the next Shard.
 	Assignments []Assignment `cbor:",omitempty"`
 	// Live names the assigned entries that have accepted a connection of any prober.
@@ -39,6 +41,7 @@ type Command struct {
 	Watches      []*Watch                    `cbor:",omitempty"`
 	Grants       []*Grant                    `cbor:",omitempty"`
 	Checks       []Check                     `cbor:",omitempty"`
+	CutTasks     []CutTask                   `cbor:",omitempty"`
 	Acknowledged []measurement.ObservationID `cbor:",omitempty"`
 }
 
@@ -162,7 +165,7 @@ type StagedMarker struct {
 
 // split returns commands that have the effect of c, each with one element of its lists.
 func (c *Command) split() []*Command {
-	parts := []*Command{{Scope: c.Scope}}
+	parts := []*Command{{Scope: c.Scope, CutRound: c.CutRound}}
 	for assignments := range slices.Chunk(c.Assignments, 1) {
 		parts = append(parts, &Command{Assignments: assignments})
 	}
@@ -173,7 +176,7 @@ func (c *Command) split() []*Command {
 	for grants := range slices.Chunk(c.Grants, 1) {
 		parts = append(parts, &Command{Grants: grants})
 	}
-	parts = append(parts, &Command{IsFleetSteady: c.IsFleetSteady, Checks: c.Checks, Acknowledged: c.Acknowledged})
+	parts = append(parts, &Command{IsFleetSteady: c.IsFleetSteady, Checks: c.Checks, CutTasks: c.CutTasks, Acknowledged: c.Acknowledged})
 	for _, part := range parts {
 		part.Term, part.SentAt = c.Term, c.SentAt
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // ProtocolVersion is the version of the messages in this package.
-const ProtocolVersion = 7
+const ProtocolVersion = 8
 
 // RoundTripUnit is the resolution of Heartbeat.SlowPeers.
 const RoundTripUnit = 80 * time.Millisecond
@@ -46,6 +46,7 @@ func (h Hello) Validate() error {
 type Report struct {
 	Heartbeat   *Heartbeat               `cbor:",omitempty"`
 	Observation *measurement.Observation `cbor:",omitempty"`
+	Cut         *CutReport               `cbor:",omitempty"`
 }
 
 // Heartbeat renews the prober's lease and reports what changed.

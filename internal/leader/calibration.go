@@ -21,12 +21,16 @@ func (l *Leader) checkDefense() *measurement.RefusalError {
 
 func (r *sweepRun) saveCalibrations() {
 	for _, event := range r.executor.TakeCalibrations() {
-		r.saveEvent(measurement.Event{Calibration: event}, func(time.Time) {
-			r.executor.ApplyCalibration(event)
-			r.runtime.Logger.Info("calibration saved", "peer_count", len(event.Peers), "ready", event.Ready, "budget", event.Budget,
-				"jitter", event.Jitter, "shortest_expiry", event.ShortestExpiry, "longest_expiry", event.LongestExpiry)
-		})
+		r.saveCalibration(event)
 	}
+}
+
+func (r *sweepRun) saveCalibration(event *measurement.Calibration) {
+	r.saveEvent(measurement.Event{Calibration: event}, func(time.Time) {
+		r.executor.ApplyCalibration(event)
+		r.runtime.Logger.Info("calibration saved", "peer_count", len(event.Peers), "ready", event.Ready, "budget", event.Budget,
+			"jitter", event.Jitter, "shortest_expiry", event.ShortestExpiry, "longest_expiry", event.LongestExpiry)
+	})
 }
 
 // listDialErrors returns the commonest causes first.

@@ -21,7 +21,7 @@ type Engine interface {
 	AbandonBatch(id measurement.BatchID)
 	ChooseInstant(now time.Time) time.Time
 	BuildSnapshot(end time.Time) (*snapshot.Snapshot, error)
-	// GetSupervisor may return nil only if the engine never publishes.
+	// GetSupervisor returns nil if the engine has no canaries.
 	GetSupervisor() *sweep.Supervisor
 }
 
@@ -114,6 +114,8 @@ func (r *sweepRun) advanceEngine(now time.Time) {
 		r.saveFinalBaseline()
 	case r.view.stage == measurement.StagePublish:
 		r.buildSnapshot(now)
+	case r.rounds != nil:
+		r.planRound(now)
 	case now.After(r.nextPlanAt):
 		r.planBatch(now)
 	}

@@ -154,6 +154,9 @@ func (l *Leader) stepExecutor(now time.Time) {
 		isOver := l.run.state == sweepSettling && l.run.isSettled(now)
 		executor.SetSuspended(l.run.isSuspended())
 		executor.Step(now)
+		if l.run.rounds != nil && l.run.state == sweepMeasuring {
+			l.run.rounds.Step(l.run.isSuspended(), now)
+		}
 		if changes, l.err = executor.TakeStateChanges(); l.err != nil {
 			return
 		}

@@ -90,7 +90,7 @@ func (s *savedSweep) prepare(ctx context.Context, store Store, preparer *sweepPr
 		s.refusal = measurement.NewRefusal(measurement.RefusalPreparation, "the peer protocol's preparation was turned on or off during the sweep")
 		return nil
 	}
-	if preparer == nil {
+	if s.refusal = preparer.checkMethod(&s.config.Sweep.Settings); s.refusal != nil || preparer == nil {
 		return nil
 	}
 	if err := preparer.recordSavedUsage(saved, s.config.State); err != nil {
@@ -108,6 +108,7 @@ func (s *savedSweep) prepare(ctx context.Context, store Store, preparer *sweepPr
 		return ctx.Err()
 	}
 	saved.Sweep, s.config.Preparation, preparer.preparation = s.config.Sweep.ID, saved.Preparation, saved.Preparation
+	preparer.lastRound = saved.Round
 	changes, err := state.Changes{state.PreparationKey: saved}.TakeEncoded()
 	if err != nil {
 		return err
@@ -130,6 +131,7 @@ func (r *sweepRun) awaitProbers(now time.Time) {
 	if r.executor, r.err = execute.New(config, now); r.err != nil {
 		return
 	}
+	r.startRounds(&config)
 	r.addObservations(r.observations...)
 	r.anchor, r.checkedAt, r.executorConfig, r.observations = r.executor.GetAnchor(), now, execute.Config{}, nil
 	r.directory.read = r.runtime.OpenDirectory()

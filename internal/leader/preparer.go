@@ -21,6 +21,8 @@ const sweepCheckInterval = 2 * time.Second
 type preparationRecord struct {
 	Sweep measurement.SweepID
 	protocol.Preparation
+	// Round is the number of the latest round of cut layers, in any sweep.
+	Round uint32 `cbor:",omitempty"`
 }
 
 // sweepPreparer is the use of a protocol.Preparer by one sweep.
@@ -30,8 +32,9 @@ type sweepPreparer struct {
 	// sweepCtx is cancelled when the sweep ends.
 	sweepCtx context.Context
 	cancel   context.CancelFunc
-	// preparation is set by the job that loads the sweep.
+	// preparation and lastRound are set by the job that loads the sweep, and by each round of cut layers.
 	preparation protocol.Preparation
+	lastRound   uint32
 	checkJobs   jobQueue
 	nextCheckAt time.Time
 	// steppedAt is the time of the latest step. pausedAt is the start of a pause whose check has not started, or zero.
@@ -50,11 +53,20 @@ func newSweepPreparer(preparer protocol.Preparer, logger *slog.Logger) *sweepPre
 	return p
 }
 
+// joinContext returns a context that ends with ctx or with the sweep.
+func (p *sweepPreparer) joinContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	joined, cancel := context.WithCancel(p.sweepCtx)
+	stop := context.AfterFunc(ctx, cancel)
+	return joined, func() {
+		stop()
+		cancel()
+	}
+}
+
 // prepareSweep fails once the sweep has ended, so that its result cannot replace that of the next sweep.
 func (p *sweepPreparer) prepareSweep(ctx context.Context) (protocol.Preparation, error) {
-	preparationCtx, cancel := context.WithCancel(p.sweepCtx)
+	preparationCtx, cancel := p.joinContext(ctx)
 	defer cancel()
-	defer context.AfterFunc(ctx, cancel)()
 	preparation, err := p.preparer.PrepareSweep(preparationCtx)
 	if err == nil {
 		err = p.sweepCtx.Err()
@@ -97,9 +109,8 @@ func (p *sweepPreparer) checkOutage(ctx context.Context, lastEventAt time.Time) 
 	if !ok {
 		return nil
 	}
-	checkCtx, cancel := context.WithCancel(p.sweepCtx)
+	checkCtx, cancel := p.joinContext(ctx)
 	defer cancel()
-	defer context.AfterFunc(ctx, cancel)()
 	return guard.CheckOutage(checkCtx, lastEventAt)
 }
 
@@ -193,7 +204,11 @@ func (l *Leader) startCleanup(id measurement.SweepID) {
 func loadCost(saved map[string][]byte, record *measurement.Sweep) error {
 	var prepared preparationRecord
 	cost, err := execute.LoadCost(saved, record.ID)
-	if err = errors.Join(err, state.DecodeValue(saved, state.PreparationKey, &prepared)); cost > record.Cost {
+	err = errors.Join(err, state.DecodeValue(saved, state.PreparationKey, &prepared))
+	if prepared.Sweep == record.ID {
+		cost = max(cost, prepared.InitialCost)
+	}
+	if cost > record.Cost {
 		record.Cost, record.CostUnit = cost, prepared.CostUnit
 	}
 	return err

@@ -13,6 +13,9 @@ const usualProofTime = 50 * time.Second
 
 // getStage returns the engine's stage, unless the executor keeps its batches from running.
 func (r *sweepRun) getStage(now time.Time) measurement.Stage {
+	if r.rounds != nil {
+		return cmp.Or(r.rounds.GetWaitingStage(), r.view.stage)
+	}
 	return cmp.Or(r.executor.GetWaitingStage(now), r.view.stage)
 }
 
@@ -45,6 +48,9 @@ func (r *sweepRun) describeProgress(now time.Time) *measurement.Progress {
 	}
 	if r.record.ReusesChannels() && progress.ProvedTwice == 0 && r.view.stage != measurement.StagePublish {
 		r.describePairWait(&progress, clusterTime, now)
+	}
+	if r.rounds != nil {
+		r.describeRoundProgress(&progress, clusterTime)
 	}
 	return &progress
 }

@@ -51,6 +51,8 @@ type sweepRun struct {
 	executorConfig execute.Config
 	observations   []*measurement.Observation
 
+	// rounds is nil unless the sweep has cut layers and an executor.
+	rounds *roundDriver
 	// preparer is nil without Config.Preparer.
 	preparer *sweepPreparer
 
@@ -91,6 +93,9 @@ func (r *sweepRun) step(now time.Time) {
 			r.saveCalibrations()
 			r.saveOutcomes()
 			r.pollDirectory(now)
+			if r.rounds != nil {
+				r.saveRoundEvents(now)
+			}
 		}
 		if !r.isSuspended() {
 			r.advanceEngine(now)

@@ -72,6 +72,8 @@ func (l *Leader) HandleReport(session control.Sender, name string, report *contr
 		return errSessionClosed
 	case report.Heartbeat != nil:
 		l.fleet.HandleHeartbeat(name, report.Heartbeat, receivedAt)
+	case report.Cut != nil && l.run != nil && l.run.rounds != nil:
+		l.run.rounds.HandleReport(name, report.Cut, receivedAt)
 	case report.Observation == nil:
 	case report.Observation.Prober != name:
 		return fmt.Errorf("prober %q submitted an observation of prober %q", name, report.Observation.Prober)

@@ -7,6 +7,7 @@ import (
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/failpoint"
 	"gossipmap/internal/sweep"
+	"gossipmap/internal/sweep/cut"
 	"gossipmap/internal/verify"
 	"gossipmap/snapshot"
 )
@@ -20,8 +21,11 @@ type verifiedEngine struct {
 	verifier *verify.Verifier
 }
 
-// NewSweepEngine returns a sweep.Engine behind the verifier, as a Runtime.NewEngine.
+// NewSweepEngine returns the engine of the sweep's method behind the verifier, as a Runtime.NewEngine.
 func NewSweepEngine(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (Engine, error) {
+	if record.Settings.CutLayers {
+		return verifiedEngine{cut.New(record, seed), verify.New(record)}, nil
+	}
 	engine, err := sweep.NewSupervisor(record, previous, seed)
 	if err != nil {
 		return nil, err

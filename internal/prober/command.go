@@ -21,6 +21,9 @@ func (p *Prober) applyCommand(command *control.Command) {
 		p.nextIndexAt = now + gossip.FloodWindow/2 // the Indexer forgets, and a witness needs them without any grant
 		p.logProtocolError(p.Indexer.IndexVersions(p.scope.StagedVersions[0].Channel, p.scope.StagedVersions))
 	}
+	if command.CutRound != nil {
+		p.applyCutRound(command.CutRound)
+	}
 	for _, assignment := range command.Assignments {
 		p.applyAssignment(assignment)
 	}
@@ -41,6 +44,9 @@ func (p *Prober) applyCommand(command *control.Command) {
 	for _, check := range command.Checks {
 		p.applyCheck(check, command.IsFleetSteady)
 	}
+	if p.round != nil {
+		p.round.addTasks(command.CutTasks)
+	}
 	for _, id := range command.Acknowledged {
 		p.applyAcknowledgement(id)
 	}
@@ -51,6 +57,7 @@ func (p *Prober) applyScope(scope control.Scope) {
 	if scope.Sweep != p.scope.Sweep || !scope.SweepStartedAt.Equal(p.scope.SweepStartedAt) {
 		p.removeAllPeers()
 		clear(p.slotIndexes)
+		p.round = nil
 		p.slots, p.batches, p.checks = nil, nil, nil // the leader waits for the credits of an earlier sweep
 		p.writes, p.updates, p.sweepJoinedAt = nil, updateLog{}, now
 		if p.Configurer != nil && scope.Sweep != 0 {

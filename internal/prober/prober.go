@@ -48,9 +48,10 @@ type Runtime interface {
 type Config struct {
 	Hello   control.Hello
 	Runtime Runtime
-	// Indexer and Configurer are nil unless the peer protocol needs them.
+	// Indexer, Configurer and Cut are nil unless the peer protocol needs them.
 	Configurer protocol.SweepConfigurer
 	Indexer    protocol.VersionIndexer
+	Cut        CutRuntime
 	Logger     *slog.Logger
 }
 
@@ -89,6 +90,8 @@ type Prober struct {
 	streamCount uint32
 	batches     []*batchRecorder
 	updates     updateLog
+	// round is nil until the sweep has a round of cut layers.
+	round *cutRound
 	// writes wait for their time or their credits. usedGrants holds the deadline of each grant.
 	writes     []*write
 	usedGrants map[grantKey]time.Duration
@@ -132,6 +135,9 @@ func (p *Prober) HandleTick(lag time.Duration) {
 	p.advanceWrites(now)
 	p.advanceChecks(now)
 	p.advanceReceiptPolls(now)
+	if p.round != nil {
+		p.round.advance(now)
+	}
 	if now-p.shardConfirmedAt < timing.Lease { // otherwise the sweep may have ended, and a peer may have opted out
 		p.dials.startDials(now)
 	}

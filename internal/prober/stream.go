@@ -125,6 +125,10 @@ func (s *Stream) HandleEcho(messages []gossip.Message, received Timestamp) {
 	if !s.isCurrent() {
 		return
 	}
+	if round := s.peer.prober.round; round != nil {
+		round.recordEchoes(s.peer.index, messages)
+		return
+	}
 	s.recordSeedEcho(messages, received)
 	p := s.peer.prober
 	if s.connection == nil { // an echo can precede HandleDial

@@ -45,20 +45,22 @@ func (b *binder) defineAll(s *measurement.Settings, capabilities protocol.Capabi
 	if capabilities.Receipts {
 		defineNumber(b, f.IntVar, &s.MinReceiptLayers, "min-receipt-layers", receipt.DefaultLayerCount, 0, receipt.DefaultLayerCount,
 			"receipt layers that every link must pass; values below 16 count as 16, and values below the default admit slow hidden paths more often")
+	}
+	if capabilities.Receipts || capabilities.CutLayers {
 		defineNumber(b, f.DurationVar, &s.MaxLinkStall, "max-link-stall", timing.MaxLinkStall, 0, timing.MaxLinkStall,
-			"longest stall after which a link stays within the budget; each batch takes this much longer")
+			"longest stall of a link that proofs and absences allow for; each round takes twice this much longer")
 	}
 	if f == nil {
 		return
 	}
-	f.BoolVar(&s.ExclusiveChannels, "exclusive-channels", capabilities.ExpiresChannels || !capabilities.Receipts,
+	f.BoolVar(&s.ExclusiveChannels, "exclusive-channels", capabilities.ExpiresChannels || !capabilities.Receipts && !capabilities.CutLayers,
 		"prove links on channels that have expired at hidden relays; false waives that defense where peers expire no channel")
 	f.BoolVar(&s.ReusedChannels, "reused-channels", s.ExclusiveChannels,
 		"with exclusive channels, also exclude hidden relays that keep channels; false saves about 12 minutes, and assumes that hidden peers expire channels")
 	f.BoolVar(&s.StrictProofs, "strict-proofs", false, "accept no rechecked star as a link's proof")
 	f.StringVar(&s.Planner, "planner", "", "planning strategy (default: adaptive)")
 	f.StringVar(&s.RelayModel, "relay-model", capabilities.RelayModel, "how peers relay, for delay estimates (default: immediately)")
-	s.Receipts = capabilities.Receipts
+	s.Receipts, s.CutLayers = capabilities.Receipts, capabilities.CutLayers
 }
 
 func defineNumber[T cmp.Ordered](b *binder, addFlag func(*T, string, T, string), value *T, name string, initial, low, high T, usage string) {
@@ -81,11 +83,17 @@ func Resolve(s *measurement.Settings) error {
 	if s.RelayModel == delay.RelayPushOrAnnounce {
 		s.AbsenceHorizon = max(s.AbsenceHorizon, timing.FetchHorizon)
 	}
+	if s.CutLayers {
+		s.AbsenceHorizon = timing.CutHorizon + s.MaxLinkStall
+	}
+	if s.CutLayers && s.ExclusiveChannels {
+		return errors.New("exclusive_channels is true, but the peer protocol uses cut layers, which need no channel expiry")
+	}
 	if s.Calibrated, s.Canaries = true, s.ExclusiveChannels; s.ReusedChannels && !s.ExclusiveChannels {
 		return errors.New("reused_channels is true, but exclusive_channels is false")
 	}
 	var b binder
-	if b.defineAll(s, protocol.Capabilities{Receipts: s.Receipts}); b.err != nil {
+	if b.defineAll(s, protocol.Capabilities{Receipts: s.Receipts, CutLayers: s.CutLayers}); b.err != nil {
 		return b.err
 	}
 	return sweep.ValidateSettings(*s)

@@ -11,6 +11,8 @@ import (
 // settings come from the map under test, and select the rules for its links.
 func (v *Verifier) checkDefenses(record *measurement.Batch) error {
 	switch {
+	case (record.Cut != nil) != v.settings.CutLayers:
+		return fmt.Errorf("its method does not match cut_layers, which is %t", v.settings.CutLayers)
 	case record.Receipts != nil && !v.settings.Receipts:
 		return errors.New("it has a receipt layer, but receipts is false")
 	case record.Members != nil && record.Channel != nil && !v.settings.ExclusiveChannels:

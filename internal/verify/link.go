@@ -29,6 +29,9 @@ func (v *Verifier) checkLinks(c *claims) []error {
 
 // checkLink requires two independent proofs, with no absence between them.
 func (c *proofChecker) checkLink(link claimedLink, refutation *batch) error {
+	if c.settings.CutLayers {
+		return c.checkCutLink(link)
+	}
 	if err := c.checkIndependence(link.Evidence); err != nil {
 		return err
 	}

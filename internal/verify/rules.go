@@ -11,7 +11,7 @@ const (
 	// firstRulesVersion applies to maps that state none.
 	firstRulesVersion = 1
 	// RulesVersion is the version under which the leader publishes.
-	RulesVersion = 7
+	RulesVersion = 8
 )
 
 // These values are part of the released rules. They must not follow the mapper's constants, or
@@ -52,6 +52,8 @@ type rules struct {
 	replacesUnfilledBaselines bool
 	// usesPairs excludes non-expiring relays by channel pairs, instead of fill rounds, baselines and control results.
 	usesPairs bool
+	// hasCutLayers allows a sweep with cut layers.
+	hasCutLayers bool
 	// checkRelayPasses, unless nil, requires the probes that no single non-expiring relay can have carried.
 	checkRelayPasses func(*proofChecker, claimedLink) error
 }
@@ -71,6 +73,7 @@ var ruleChanges = [RulesVersion + 1]func(*rules){
 	7: func(r *rules) {
 		r.usesPairs, r.observesFills, r.keepsBaselines, r.checkRelayPasses = true, false, false, nil
 	},
+	8: func(r *rules) { r.hasCutLayers = true },
 }
 
 // getRules requires that version is at most RulesVersion.

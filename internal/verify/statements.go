@@ -74,6 +74,9 @@ func (v *Verifier) checkStatements(published *snapshot.Snapshot) (*claims, error
 		return nil, err
 	}
 	claimed := indexClaims(published)
+	if v.settings.CutLayers {
+		return claimed, cmp.Or(v.checkCutRounds(claimed), claimed.checkCoverage())
+	}
 	return claimed, cmp.Or(v.checkAbsences(claimed), v.checkContradictions(claimed), claimed.checkCoverage())
 }
 
@@ -81,6 +84,8 @@ func (v *Verifier) checkSettings(published *snapshot.Snapshot) error {
 	switch horizon, statedMs := v.settings.AbsenceHorizon, published.Coverage.AbsenceHorizonMs; {
 	case statedMs != float64(horizon)/float64(time.Millisecond):
 		return fmt.Errorf("absence_horizon_ms is %g, but the sweep's horizon is %s", statedMs, horizon)
+	case v.settings.CutLayers && !v.rules.hasCutLayers:
+		return fmt.Errorf("proof_rules_version %d has no cut layers", v.version)
 	case v.rules.needsCalibration && (horizon <= 0 || !v.settings.Calibrated):
 		return fmt.Errorf("proof_rules_version %d requires calibration and an absence horizon", v.version)
 	default:

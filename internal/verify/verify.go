@@ -16,6 +16,8 @@
 //	receipts.go    a link passed the receipt test, if the sweep has one
 //	statements.go  absences, peers, statuses and the window
 //
+// cut.go replaces the rules of links and absences in a sweep with cut layers.
+//
 // rules.go has the table that selects the checks of each version. Only versions 3 to 6 use
 // fill.go, baseline.go and control.go.
 //
@@ -57,6 +59,9 @@ type Verifier struct {
 	// controlBatches holds those since the latest alarm.
 	controlBatches []controlBatch
 	receipts       receiptChecker
+	// cutRounds replaces batches in a sweep with cut layers. lastCutBatch can also be a delay round.
+	cutRounds    []*cutRound
+	lastCutBatch measurement.BatchID
 	// instant is the last one in the events.
 	instant    time.Time
 	eventCount int
@@ -142,6 +147,12 @@ func (v *Verifier) applyResult(result *measurement.Result) error {
 	}
 	if err := cmp.Or(v.validateResult(result), v.checkDefenses(result.Batch)); err != nil {
 		return fmt.Errorf("batch %d: %w", result.Batch.ID, err)
+	}
+	if v.settings.CutLayers {
+		if err := v.applyCutResult(result); err != nil {
+			return fmt.Errorf("batch %d: %w", result.Batch.ID, err)
+		}
+		return nil
 	}
 	if result.Batch.IsControl {
 		return v.applyControlBatch(result)

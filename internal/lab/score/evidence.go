@@ -2,6 +2,7 @@ package score
 
 import (
 	"errors"
+	"slices"
 
 	"gossipmap/snapshot"
 )
@@ -55,7 +56,7 @@ func (c *evidenceChecker) checkProof(link *snapshot.Link, proof *snapshot.Eviden
 		return errors.New("a proof has observed_at before released_at")
 	case proof.ReleasedAt < window.Start || proof.ObservedAt > window.End:
 		return errors.New("a proof is outside the window")
-	case proof.Kind != snapshot.ProofStrict && proof.Kind != snapshot.ProofStar && proof.Kind != snapshot.ProofRecheckedStar:
+	case !slices.Contains([]snapshot.ProofKind{snapshot.ProofStrict, snapshot.ProofStar, snapshot.ProofRecheckedStar, snapshot.ProofCut}, proof.Kind):
 		return errors.New("a proof is neither strict nor a star")
 	case proof.Source != link.A && proof.Source != link.B:
 		return errors.New("the source of a proof is not an end of the link")
@@ -69,6 +70,8 @@ func (c *evidenceChecker) checkIndependence(first, second *snapshot.Evidence) er
 		return errors.New("both proofs are from the same batch")
 	case first.Prober == second.Prober:
 		return errors.New("the same prober observed both proofs")
+	case (first.Kind == snapshot.ProofCut || second.Kind == snapshot.ProofCut) && (first.Kind != second.Kind || first.Source == second.Source):
+		return errors.New("a cut proof lacks a second one in the other direction")
 	case first.Kind == snapshot.ProofStar && c.published.ProofRulesVersion >= recheckedFirstProofVersion:
 		return errors.New("the first proof is neither strict nor a rechecked star")
 	case second.Kind == snapshot.ProofStar:

@@ -37,6 +37,8 @@ type Cluster struct {
 	term    uint64
 	leader  *leaderProcess
 	probers []*proberProcess
+	// model is nil unless it replaces the peers of network.
+	model PeerModel
 	// peerRequests passes the requests of all probers to their peers.
 	peerRequests gate
 	blockedIDs   []string
@@ -102,7 +104,7 @@ func (c *Cluster) openDirectory() leader.DirectoryReader {
 	var previous []gossip.DirectoryEntry
 	var blockedCount int
 	return func(context.Context) (*gossip.Directory, error) {
-		current := c.network.GetDirectory()
+		current := c.getDirectory()
 		if blockedCount != len(c.blockedIDs) {
 			previous, blockedCount = nil, len(c.blockedIDs)
 		}

@@ -36,6 +36,8 @@ type proberProcess struct {
 	session     *sessionEnd
 	nextDialAt  time.Duration
 	spooled     map[measurement.ObservationID]*measurement.Observation
+	// client is nil unless the cluster has a PeerModel.
+	client ModelClient
 	// resetsConnection, if not nil, selects the requests that reset their connection instead of arriving.
 	resetsConnection func(protocol.Request) bool
 }
@@ -46,7 +48,10 @@ func (c *Cluster) startProber(name string, region scenario.Region) *proberProces
 		clockOffset: time.Duration(c.random.Int64N(int64(maxClockOffset))), clockDrift: (2*c.random.Float64() - 1) * maxClockDrift,
 	}
 	hello := control.Hello{Version: control.ProtocolVersion, Name: name, Region: region.String(), Incarnation: c.random.Uint64()}
-	p.core = prober.New(prober.Config{Hello: hello, Runtime: p, Logger: slog.New(slog.DiscardHandler)})
+	if c.model != nil {
+		p.client = c.model.NewClient(p)
+	}
+	p.core = prober.New(prober.Config{Hello: hello, Runtime: p, Cut: p.client, Logger: slog.New(slog.DiscardHandler)})
 	p.scheduleEvent(time.Duration(c.random.Int64N(int64(timing.ProberTick))), func() {
 		p.repeatEvent(timing.ProberTick, func() {
 			p.followLeader()
@@ -85,6 +90,10 @@ func (p *proberProcess) QueryReceipts(_ protocol.Connection, _ gossip.Message, _
 }
 
 func (p *proberProcess) DialPeer(entry gossip.DirectoryEntry, stream *prober.Stream) {
+	if p.client != nil {
+		p.client.DialPeer(entry, stream)
+		return
+	}
 	c := &peerConnection{proberProcess: p, stream: stream, peerID: entry.ID, isDialing: true}
 	if slices.Contains(p.cluster.blockedIDs, entry.ID) {
 		entry.Address = ""

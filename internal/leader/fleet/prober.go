@@ -44,6 +44,8 @@ type Prober struct {
 	AddedPeers []measurement.PeerIndex
 	// SlowPeers and AddressIndexes are the latest of control.Heartbeat. They refer to Heartbeat.Sweep.
 	SlowPeers, AddressIndexes map[measurement.PeerIndex]uint8
+	// CutRound is the latest one that this session has got.
+	CutRound *control.CutRound
 	// OutageEndAt is when the prober was last heard after a silence.
 	OutageEndAt time.Time
 

@@ -65,7 +65,7 @@ func New(config Config) (*Daemon, error) {
 	d := &Daemon{config: config, start: clock.NewAnchor(), wallClock: clock.NewDebouncer(clock.NewAnchor()), spool: spool}
 	indexer, _ := config.PeerDialer.(protocol.VersionIndexer)
 	configurer, _ := config.PeerDialer.(protocol.SweepConfigurer)
-	d.core = prober.New(prober.Config{Hello: hello, Runtime: coreRuntime{d}, Indexer: indexer, Configurer: configurer, Logger: config.Logger})
+	d.core = prober.New(prober.Config{Hello: hello, Runtime: coreRuntime{d}, Indexer: indexer, Configurer: configurer, Cut: d.newCutRuntime(), Logger: config.Logger})
 	for _, observation := range observations {
 		d.core.SubmitObservation(observation)
 	}

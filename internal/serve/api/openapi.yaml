@@ -772,7 +772,7 @@ components:
         observed_at: {$ref: "#/components/schemas/Time"}
         layer: {type: integer}
         source: {type: string, description: The end that held the marker.}
-        kind: {type: string, enum: [strict, star, rechecked-star]}
+        kind: {type: string, enum: [strict, star, rechecked-star, cut]}
     Graph:
       type: object
       description: "Link i joins peers[a[i]] and peers[b[i]]."

@@ -91,7 +91,7 @@ func (r *Result) gradeBounds(jitter float64) {
 			halfWidths, estimates = append(halfWidths, (link.Delay.Upper-link.Delay.Lower)/2), append(estimates, link.Delay.Estimate)
 		}
 	}
-	halfWidth, estimate := computeQuantile(halfWidths, 0.5), computeQuantile(estimates, 0.5)
+	halfWidth, imprecision := computeQuantile(halfWidths, 0.5), DescribeImprecision(halfWidths, estimates)
 	limit := ComputeHalfWidthLimit(jitter)
 	r.HalfWidth, r.HalfWidthLimit = halfWidth, limit
 	switch {
@@ -99,11 +99,18 @@ func (r *Result) gradeBounds(jitter float64) {
 		r.DegradedReasons = []string{
 			fmt.Sprintf("timing was noisy: the median half-width of the delay bounds is %.1f ms, above the limit of %.1f ms", halfWidth, limit),
 		}
-	case halfWidth > maxHalfWidthPerDelay*estimate:
-		r.DegradedReasons = []string{
-			fmt.Sprintf("delays are imprecise: the median half-width of their bounds is %.1f ms, above half of the median delay of %.1f ms", halfWidth, estimate),
-		}
+	case imprecision != "":
+		r.DegradedReasons = []string{imprecision}
 	}
+}
+
+// DescribeImprecision returns the reason for a degraded map if the bounds are wide for the delays, and otherwise "". The values are in ms.
+func DescribeImprecision(halfWidths, estimates []float64) string {
+	halfWidth, estimate := computeQuantile(halfWidths, 0.5), computeQuantile(estimates, 0.5)
+	if halfWidth > maxHalfWidthPerDelay*estimate {
+		return fmt.Sprintf("delays are imprecise: the median half-width of their bounds is %.1f ms, above half of the median delay of %.1f ms", halfWidth, estimate)
+	}
+	return ""
 }
 
 // selectCalculator returns the function that estimates a link with samples, given its index.

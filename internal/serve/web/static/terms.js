@@ -16,6 +16,7 @@ const terms = new Map([
   ["unconfirmed", "warning", "Without a quorum, this coordinator cannot confirm that the map has not been withdrawn."],
   ["strict", "good", "The marker reached no other peer, so it crossed this link."],
   ["star", "info", "The marker reached several peers, and the receiver has no link to the others."],
+  ["cut", "good", "The source relayed its version only after hidden peers had taken another one, and the other end still received it."],
   ["rechecked-star", "good", "The marker reached several peers, and later probes showed no link from the receiver to the others."],
   ["good", "good", "The sweep detected no weakness of the map."],
   ["degraded", "warning", "The map has a weakness. The notice above each view of it names the results that this weakens."],

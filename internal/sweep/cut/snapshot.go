@@ -1,0 +1,111 @@
+package cut
+
+import (
+	"slices"
+	"time"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/sweep"
+	"gossipmap/internal/sweep/delay"
+	"gossipmap/internal/sweep/draft"
+	"gossipmap/internal/sweep/pairs"
+	"gossipmap/snapshot"
+)
+
+// isAbsent requires an absence in the nearest round on each side of the instant that has tested the pair.
+func (e *Engine) isAbsent(ends pair) bool {
+	return e.before.getVerdict(ends) == absent && e.after.getVerdict(ends) == absent
+}
+
+// BuildSnapshot returns the map, with Number 0, for a window that closes at end. An error is a measurement.RefusalError.
+func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
+	measured := e.selectPeers(func(peer measurement.PeerIndex) bool {
+		return e.isMapped(peer) && e.before.listCompletedLayers(peer) != 0 && e.after.listCompletedLayers(peer) != 0
+	})
+	links := slices.DeleteFunc(e.listProvedLinks(measured), func(ends pair) bool { return len(e.delays.ranges[ends]) == 0 })
+	open, candidateCount := e.findOpenPairs(measured, links)
+	paths := e.collectHiddenPaths()
+	falseLinkCount, relayCount := estimateFalseLinks(paths, len(e.listRounds())), e.countHiddenRelays(paths)
+	expectedCount := e.selectListedPeers().Count()
+	switch limit := e.record.Settings.MaxFalseLinks; {
+	case measured.Count() < 2 || 2*measured.Count() < expectedCount:
+		return nil, measurement.NewRefusal(measurement.RefusalEvidence,
+			"only %d of the %d listed peers that passed calibration completed a layer on each side of the instant", measured.Count(), expectedCount)
+	case 2*len(links) < candidateCount:
+		return nil, measurement.NewRefusal(measurement.RefusalEvidence, "only %d of %d candidate links have two independent proofs and a delay", len(links), candidateCount)
+	case falseLinkCount > limit:
+		return nil, measurement.NewRefusal(sweep.RefusalFalseLinks,
+			"hidden peers have faked so many proofs that %.2g false links are expected, which exceeds max_false_links (%g)", falseLinkCount, limit)
+	}
+	result := &snapshot.Snapshot{
+		FormatVersion: snapshot.FormatVersion, Sweep: e.record.ID, Settings: e.record.Settings, Provenance: e.record.Provenance,
+		Window: snapshot.Window{
+			Start: snapshot.NewTime(e.record.StartedAt), Instant: snapshot.NewTime(e.instant), End: max(snapshot.NewTime(end), snapshot.NewTime(e.resultAt)),
+		},
+		Coverage: snapshot.Coverage{
+			ExpectedFalseLinks: falseLinkCount, EstimatedHiddenRelays: float64(relayCount), HiddenRelayBounds: &snapshot.CountBounds{Lower: relayCount},
+			AbsenceHorizonMs: float64(e.record.Settings.AbsenceHorizon) / float64(time.Millisecond),
+		},
+		Peers: draft.BuildPeers(&e.roster, func(peer measurement.PeerIndex) *measurement.PeerCalibration { return e.calibrations[peer] }),
+		Links: make([]snapshot.Link, len(links)),
+	}
+	for index, ends := range links {
+		result.Links[index] = e.buildLink(ends, result.Peers)
+	}
+	open.DescribeCoverage(result, links)
+	result.Quality = e.gradeSnapshot(result, candidateCount)
+	return result, nil
+}
+
+// findOpenPairs also returns the number of pairs among measured, with links, that the rounds nearest to the instant have passed.
+func (e *Engine) findOpenPairs(measured pairs.Set, links []pair) (open *draft.OpenPairs, candidateCount int) {
+	open = &draft.OpenPairs{Partners: make([][]measurement.PeerIndex, len(e.roster.Peers)), Listed: slices.Clone(measured)}
+	peers := slices.Collect(measured.All())
+	candidateCount = len(links)
+	for index, a := range peers {
+		for _, b := range peers[index+1:] {
+			ends := pair{a, b}
+			if len(links) > 0 && links[0] == ends {
+				links = links[1:]
+			} else if !e.isAbsent(ends) {
+				open.Partners[a], open.Partners[b] = append(open.Partners[a], b), append(open.Partners[b], a)
+				if e.before.getVerdict(ends) == passed && e.after.getVerdict(ends) == passed {
+					candidateCount++
+				}
+			}
+		}
+	}
+	return open, candidateCount
+}
+
+func (e *Engine) buildLink(ends pair, peers []snapshot.Peer) snapshot.Link {
+	link := snapshot.Link{A: peers[ends[0]].ID, B: peers[ends[1]].ID, Delay: estimateDelay(e.delays.ranges[ends], e.record.Settings.MaxLinkDelay)}
+	first, second, _ := e.findProofs(ends)
+	for _, cited := range []proof{first, second} {
+		link.Evidence = append(link.Evidence, snapshot.Evidence{
+			ObservationID: cited.observation.ID(), BatchID: cited.round.ID, Prober: cited.observation.Prober,
+			ReleasedAt: snapshot.NewTime(cited.round.ReleasedAt), ObservedAt: snapshot.NewTime(cited.round.CheckedAt),
+			Layer: int(cited.layer), Source: peers[ends[0]+ends[1]-cited.origin].ID, Kind: snapshot.ProofCut,
+		})
+	}
+	return link
+}
+
+func (e *Engine) gradeSnapshot(result *snapshot.Snapshot, candidateCount int) snapshot.Quality {
+	graded := e.selectPeers(func(peer measurement.PeerIndex) bool {
+		tested := e.calibrations[peer]
+		return tested != nil && tested.AliasOf == nil && (e.roster.Listed[peer] || e.after.listCompletedLayers(peer) != 0)
+	})
+	decided := e.selectPeers(func(peer measurement.PeerIndex) bool { return !result.Peers[peer].UndecidedByDefault })
+	untestedCount := e.before.countUntestedPairs(decided) + e.after.countUntestedPairs(decided)
+	unprobedCount := untestedCount * int64(candidateCount) / max(1, draft.CountPairs(decided.Count()))
+	quality := draft.GradeCompleteness(result, &e.roster, graded, candidateCount, int(unprobedCount))
+	var halfWidths, estimates []float64
+	for _, link := range result.Links {
+		halfWidths, estimates = append(halfWidths, (link.Delay.Upper-link.Delay.Lower)/2), append(estimates, link.Delay.Estimate)
+	}
+	if reason := delay.DescribeImprecision(halfWidths, estimates); reason != "" {
+		quality.AddReason(draft.ImpreciseDelays, "%s", reason)
+	}
+	return quality
+}
