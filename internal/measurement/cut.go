@@ -48,4 +48,6 @@ type DelaySample struct {
 	Neighbor PeerIndex    `json:"neighbor"`
 	Lower    Microseconds `json:"lower_us"`
 	Upper    Microseconds `json:"upper_us"`
+	// At is the start of the layer, relative to Observation.EpochTime.
+	At Microseconds `json:"at_us"`
 }

@@ -16,6 +16,7 @@ import (
 // A round tests a pair in the layers that both peers have completed, and shows it absent if one of their answers lacks the other's version.
 //
 // A link needs a proof on each side of the instant, with each end as the origin and from different probers, and no absence in any round.
+// The last round before the instant must have tested it.
 // An absent pair needs an absence in the nearest round on each side that has tested it.
 
 // These values are part of the released rules.
@@ -165,9 +166,13 @@ func (v *Verifier) checkCutLink(link claimedLink) error {
 	case first.ObservedAt >= instant || second.ReleasedAt <= instant:
 		return fmt.Errorf("its proofs are not on both sides of the instant %s", instant)
 	}
-	for _, round := range v.cutRounds {
-		if _, isAbsent := round.testPair(link.a, link.b); isAbsent {
+	for index, round := range v.cutRounds {
+		isTested, isAbsent := round.testPair(link.a, link.b)
+		if isAbsent {
 			return fmt.Errorf("batch %d shows it absent", round.ID)
+		}
+		if !isTested && round.CheckedAt.Before(v.instant) && (index+1 == len(v.cutRounds) || v.cutRounds[index+1].ReleasedAt.After(v.instant)) {
+			return fmt.Errorf("batch %d, the last before the instant, has not tested it", round.ID)
 		}
 	}
 	for index := range link.Evidence {

@@ -45,6 +45,44 @@ func TestChurnCausesNoFalseStatement(t *testing.T) {
 	})
 }
 
+// A change of leader delays the first sign of the links after the instant.
+func TestLateDelayRoundMovesInstantUnderChurn(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		b := newTestbed(t, seed, 120, 12, 30)
+		b.repeatEvery(5*time.Minute/time.Duration(len(b.Nodes)), b.replaceLink)
+		b.startCluster()
+		var instantCount int
+		b.cluster.HandleEvent = func(event measurement.Event) {
+			if event.Instant == nil {
+				return
+			}
+			if instantCount++; instantCount == 1 {
+				b.cluster.ApplyFault(scenario.Fault{Action: scenario.ActionKill, Target: scenario.TargetAllCoordinators, Duration: 2 * time.Minute})
+			}
+		}
+		require.Zero(t, b.mapNetwork().missedCount)
+		require.Equal(t, 2, instantCount)
+	})
+}
+
+func TestNodeThatIsDownAtInstantGetsNoLink(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t, 1, 40, 4, 20)
+	b.startCluster()
+	var roundCount int
+	b.cluster.HandleEvent = func(event measurement.Event) {
+		if event.Result == nil {
+			return
+		}
+		if roundCount++; roundCount == 1 {
+			b.ScheduleAfter(80*time.Second, func() { b.listed[0].Restart(90 * time.Second) })
+		}
+	}
+	result := b.mapNetwork()
+	require.Zero(t, result.missedCount)
+	require.Equal(t, snapshot.StatusPartial, result.Peers[0].Status)
+}
+
 func TestRestartsCauseNoFalseStatement(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		b := newTestbed(t, seed, 60, 10, 10)

@@ -271,6 +271,7 @@ func newDelayStep(layer uint8) *step {
 		applyAnswer: func(r *round, p *peer, a answer) bool {
 			observation := r.getObservation(a.task.prober)
 			for _, sample := range a.Samples {
+				sample.At = measurement.Microseconds(r.runner.Anchor.Convert(a.task.startAt).Sub(observation.EpochTime).Microseconds())
 				if sample.Peer == p.index && slices.Contains(a.task.Others, sample.Neighbor) && sample.Lower <= sample.Upper {
 					observation.DelaySamples = append(observation.DelaySamples, sample)
 				}

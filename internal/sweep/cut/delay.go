@@ -13,6 +13,8 @@ import (
 const (
 	// minSampleCount samples outvote one outlier. A link with fewer gets another delay round.
 	minSampleCount = 3
+	// maxFinalRoundCount limits the delay rounds after the last proofs.
+	maxFinalRoundCount = 2
 	// boundMarginMs covers the jitter and the processing times within a sample.
 	boundMarginMs = 5
 )
@@ -22,25 +24,42 @@ type delayRange struct{ lower, upper float64 }
 
 // delaySamples holds the results of the delay rounds.
 type delaySamples struct {
-	ranges     map[pair][]delayRange
-	roundCount int
+	ranges map[pair][]delayRange
+	// firstSampledAt holds the time of each link's first sample since the instant. The link was open then.
+	firstSampledAt  map[pair]time.Time
+	finalRoundCount int
 	// hasLastRoundFailed is true if the latest round had answers and no sample, as when its links have closed.
 	hasLastRoundFailed bool
 }
 
 func (d *delaySamples) addResult(result *measurement.Result) {
-	d.roundCount, d.hasLastRoundFailed = d.roundCount+1, len(result.Observations) > 0
+	d.hasLastRoundFailed = len(result.Observations) > 0
 	for _, observation := range result.Observations {
 		for _, sample := range observation.DelaySamples {
-			ends := newPair(sample.Peer, sample.Neighbor)
+			ends, sampledAt := newPair(sample.Peer, sample.Neighbor), observation.EpochTime.Add(sample.At.Duration())
 			d.ranges[ends], d.hasLastRoundFailed = append(d.ranges[ends], delayRange{float64(sample.Lower) / 1000, float64(sample.Upper) / 1000}), false
+			if earlier, found := d.firstSampledAt[ends]; !found || sampledAt.Before(earlier) {
+				d.firstSampledAt[ends] = sampledAt
+			}
 		}
 	}
 }
 
+// getFirstSampleDelay returns the mean time from instant to the first sample of a link, or the longest duration without one.
+func (d *delaySamples) getFirstSampleDelay(instant time.Time) time.Duration {
+	if len(d.firstSampledAt) == 0 {
+		return math.MaxInt64
+	}
+	var sum time.Duration
+	for _, sampledAt := range d.firstSampledAt {
+		sum += sampledAt.Sub(instant)
+	}
+	return sum / time.Duration(len(d.firstSampledAt))
+}
+
 // listUnmeasured returns those of links that need another round. It modifies links.
 func (d *delaySamples) listUnmeasured(links []pair) []pair {
-	if d.hasLastRoundFailed || d.roundCount == maxDelayRoundCount {
+	if d.hasLastRoundFailed || d.finalRoundCount == maxFinalRoundCount {
 		return nil
 	}
 	return slices.DeleteFunc(links, func(ends pair) bool { return len(d.ranges[ends]) >= minSampleCount })

@@ -1,7 +1,7 @@
 // Package cut is the engine of a sweep with cut layers: it plans the rounds, infers links, absences and delays
 // from their results, and builds the snapshot. It performs no I/O and reads time only from events.
 //
-//	discover -> instant -> prove -> finish (delays) -> publish
+//	discover -> instant -> bracket (delays) -> prove -> finish (missing delays) -> publish
 //
 // docs/cut-layers.md has the method.
 package cut
@@ -14,15 +14,22 @@ import (
 	"time"
 
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/sweep"
 	"gossipmap/internal/sweep/pairs"
 )
 
 const (
 	// maxRoundsPerSide keeps the layers of a side within the mask of side.listCompletedLayers.
-	maxRoundsPerSide   = 7
-	maxDelayRoundCount = 3
+	maxRoundsPerSide = 7
+	// maxIdleRoundCount rounds without a gain end a side, even if too many peers have missed the last one.
+	maxIdleRoundCount = 2
+	// The last round before the instant is repeated if over 1 in missedPeerInverse usable peers have missed it.
+	missedPeerInverse = 400
+	// A sweep chooses up to maxInstantCount instants. It gives one up if its first delay samples are over maxUsualSampleDelay
+	// late, and reopened links would take over maxReopeningShare of Settings.MaxFalseLinks.
+	maxInstantCount     = 3
+	maxUsualSampleDelay = 25 * time.Second
+	maxReopeningShare   = 0.7
 	// instantGuard separates the instant from the rounds by more than the resolution of published times.
 	instantGuard = 2 * time.Millisecond
 )
@@ -36,6 +43,7 @@ type Engine struct {
 	stage        measurement.Stage
 	// instant is zero until it is committed. resultAt is the end of the latest round, or the start of the sweep.
 	instant, resultAt time.Time
+	instantCount      int
 	before, after     side
 	// candidates lists, in ascending order, the pairs that have passed a round, and that none shows absent.
 	candidates []pair
@@ -48,7 +56,7 @@ type Engine struct {
 func New(record measurement.Sweep, seed uint64) *Engine {
 	return &Engine{
 		record: record, calibrations: map[measurement.PeerIndex]*measurement.PeerCalibration{}, random: rand.New(rand.NewPCG(seed, uint64(record.ID))),
-		stage: measurement.StageDiscover, resultAt: record.StartedAt, delays: delaySamples{ranges: map[pair][]delayRange{}},
+		stage: measurement.StageDiscover, resultAt: record.StartedAt, delays: delaySamples{ranges: map[pair][]delayRange{}, firstSampledAt: map[pair]time.Time{}},
 	}
 }
 
@@ -63,9 +71,15 @@ func (e *Engine) Apply(event measurement.Event) {
 			e.calibrations[tested.Peer] = &tested
 		}
 	case event.Instant != nil:
-		e.instant, e.stage = *event.Instant, measurement.StageProve
+		e.instant, e.stage, e.instantCount = *event.Instant, measurement.StageBracket, e.instantCount+1
+		slices.Reverse(e.after.rounds)
+		e.before.rounds, e.after = append(e.after.rounds, e.before.rounds...), side{}
+		clear(e.delays.firstSampledAt)
 	case event.Result != nil && event.Result.Batch.Cut.IsDelayRound():
-		e.resultAt, e.stage = event.Result.Batch.CheckedAt, measurement.StageFinish
+		e.resultAt, e.stage = event.Result.Batch.CheckedAt, measurement.StageProve
+		if len(e.after.rounds) > 0 {
+			e.stage, e.delays.finalRoundCount = measurement.StageFinish, e.delays.finalRoundCount+1
+		}
 		e.delays.addResult(event.Result)
 	case event.Result != nil:
 		e.resultAt = event.Result.Batch.CheckedAt
@@ -79,7 +93,7 @@ func (e *Engine) addRound(added *round) {
 	if e.instant.IsZero() {
 		current.rounds = slices.Insert(current.rounds, 0, added)
 	} else {
-		current.rounds = append(current.rounds, added)
+		current.rounds, e.stage = append(current.rounds, added), measurement.StageProve
 	}
 	isCandidate := map[pair]bool{}
 	for _, ends := range slices.AppendSeq(e.candidates, maps.Keys(added.receipts)) {
@@ -91,8 +105,11 @@ func (e *Engine) addRound(added *round) {
 	// A round that an outage has spoiled does not show that the remaining work is impossible.
 	completeCount := e.selectPeers(func(peer measurement.PeerIndex) bool { return added.listCompletedLayers(peer) != 0 }).Count()
 	remaining := e.surveyWork(peers)
-	hasGained := remaining.untestedCount < previous.untestedCount || len(remaining.demands) < len(previous.demands)
-	current.isExhausted = !hasGained && 2*completeCount > peers.Count() || len(current.rounds) == maxRoundsPerSide
+	if remaining.untestedCount < previous.untestedCount || len(remaining.demands) < len(previous.demands) {
+		current.idleRoundCount = 0
+	} else if 2*completeCount > peers.Count() {
+		current.idleRoundCount++
+	}
 }
 
 func comparePairs(a, b pair) int { return cmp.Or(cmp.Compare(a[0], b[0]), cmp.Compare(a[1], b[1])) }
@@ -145,11 +162,19 @@ func (e *Engine) findProofs(ends pair) (first, second proof, found bool) {
 	return proof{}, proof{}, false
 }
 
-// listProvedLinks returns the candidates among peers that have both proofs.
-func (e *Engine) listProvedLinks(peers pairs.Set) []pair {
+// listProvableLinks returns the candidates among peers that have a proof before the instant, and have passed the last round
+// before it. A peer that has missed that round may have been down at the instant.
+func (e *Engine) listProvableLinks(peers pairs.Set) []pair {
 	return slices.DeleteFunc(slices.Clone(e.candidates), func(ends pair) bool {
+		return !peers.Contains(ends[0]) || !peers.Contains(ends[1]) || len(e.before.listProofs(ends)) == 0 || e.before.rounds[0].getVerdict(ends) != passed
+	})
+}
+
+// listProvedLinks returns the provable links that have both proofs.
+func (e *Engine) listProvedLinks(peers pairs.Set) []pair {
+	return slices.DeleteFunc(e.listProvableLinks(peers), func(ends pair) bool {
 		_, _, isProved := e.findProofs(ends)
-		return !isProved || !peers.Contains(ends[0]) || !peers.Contains(ends[1])
+		return !isProved
 	})
 }
 
@@ -161,10 +186,8 @@ func (e *Engine) GetReady() sweep.Ready {
 	return sweep.Ready{Stage: e.stage, Progress: *e.progress}
 }
 
-// ChooseInstant returns the instant to commit at the cluster time now.
-func (e *Engine) ChooseInstant(now time.Time) time.Time {
-	return clock.GetLater(now.Add(-instantGuard), e.resultAt.Add(instantGuard))
-}
+// ChooseInstant returns the end of the latest round, even if a change of leader has followed it.
+func (e *Engine) ChooseInstant(time.Time) time.Time { return e.resultAt.Add(instantGuard) }
 
 // AddEarlyHits does nothing, because a round has no markers.
 func (*Engine) AddEarlyHits(measurement.BatchID, []measurement.Probe) {}

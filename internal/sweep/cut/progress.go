@@ -18,7 +18,7 @@ const (
 
 var phases = map[measurement.Stage]string{
 	measurement.StageDiscover: sweep.PhaseDiscover, measurement.StageInstant: sweep.PhaseProve,
-	measurement.StageProve: sweep.PhaseProveAgain, measurement.StageFinish: sweep.PhaseProveAgain, measurement.StagePublish: sweep.PhasePublish,
+	measurement.StageBracket: sweep.PhaseProveAgain, measurement.StageProve: sweep.PhaseProveAgain, measurement.StageFinish: sweep.PhaseProveAgain, measurement.StagePublish: sweep.PhasePublish,
 }
 
 // describeProgress describes the sweep at the end of its latest round, which ProbingSeconds gives.
@@ -46,15 +46,18 @@ func (e *Engine) describeProgress() *measurement.Progress {
 }
 
 func (e *Engine) estimateTimeLeft() time.Duration {
-	roundCount := 0
-	if e.stage == measurement.StageDiscover || e.stage == measurement.StageProve {
-		roundCount = max(0, usualRoundsPerSide-len(e.getCurrentSide().rounds))
-		if len(e.surveyWork(e.selectPeers(e.isMapped)).demands) > 0 {
-			roundCount = max(1, roundCount)
+	roundCount, delayRoundCount := 0, 1
+	switch e.stage {
+	case measurement.StageDiscover, measurement.StageProve:
+		roundCount = max(usualRoundsPerSide-len(e.getCurrentSide().rounds), min(1, len(e.surveyWork(e.selectPeers(e.isMapped)).demands)))
+		if e.stage == measurement.StageDiscover {
+			roundCount += usualRoundsPerSide
+		} else {
+			delayRoundCount = 0
 		}
+	case measurement.StageInstant, measurement.StageBracket:
+		roundCount = usualRoundsPerSide
+	default:
 	}
-	if e.instant.IsZero() {
-		roundCount += usualRoundsPerSide
-	}
-	return time.Duration(roundCount)*(2*e.record.Settings.AbsenceHorizon+usualRoundOverhead) + usualDelayRoundTime
+	return max(time.Second, time.Duration(roundCount)*(2*e.record.Settings.AbsenceHorizon+usualRoundOverhead)+time.Duration(delayRoundCount)*usualDelayRoundTime)
 }

@@ -124,8 +124,8 @@ func (r *round) getVerdict(ends pair) verdict {
 // side holds the rounds on one side of the instant, the nearest to it first.
 type side struct {
 	rounds []*round
-	// isExhausted is true if another round is not expected to help.
-	isExhausted bool
+	// idleRoundCount is the number of the latest rounds that have not reduced the work.
+	idleRoundCount int
 }
 
 // getVerdict returns that of the nearest round that has tested the pair.

@@ -22,20 +22,24 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 	measured := e.selectPeers(func(peer measurement.PeerIndex) bool {
 		return e.isMapped(peer) && e.before.listCompletedLayers(peer) != 0 && e.after.listCompletedLayers(peer) != 0
 	})
-	links := slices.DeleteFunc(e.listProvedLinks(measured), func(ends pair) bool { return len(e.delays.ranges[ends]) == 0 })
-	open, candidateCount := e.findOpenPairs(measured, links)
-	paths := e.collectHiddenPaths()
-	falseLinkCount, relayCount := estimateFalseLinks(paths, len(e.listRounds())), e.countHiddenRelays(paths)
-	expectedCount := e.selectListedPeers().Count()
-	switch limit := e.record.Settings.MaxFalseLinks; {
-	case measured.Count() < 2 || 2*measured.Count() < expectedCount:
+	if expectedCount := e.selectListedPeers().Count(); measured.Count() < 2 || 2*measured.Count() < expectedCount {
 		return nil, measurement.NewRefusal(measurement.RefusalEvidence,
 			"only %d of the %d listed peers that passed calibration completed a layer on each side of the instant", measured.Count(), expectedCount)
-	case 2*len(links) < candidateCount:
-		return nil, measurement.NewRefusal(measurement.RefusalEvidence, "only %d of %d candidate links have two independent proofs and a delay", len(links), candidateCount)
-	case falseLinkCount > limit:
+	}
+	paths, limit := e.collectHiddenPaths(), e.record.Settings.MaxFalseLinks
+	relayRisk, relayCount := estimateFalseLinks(paths, len(e.listRounds())), e.countHiddenRelays(paths)
+	if relayRisk > limit {
 		return nil, measurement.NewRefusal(sweep.RefusalFalseLinks,
-			"hidden peers have faked so many proofs that %.2g false links are expected, which exceeds max_false_links (%g)", falseLinkCount, limit)
+			"hidden peers have faked so many proofs that %.2g false links are expected, which exceeds max_false_links (%g)", relayRisk, limit)
+	}
+	proved := slices.DeleteFunc(e.listProvedLinks(measured), func(ends pair) bool { return len(e.delays.ranges[ends]) == 0 })
+	risks, _ := e.estimateReopeningRisks(proved)
+	links, uncertain, reopeningRisk := withholdRiskiest(proved, risks, limit-relayRisk)
+	open, candidateCount := e.findOpenPairs(measured, links)
+	if 2*len(links) < candidateCount {
+		return nil, measurement.NewRefusal(measurement.RefusalEvidence,
+			"only %d of %d candidate links have two independent proofs and a delay, and %d of those are withheld to keep within max_false_links (%g)",
+			len(proved), candidateCount, len(uncertain), limit)
 	}
 	result := &snapshot.Snapshot{
 		FormatVersion: snapshot.FormatVersion, Sweep: e.record.ID, Settings: e.record.Settings, Provenance: e.record.Provenance,
@@ -43,7 +47,7 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 			Start: snapshot.NewTime(e.record.StartedAt), Instant: snapshot.NewTime(e.instant), End: max(snapshot.NewTime(end), snapshot.NewTime(e.resultAt)),
 		},
 		Coverage: snapshot.Coverage{
-			ExpectedFalseLinks: falseLinkCount, EstimatedHiddenRelays: float64(relayCount), HiddenRelayBounds: &snapshot.CountBounds{Lower: relayCount},
+			ExpectedFalseLinks: relayRisk + reopeningRisk, EstimatedHiddenRelays: float64(relayCount), HiddenRelayBounds: &snapshot.CountBounds{Lower: relayCount},
 			AbsenceHorizonMs: float64(e.record.Settings.AbsenceHorizon) / float64(time.Millisecond),
 		},
 		Peers: draft.BuildPeers(&e.roster, func(peer measurement.PeerIndex) *measurement.PeerCalibration { return e.calibrations[peer] }),
@@ -54,6 +58,13 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 	}
 	open.DescribeCoverage(result, links)
 	result.Quality = e.gradeSnapshot(result, candidateCount)
+	for _, ends := range uncertain {
+		result.UncertainLinks = append(result.UncertainLinks, e.buildLink(ends, result.Peers))
+	}
+	if len(uncertain) > 0 {
+		result.Quality.AddReason(draft.MissingLinks,
+			"%d proved links may have closed and reopened around the instant, and are in uncertain_links to keep within max_false_links (%g)", len(uncertain), limit)
+	}
 	return result, nil
 }
 
