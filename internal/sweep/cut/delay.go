@@ -11,16 +11,18 @@ import (
 )
 
 const (
-	// minSampleCount samples outvote one outlier. A link with fewer gets another delay round.
+	// minSampleCount samples usually include one without lag. A link with fewer gets another delay round.
 	minSampleCount = 3
 	// maxFinalRoundCount limits the delay rounds after the last proofs.
 	maxFinalRoundCount = 2
-	// boundMarginMs covers the jitter and the processing times within a sample.
-	boundMarginMs = 5
+	// minMarginMs covers the jitter and the processing times within a sample.
+	minMarginMs = 10
 )
 
 // delayRange is a sample, in milliseconds.
 type delayRange struct{ lower, upper float64 }
+
+func (r delayRange) getMidpoint() float64 { return (r.lower + r.upper) / 2 }
 
 // delaySamples holds the results of the delay rounds.
 type delaySamples struct {
@@ -65,18 +67,44 @@ func (d *delaySamples) listUnmeasured(links []pair) []pair {
 	return slices.DeleteFunc(links, func(ends pair) bool { return len(d.ranges[ends]) >= minSampleCount })
 }
 
-// estimateDelay returns the median of the samples' midpoints. The bounds are the hull of the samples without the outer
-// quarters. A single sample can be an outlier in either direction, so its bounds reach from 0 to maxDelay.
-func estimateDelay(samples []delayRange, maxDelay time.Duration) snapshot.Delay {
-	sorted := slices.SortedFunc(slices.Values(samples), func(a, b delayRange) int { return cmp.Compare(a.lower+a.upper, b.lower+b.upper) })
-	median, trimmedCount := sorted[(len(sorted)-1)/2], (len(sorted)-1)/4
-	lower, upper := median.lower, median.upper
-	for _, sample := range sorted[trimmedCount : len(sorted)-trimmedCount] {
-		lower, upper = min(lower, sample.lower), max(upper, sample.upper)
+func computeMedian(values []float64) float64 {
+	if len(values) == 0 {
+		return 0
 	}
-	if len(sorted) == 1 {
-		lower, upper = 0, max(upper, maxDelay.Seconds()*1000)
+	return slices.Sorted(slices.Values(values))[len(values)/2]
+}
+
+// delayEstimator rests on the lowest samples of a link, because lag only lengthens them. Its values are in milliseconds.
+type delayEstimator struct {
+	// ranges holds the samples of each link in the order of their midpoints.
+	ranges map[pair][]delayRange
+	// lowerMargin is the usual spread of a link's samples, by which even the lowest one can be too high.
+	lowerMargin float64
+	// usualDelay and maxDelay describe a link without a sample.
+	usualDelay, maxDelay float64
+}
+
+func (d *delaySamples) newEstimator(maxDelay time.Duration) *delayEstimator {
+	var spreads, delays []float64
+	for _, samples := range d.ranges {
+		slices.SortStableFunc(samples, func(a, b delayRange) int { return cmp.Compare(a.getMidpoint(), b.getMidpoint()) })
+		if delays = append(delays, samples[0].getMidpoint()); len(samples) >= minSampleCount {
+			spreads = append(spreads, samples[len(samples)-2].getMidpoint()-samples[0].getMidpoint())
+		}
+	}
+	return &delayEstimator{d.ranges, max(minMarginMs, computeMedian(spreads)), computeMedian(delays), maxDelay.Seconds() * 1000}
+}
+
+// estimateDelay lets one sample be too low. A single sample can be an outlier in either direction, so it gives no bounds.
+func (e *delayEstimator) estimateDelay(ends pair) snapshot.Delay {
+	samples, estimate, lower, upper := e.ranges[ends], e.usualDelay, 0.0, e.maxDelay
+	if len(samples) > 0 {
+		estimate = samples[min(1, len(samples)/(minSampleCount+1))].getMidpoint()
+	}
+	if len(samples) > 1 {
+		lowest := slices.MinFunc(samples, func(a, b delayRange) int { return cmp.Compare(a.lower, b.lower) })
+		lower, upper = lowest.lower-e.lowerMargin, max(samples[0].upper, samples[1].upper)+minMarginMs
 	}
 	roundDelay := func(ms float64) float64 { return math.Round(max(0, ms)*100) / 100 }
-	return snapshot.Delay{Estimate: roundDelay((median.lower + median.upper) / 2), Lower: roundDelay(lower - boundMarginMs), Upper: roundDelay(upper + boundMarginMs)}
+	return snapshot.Delay{Estimate: roundDelay(estimate), Lower: roundDelay(lower), Upper: roundDelay(max(estimate, upper))}
 }

@@ -12,6 +12,9 @@ import (
 	"gossipmap/snapshot"
 )
 
+// maxUnmeasuredShare is the share of the links of a map with the grade good that may lack measured delay bounds.
+const maxUnmeasuredShare = 0.01
+
 // isAbsent requires an absence in the nearest round on each side of the instant that has tested the pair.
 func (e *Engine) isAbsent(ends pair) bool {
 	return e.before.getVerdict(ends) == absent && e.after.getVerdict(ends) == absent
@@ -32,13 +35,13 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 		return nil, measurement.NewRefusal(sweep.RefusalFalseLinks,
 			"hidden peers have faked so many proofs that %.2g false links are expected, which exceeds max_false_links (%g)", relayRisk, limit)
 	}
-	proved := slices.DeleteFunc(e.listProvedLinks(measured), func(ends pair) bool { return len(e.delays.ranges[ends]) == 0 })
+	proved := e.listProvedLinks(measured)
 	risks, _ := e.estimateReopeningRisks(proved)
 	links, uncertain, reopeningRisk := withholdRiskiest(proved, risks, limit-relayRisk)
 	open, candidateCount := e.findOpenPairs(measured, links)
 	if 2*len(links) < candidateCount {
 		return nil, measurement.NewRefusal(measurement.RefusalEvidence,
-			"only %d of %d candidate links have two independent proofs and a delay, and %d of those are withheld to keep within max_false_links (%g)",
+			"only %d of %d candidate links have two independent proofs, and %d of those are withheld to keep within max_false_links (%g)",
 			len(proved), candidateCount, len(uncertain), limit)
 	}
 	result := &snapshot.Snapshot{
@@ -53,13 +56,18 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 		Peers: draft.BuildPeers(&e.roster, func(peer measurement.PeerIndex) *measurement.PeerCalibration { return e.calibrations[peer] }),
 		Links: make([]snapshot.Link, len(links)),
 	}
+	estimator := e.delays.newEstimator(e.record.Settings.MaxLinkDelay)
 	for index, ends := range links {
-		result.Links[index] = e.buildLink(ends, result.Peers)
+		result.Links[index] = e.buildLink(ends, result.Peers, estimator)
 	}
 	open.DescribeCoverage(result, links)
 	result.Quality = e.gradeSnapshot(result, candidateCount)
+	unmeasured := slices.DeleteFunc(slices.Clone(links), func(ends pair) bool { return len(e.delays.ranges[ends]) > 1 })
+	if float64(len(unmeasured)) > max(1, maxUnmeasuredShare*float64(len(links))) {
+		result.Quality.AddReason(draft.ImpreciseDelays, "%d of the %d links have under 2 delay samples, so their bounds reach from 0 to max_link_delay", len(unmeasured), len(links))
+	}
 	for _, ends := range uncertain {
-		result.UncertainLinks = append(result.UncertainLinks, e.buildLink(ends, result.Peers))
+		result.UncertainLinks = append(result.UncertainLinks, e.buildLink(ends, result.Peers, estimator))
 	}
 	if len(uncertain) > 0 {
 		result.Quality.AddReason(draft.MissingLinks,
@@ -89,8 +97,8 @@ func (e *Engine) findOpenPairs(measured pairs.Set, links []pair) (open *draft.Op
 	return open, candidateCount
 }
 
-func (e *Engine) buildLink(ends pair, peers []snapshot.Peer) snapshot.Link {
-	link := snapshot.Link{A: peers[ends[0]].ID, B: peers[ends[1]].ID, Delay: estimateDelay(e.delays.ranges[ends], e.record.Settings.MaxLinkDelay)}
+func (e *Engine) buildLink(ends pair, peers []snapshot.Peer, estimator *delayEstimator) snapshot.Link {
+	link := snapshot.Link{A: peers[ends[0]].ID, B: peers[ends[1]].ID, Delay: estimator.estimateDelay(ends)}
 	first, second, _ := e.findProofs(ends)
 	for _, cited := range []proof{first, second} {
 		link.Evidence = append(link.Evidence, snapshot.Evidence{
