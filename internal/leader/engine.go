@@ -29,7 +29,7 @@ type Engine interface {
 type engineView struct {
 	stage    measurement.Stage
 	channels measurement.ChannelDemand
-	// progress is nil before the engine exists. It is immutable.
+	// progress is nil until the engine has surveyed the saved events. It is immutable.
 	progress *measurement.Progress
 }
 
@@ -37,7 +37,7 @@ type engineView struct {
 func (r *sweepRun) startEngineJob(kind JobKind, run func(context.Context) error, finish func(now time.Time)) {
 	var view engineView
 	r.startJob(&r.engineJobs, kind, func(ctx context.Context) error {
-		if err := run(ctx); err != nil || r.engine == nil {
+		if err := run(ctx); err != nil {
 			return err
 		}
 		ready := r.engine.GetReady()

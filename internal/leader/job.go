@@ -13,12 +13,14 @@ import (
 // JobKind is the resource that a job uses.
 type JobKind uint8
 
-// The kinds of job. The last four only compute, and JobUpdate briefly.
+// The kinds of job. The last five only compute, and JobUpdate briefly.
 const (
 	JobStore JobKind = iota
 	JobNetwork
 	// JobLoad reads the store, and replays the events of a sweep.
 	JobLoad
+	// JobSurvey finds the remaining work of a loaded sweep.
+	JobSurvey
 	JobPlan
 	JobInfer
 	JobBuild

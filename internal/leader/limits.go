@@ -69,6 +69,9 @@ func (r *sweepRun) checkLimits(now time.Time) *measurement.RefusalError {
 	} else if r.shortageTime > timing.CapacityTimeout {
 		return refusal
 	}
+	if r.view.progress == nil {
+		return nil
+	}
 	elapsed := r.readClusterTime(now).Sub(r.record.StartedAt)
 	if refusal = checkWindow(elapsed, updateFraction(r.view.progress, elapsed), r.record.Settings.MaxWindow); refusal != nil {
 		refusal.Reason += "; " + describeDelay(r.view.progress, elapsed)

@@ -32,7 +32,7 @@ func (r *sweepRun) loadSweep(replay *Replay, now time.Time) {
 	}
 	var saved savedSweep
 	record := r.record
-	r.startEngineJob(JobLoad, func(ctx context.Context) error {
+	r.startJob(&r.engineJobs, JobLoad, func(ctx context.Context) error {
 		err := replay.applyNewEvents(ctx, record, r.runtime.Store)
 		saved.replayedSweep, r.engine = replay.replayedSweep, replay.engine
 		if replay.Reset(); err != nil || saved.refusal != nil {
@@ -50,6 +50,8 @@ func (r *sweepRun) loadSweep(replay *Replay, now time.Time) {
 	}, func(now time.Time) {
 		if saved.refusal != nil {
 			r.refuseSweep(saved.refusal, now)
+		}
+		if !r.isRunning() {
 			return
 		}
 		r.runtime.Logger.Info("sweep loaded", "sweep", r.record.ID, "event_count", saved.eventCount, "followed_event_count", saved.followedEventCount,
@@ -61,6 +63,8 @@ func (r *sweepRun) loadSweep(replay *Replay, now time.Time) {
 		r.stages = saved.stages
 		r.addObservations(saved.observations...)
 		r.enterState(sweepAwaitingProbers, now)
+		// The engine's first view takes a survey of all links, during which the executor completes the batches in flight.
+		r.startEngineJob(JobSurvey, func(context.Context) error { return nil }, func(time.Time) {})
 	})
 }
 

@@ -153,3 +153,27 @@ func TestFollowerAppliesNoEventOfAnotherRelease(t *testing.T) {
 	require.NoError(t, replay.FollowSweep(t.Context(), new(Config), store))
 	require.Nil(t, replay.engine)
 }
+
+func TestExecutorRunsDuringTheFirstSurvey(t *testing.T) {
+	s := newScript(t)
+	s.connectProbers(0, "p0", "p1")
+	s.requestSweep()
+	s.advanceTime(2 * time.Second)
+	var survey *Job
+	startJob := s.runtime.StartJob
+	s.runtime.StartJob = func(job *Job) {
+		if job.Kind == JobSurvey {
+			survey = job
+		} else {
+			startJob(job)
+		}
+	}
+	s.changeLeader()
+	s.connectProbers(0, "p0", "p1")
+	s.advanceTime(2 * time.Second)
+	require.Equal(t, sweepMeasuring, s.run.state)
+	require.Nil(t, s.GetCluster(s.now).Sweep.Progress)
+	startJob(survey)
+	s.advanceTime(time.Second)
+	require.Equal(t, 2, s.GetCluster(s.now).Sweep.Progress.PeerCount)
+}

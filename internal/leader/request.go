@@ -146,7 +146,10 @@ func (l *Leader) GetCluster(now time.Time) status.Cluster {
 	if r := l.run; r != nil && r.record.Outcome == measurement.OutcomeRunning {
 		cluster.Sweep = &status.Sweep{Sweep: r.record, Progress: r.view.progress}
 		if r.executor != nil {
-			cluster.Budget, cluster.Sweep.Progress = r.executor.GetBudget(now), r.describeProgress(now)
+			cluster.Budget = r.executor.GetBudget(now)
+		}
+		if r.executor != nil && r.view.progress != nil {
+			cluster.Sweep.Progress = r.describeProgress(now)
 		}
 	}
 	return cluster
