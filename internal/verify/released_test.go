@@ -26,7 +26,7 @@ import (
 
 // releasedArchives has the rules version of each archive that testdata/README.md describes.
 var releasedArchives = map[string]int{
-	"201af64-pairs": 7, "201af64-alarm": 7,
+	"07b5534-receipts": 7, "201af64-pairs": 7, "201af64-alarm": 7,
 	"8c0d70b-reused": 6, "8c0d70b-not-reused": 6, "8c0d70b-alarm": 6, "8c0d70b-three-rounds": 6, "2b2f35d-reused": 5, "f838492-reused": 4,
 }
 
@@ -262,4 +262,14 @@ func TestLinksOfJoinersNeedTheirStagedMarkers(t *testing.T) {
 		}
 	})(tampered)
 	require.ErrorContains(t, verify.CheckSnapshot(tampered.Snapshot, tampered.listEvents()), "no probe on control channel")
+}
+
+func TestReleasedLinksNeedTheirReceipts(t *testing.T) {
+	tampered := loadReleasedArchive(t, "07b5534-receipts")
+	editResults(func(event measurement.Event) bool { return event.Result != nil }, func(result *measurement.Result) {
+		for _, observation := range result.Observations {
+			observation.Receipts = nil
+		}
+	})(tampered)
+	require.ErrorContains(t, verify.CheckSnapshot(tampered.Snapshot, tampered.listEvents()), "has 0 receipts")
 }
