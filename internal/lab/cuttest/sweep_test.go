@@ -33,12 +33,11 @@ func TestMapIsExactDespiteParallelRelays(t *testing.T) {
 	})
 }
 
-// Each node loses a link every 5 minutes, as under go-ethereum's peer dropper.
 func TestChurnCausesNoFalseStatement(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		b := newTestbed(t, seed, *largeNodeCount, *largeNodeCount/10, 30)
 		b.addParallelRelays(10, ClientStandard)
-		b.repeatEvery(5*time.Minute/time.Duration(len(b.Nodes)), b.replaceLink)
+		b.startChurn()
 		result := b.mapNetwork()
 		require.Zero(t, result.missedCount)
 		require.Less(t, result.record.EndedAt.Sub(result.record.StartedAt), 15*time.Minute)
@@ -49,7 +48,7 @@ func TestChurnCausesNoFalseStatement(t *testing.T) {
 func TestLateDelayRoundMovesInstantUnderChurn(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		b := newTestbed(t, seed, 120, 12, 30)
-		b.repeatEvery(5*time.Minute/time.Duration(len(b.Nodes)), b.replaceLink)
+		b.startChurn()
 		b.startCluster()
 		var instantCount int
 		b.cluster.HandleEvent = func(event measurement.Event) {

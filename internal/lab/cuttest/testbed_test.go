@@ -101,10 +101,13 @@ func (b *testbed) repeatEvery(interval time.Duration, action func()) {
 	})
 }
 
-// replaceLink closes a random link, and opens another.
-func (b *testbed) replaceLink() {
-	b.Links[b.random.IntN(len(b.Links))].Close()
-	b.OpenLink(b.drawNode(b.Nodes), b.drawNode(b.Nodes), b.drawDelay())
+// startChurn replaces a link every 5 minutes for each node. Like go-ethereum's peer dropper, it closes no new link.
+func (b *testbed) startChurn() {
+	oldCount := len(b.Links)
+	b.repeatEvery(5*time.Minute/time.Duration(len(b.Nodes)), func() {
+		b.Links[b.random.IntN(oldCount)].Close()
+		b.OpenLink(b.drawNode(b.Nodes), b.drawNode(b.Nodes), b.drawDelay())
+	})
 }
 
 func (b *testbed) startCluster(flags ...string) {

@@ -25,11 +25,6 @@ const (
 	maxIdleRoundCount = 2
 	// The last round before the instant is repeated if over 1 in missedPeerInverse usable peers have missed it.
 	missedPeerInverse = 400
-	// A sweep chooses up to maxInstantCount instants. It gives one up if its first delay samples are over maxUsualSampleDelay
-	// late, and reopened links would take over maxReopeningShare of Settings.MaxFalseLinks.
-	maxInstantCount     = 3
-	maxUsualSampleDelay = 25 * time.Second
-	maxReopeningShare   = 0.7
 	// instantGuard separates the instant from the rounds by more than the resolution of published times.
 	instantGuard = 2 * time.Millisecond
 )

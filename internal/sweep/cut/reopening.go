@@ -14,6 +14,16 @@ import (
 // A link that closes after its last receipt before the instant, and opens again before its first sign after it, is false.
 // This file estimates that risk from the links that the rounds have seen change.
 
+const (
+	// A sweep chooses up to maxInstantCount instants. It gives one up if the first delay samples are over maxUsualSampleDelay
+	// late, and over maxWithheldShare of the links must be withheld to keep their risk within maxReopeningShare of Settings.MaxFalseLinks.
+	maxInstantCount                     = 3
+	maxUsualSampleDelay                 = 25 * time.Second
+	maxWithheldShare, maxReopeningShare = 0.005, 0.7
+	// maxLinkRiskShare withholds the few links that were first seen late, even if the limit has room for them.
+	maxLinkRiskShare = 0.02
+)
+
 // churnRates are per second. closureRate applies to a link, and reopeningRate to a pair whose link has closed.
 type churnRates struct{ closureRate, reopeningRate float64 }
 
@@ -81,21 +91,37 @@ func (e *Engine) estimateChurn() churnRates {
 	return churnRates{tally.closureCount / tally.linkedSeconds, openingRate + excessCount/max(1, tally.closedSeconds)}
 }
 
-// estimateReopeningRisks returns the risk of each of links, and their sum. It requires a round on each side of the instant.
+// estimateReopeningRisks returns the risk of each of links. It requires a round on each side of the instant.
 //
-// The receipts of a round show that a link was open at its delayed release or later, and before its check.
-func (e *Engine) estimateReopeningRisks(links []pair) (risks []float64, sum float64) {
-	rates, closureWindow := e.estimateChurn(), e.instant.Sub(e.before.rounds[0].CutRound.LeadEndedAt)
-	for _, ends := range links {
-		seenAt, isSeen := e.delays.firstSampledAt[ends]
-		index := slices.IndexFunc(e.after.rounds, func(r *round) bool { return r.getVerdict(ends) != untested })
-		if checkedAt := e.after.rounds[max(0, index)].CheckedAt; !isSeen || checkedAt.Before(seenAt) {
-			seenAt = checkedAt
-		}
-		risk := min(1, rates.closureRate*closureWindow.Seconds()) * min(1, rates.reopeningRate*seenAt.Sub(e.instant).Seconds())
-		risks, sum = append(risks, risk), sum+risk
+// The receipts of a round show that a link was open at its delayed release or later, and before its check. A reopened link is
+// first seen in the first layer after its reopening, so the links that were first seen together share the reopenings since the layer before.
+func (e *Engine) estimateReopeningRisks(links []pair) (risks []float64) {
+	seenAfter, groupSizes := make([]time.Duration, len(links)), map[time.Duration]int{}
+	for index, ends := range links {
+		seenAfter[index] = e.findFirstSign(ends).Sub(e.instant)
+		groupSizes[seenAfter[index]]++
 	}
-	return risks, sum
+	rates, closureWindow := e.estimateChurn(), e.instant.Sub(e.before.rounds[0].CutRound.LeadEndedAt)
+	closedCount, groupRisks := float64(len(links))*min(1, rates.closureRate*closureWindow.Seconds()), map[time.Duration]float64{}
+	var previous time.Duration
+	for _, elapsed := range slices.Sorted(maps.Keys(groupSizes)) {
+		reopenedShare := math.Exp(-rates.reopeningRate*previous.Seconds()) - math.Exp(-rates.reopeningRate*elapsed.Seconds())
+		groupRisks[elapsed], previous = min(1, closedCount*reopenedShare/float64(groupSizes[elapsed])), elapsed
+	}
+	for _, elapsed := range seenAfter {
+		risks = append(risks, groupRisks[elapsed])
+	}
+	return risks
+}
+
+// findFirstSign returns the earliest time after the instant by which a link had been open.
+func (e *Engine) findFirstSign(ends pair) time.Time {
+	index := slices.IndexFunc(e.after.rounds, func(r *round) bool { return r.getVerdict(ends) != untested })
+	checkedAt := e.after.rounds[max(0, index)].CheckedAt
+	if sampledAt, isSampled := e.delays.firstSampledAt[ends]; isSampled && sampledAt.Before(checkedAt) {
+		return sampledAt
+	}
+	return checkedAt
 }
 
 // needsLaterInstant reports whether the first round after the instant shows too high a risk, and the delay round was late, as after a change of leader.
@@ -103,11 +129,12 @@ func (e *Engine) needsLaterInstant() bool {
 	if len(e.after.rounds) != 1 || e.instantCount == maxInstantCount || e.delays.getFirstSampleDelay(e.instant) < maxUsualSampleDelay {
 		return false
 	}
-	_, risk := e.estimateReopeningRisks(e.candidates)
-	return risk > maxReopeningShare*e.record.Settings.MaxFalseLinks
+	links := e.listProvableLinks(e.selectPeers(e.isMapped))
+	_, withheld, _ := withholdRiskiest(links, e.estimateReopeningRisks(links), maxReopeningShare*e.record.Settings.MaxFalseLinks)
+	return float64(len(withheld)) > max(1, maxWithheldShare*float64(len(links)))
 }
 
-// withholdRiskiest removes links until the sum of the risks is at most limit, and returns that sum.
+// withholdRiskiest removes links until the sum of the risks is at most limit, and no link has over maxLinkRiskShare of it. It returns that sum.
 func withholdRiskiest(links []pair, risks []float64, limit float64) (kept, withheld []pair, sum float64) {
 	order := make([]int, len(links))
 	for index := range order {
@@ -115,7 +142,7 @@ func withholdRiskiest(links []pair, risks []float64, limit float64) (kept, withh
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(risks[a], risks[b]) })
 	for _, index := range order {
-		if sum+risks[index] <= limit {
+		if sum+risks[index] <= limit && risks[index] <= maxLinkRiskShare*limit {
 			kept, sum = append(kept, links[index]), sum+risks[index]
 		} else {
 			withheld = append(withheld, links[index])

@@ -36,8 +36,7 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 			"hidden peers have faked so many proofs that %.2g false links are expected, which exceeds max_false_links (%g)", relayRisk, limit)
 	}
 	proved := e.listProvedLinks(measured)
-	risks, _ := e.estimateReopeningRisks(proved)
-	links, uncertain, reopeningRisk := withholdRiskiest(proved, risks, limit-relayRisk)
+	links, uncertain, reopeningRisk := withholdRiskiest(proved, e.estimateReopeningRisks(proved), limit-relayRisk)
 	open, candidateCount := e.findOpenPairs(measured, links)
 	if 2*len(links) < candidateCount {
 		return nil, measurement.NewRefusal(measurement.RefusalEvidence,
