@@ -60,8 +60,17 @@ func (c *Client) GetObservation(ctx context.Context, id snapshot.ObservationID) 
 
 // DownloadBackup streams a backup to w. After an error, discard what was written.
 func (c *Client) DownloadBackup(ctx context.Context, w io.Writer) error {
+	return c.DownloadIncrementalBackup(ctx, w, nil)
+}
+
+// DownloadIncrementalBackup is DownloadBackup without the unchanged segments of base, which describes an earlier backup.
+func (c *Client) DownloadIncrementalBackup(ctx context.Context, w io.Writer, base []BackupSegment) error {
+	backup := request{path: "/v1/backup", minTimeout: computationTimeout, hasDigest: true}
+	if len(base) > 0 {
+		backup.method, backup.body = http.MethodPost, map[string]any{"segments": base}
+	}
 	if err := c.CheckReady(ctx); err != nil {
 		return err
 	}
-	return c.send(ctx, request{path: "/v1/backup", minTimeout: computationTimeout, hasDigest: true}, w)
+	return c.send(ctx, backup, w)
 }

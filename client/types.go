@@ -7,6 +7,7 @@ import (
 	"gossipmap/internal/serve/query"
 	"gossipmap/internal/status"
 	"gossipmap/internal/storage/membership"
+	"gossipmap/internal/storage/segment"
 )
 
 //revive:disable:exported Each alias is documented at its target.
@@ -22,6 +23,7 @@ type (
 	OptOutSummary = status.OptOutSummary
 	Node          = membership.Status
 	Member        = membership.Member
+	BackupSegment = segment.Segment
 )
 
 // Sweeps and their observations.

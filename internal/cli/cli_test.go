@@ -219,9 +219,17 @@ func TestSweepAndClusterCommands(t *testing.T) {
 }
 
 func TestRestoredBackupHoldsSnapshot(t *testing.T) {
-	manifest := startCluster(t).Publish(evidencetest.RunSweep(t, 1, "a", "b"))
+	cluster := startCluster(t)
+	cluster.Publish(evidencetest.RunSweep(t, 1, "a", "b"))
 	requireOutput(t, "backup -o saved.backup", "saved.backup")
-	requireOutput(t, "restore saved.backup --data-directory data", "restored")
+	requireOutput(t, "restore saved.backup --data-directory first", "restored")
+	manifest := cluster.Publish(evidencetest.RunSweep(t, 2, "a", "b"))
+	requireFailure(t, "backup --base saved.backup -o saved.backup", "replaces no file")
+	requireFailure(t, "backup --base missing.backup", "--base missing.backup")
+	requireOutput(t, "backup --base saved.backup -o second.backup", "second.backup")
+	requireOutput(t, "backup --base second.backup -o third.backup", "third.backup")
+	requireFailure(t, "restore third.backup --data-directory data", "its base must precede it")
+	requireOutput(t, "restore saved.backup second.backup third.backup --data-directory data", "restored")
 	requireFailure(t, "restore saved.backup --data-directory data", "already")
 
 	restored := replicatest.NewCluster(t, 1)

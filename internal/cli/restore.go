@@ -3,7 +3,9 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -16,30 +18,41 @@ const restoreWarning = "Warning: a restore undoes everything after the backup: s
 func newRestoreCommand() *cobra.Command {
 	var dataDirectory string
 	command := &cobra.Command{
-		Use:   "restore BACKUP --data-directory DIRECTORY",
+		Use:   "restore BACKUP [INCREMENTAL...] --data-directory DIRECTORY",
 		Short: "Create a coordinator's data directory from a backup",
-		Long: "Create a coordinator's data directory from a backup.\n\n" +
+		Long: "Create a coordinator's data directory from a backup. Each incremental one must follow its base.\n\n" +
 			"Restore the same backup on one or more coordinators of a new cluster before starting any.\n" +
 			"Its schedule is paused until you start a sweep, and its snapshot numbers continue from the Unix time.\n" +
 			"A single coordinator that lost its disk needs no restore: it catches up from the others.\n\n" + restoreWarning,
-		Args: cobra.ExactArgs(1),
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if dataDirectory == "" {
 				return errors.New("--data-directory is required")
 			}
-			file, err := os.Open(arguments[0])
+			paths := strings.Join(arguments, ", ")
+			err := restoreFiles(dataDirectory, arguments)
 			if err != nil {
-				return err
-			}
-			if err := errors.Join(archive.Restore(dataDirectory, file), file.Close()); err != nil {
-				return fmt.Errorf("restore %s: %w", arguments[0], err)
+				return fmt.Errorf("restore %s: %w", paths, err)
 			}
 			_, err = fmt.Fprintf(command.OutOrStdout(), "restored %s into %s\n"+
 				"a restored cluster schedules no sweep until `gossipmap sweep start`: first stop the original cluster\n"+
-				restoreWarning+"\n", arguments[0], dataDirectory)
+				restoreWarning+"\n", paths, dataDirectory)
 			return err
 		},
 	}
 	command.Flags().StringVar(&dataDirectory, "data-directory", "", "new or empty data directory")
 	return command
+}
+
+func restoreFiles(dataDirectory string, paths []string) error {
+	var backups []io.Reader
+	for _, path := range paths {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = file.Close() }() // it is only read
+		backups = append(backups, file)
+	}
+	return archive.Restore(dataDirectory, backups...)
 }

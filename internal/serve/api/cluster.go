@@ -4,6 +4,8 @@ import (
 	_ "embed" // openapi.yaml
 	"io"
 	"net/http"
+
+	"gossipmap/internal/storage/segment"
 )
 
 //go:embed openapi.yaml
@@ -75,8 +77,22 @@ func (s *server) setMemberAddress(r *http.Request, body []byte) (any, error) {
 	return nil, s.Node.SetMemberAddress(r.Context(), r.PathValue("name"), request.Address)
 }
 
+// getBackup serves an incremental backup if the request lists the segments of a base.
 func (s *server) getBackup(w http.ResponseWriter, r *http.Request) error {
+	var base struct {
+		Segments []segment.Segment `json:"segments"`
+	}
+	body, err := readBody(r, maxSegmentListBytes)
+	if err == nil {
+		err = decodeBody(body, &base)
+	}
+	if err != nil {
+		return err
+	}
+	if err := segment.ValidateOrder(base.Segments); err != nil {
+		return &statusError{err, http.StatusBadRequest}
+	}
 	return s.backups.run(r.Context(), func() error {
-		return streamFile(w, r, "gossipmap.backup", func(output io.Writer) error { return s.Archive.Backup(r.Context(), output) })
+		return streamFile(w, r, "gossipmap.backup", func(output io.Writer) error { return s.Archive.Backup(r.Context(), output, base.Segments...) })
 	})
 }

@@ -27,7 +27,7 @@ func (s *server) runOnLeader(operation leaderOperation) func(http.ResponseWriter
 // serveOperation returns a handler that gives operation the request's body and leaderTimeout.
 func serveOperation(operation leaderOperation) func(http.ResponseWriter, *http.Request) error {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		body, err := readBody(r)
+		body, err := readBody(r, maxBodyBytes)
 		if err != nil {
 			return err
 		}
@@ -100,13 +100,13 @@ func (s *server) forwardRequest(r *http.Request, body []byte, leaderURL string) 
 	return response.StatusCode, responseBody, errors.Join(err, response.Body.Close())
 }
 
-func readBody(r *http.Request) ([]byte, error) {
-	body, err := io.ReadAll(io.LimitReader(r.Body, maxBodyBytes+1))
+func readBody(r *http.Request, maxBytes int) ([]byte, error) {
+	body, err := io.ReadAll(io.LimitReader(r.Body, int64(maxBytes)+1))
 	if err != nil {
 		return nil, newStatusError(http.StatusBadRequest, "read the request body: %w", err)
 	}
-	if len(body) > maxBodyBytes {
-		return nil, newStatusError(http.StatusRequestEntityTooLarge, "the request body exceeds %d bytes", maxBodyBytes)
+	if len(body) > maxBytes {
+		return nil, newStatusError(http.StatusRequestEntityTooLarge, "the request body exceeds %d bytes", maxBytes)
 	}
 	return body, nil
 }

@@ -8,8 +8,10 @@ import (
 
 // The limits of a request. docs/api.md states them.
 const (
-	maxBodyBytes   = 16 << 10
-	maxHeaderBytes = 16 << 10
+	maxBodyBytes = 16 << 10
+	// maxSegmentListBytes holds the segments of a backup of about 2 TB.
+	maxSegmentListBytes = 32 << 20
+	maxHeaderBytes      = 16 << 10
 	// readTimeout bounds the arrival of a request's header and body.
 	readTimeout = 10 * time.Second
 	// writeTimeout bounds each write, so that a stalled client releases its download slot.

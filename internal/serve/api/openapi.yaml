@@ -134,6 +134,29 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Stream"}
         default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: getIncrementalBackup
+      summary: A backup that omits the unchanged segments of an earlier one. gossipmap backup --base computes them.
+      x-permission: admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                segments:
+                  type: array
+                  description: In ascending order of their keys. The body may have 32 MiB.
+                  items:
+                    type: object
+                    properties:
+                      first: {type: string, format: byte}
+                      last: {type: string, format: byte}
+                      sha256: {type: string, format: byte}
+      responses:
+        "200": {$ref: "#/components/responses/Stream"}
+        default: {$ref: "#/components/responses/Error"}
 
   /v1/sweeps:
     get:

@@ -48,6 +48,7 @@ func (s *server) listRoutes() []route {
 		{http.MethodGet, "/v1/opt-outs", admin, s.listOptOuts},
 		{http.MethodDelete, "/v1/opt-outs/{entry}", admin, s.writeOnLeader(s.removeOptOut)},
 		{http.MethodGet, "/v1/backup", admin, s.getBackup},
+		{http.MethodPost, "/v1/backup", admin, s.getBackup},
 
 		{http.MethodGet, "/v1/sweeps", read, s.listSweeps},
 		{http.MethodPost, "/v1/sweeps", admin, s.writeOnLeader(s.startSweep)},

@@ -7,17 +7,24 @@ import (
 	"time"
 
 	"gossipmap/internal/storage/replica"
+	"gossipmap/internal/storage/segment"
 )
 
-// Backup writes a consistent, checksummed copy of the whole archive.
-func (a *Archive) Backup(ctx context.Context, destination io.Writer) error {
-	return a.node.Backup(ctx, destination)
+// Backup writes a consistent, checksummed copy of the whole archive. It is incremental
+// with base, the result of ListBackupSegments for an earlier backup.
+func (a *Archive) Backup(ctx context.Context, destination io.Writer, base ...segment.Segment) error {
+	return a.node.Backup(ctx, destination, base...)
 }
 
-// Restore creates a member's store from a backup. It refuses a truncated or
-// damaged backup, and a dataDirectory that already contains a store.
-func Restore(dataDirectory string, backup io.Reader) error {
-	return replica.Restore(dataDirectory, backup)
+// ListBackupSegments verifies backup, and returns the base of an incremental backup that follows it.
+func ListBackupSegments(backup io.Reader) ([]segment.Segment, error) {
+	return replica.ListBackupSegments(backup)
+}
+
+// Restore creates a member's store from the last of backups. Each incremental one must follow its base.
+// It refuses a truncated or damaged backup, and a dataDirectory that already contains a store.
+func Restore(dataDirectory string, backups ...io.Reader) error {
+	return replica.Restore(dataDirectory, backups...)
 }
 
 // getNextSnapshotNumber reads the local copy. After a restore, numbers continue from its

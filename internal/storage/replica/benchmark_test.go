@@ -56,7 +56,6 @@ func wipeMember(b *testing.B, member *replicatest.Member) {
 // BenchmarkCatchUp measures a full transfer to an empty member and that member's
 // next start. The heap is the peak of both members together during the transfer.
 func BenchmarkCatchUp(b *testing.B) {
-	const mebibyte = 1 << 20
 	cluster := replicatest.NewDiskCluster(b, 2)
 	for _, member := range cluster.Members {
 		member.Config.LogRetentionBytes, member.Config.Logger = 8*mebibyte, slog.New(slog.DiscardHandler)

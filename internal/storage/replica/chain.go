@@ -59,7 +59,7 @@ func (i *incarnation) openChain() error {
 	if err := errors.Join(err, tables.addChain(), tables.finishTable()); err != nil {
 		return err
 	}
-	return errors.Join(i.db.Ingest(i.ctx, tables.paths), tables.removeFiles(), i.db.verifyChain())
+	return errors.Join(i.db.Ingest(i.ctx, tables.listPaths()), tables.removeFiles(), i.db.verifyChain())
 }
 
 // verifyLogRange finds lost batches in a store without a chain: the log has a gap, or

@@ -27,6 +27,8 @@ type hello struct {
 	// IsTransfer is true if the dialer sends one state transfer instead of messages.
 	IsTransfer bool
 	History    history
+	// ResumesTransfers is false in releases up to 07b5534, which exchange no segments.
+	ResumesTransfers bool `cbor:",omitempty"`
 }
 
 // closeOnCancel closes connection when ctx ends.
@@ -68,7 +70,7 @@ func (i *incarnation) exchangeHello(connection net.Conn, isTransfer bool) (*hell
 	if err := errors.Join(err, historyErr); err != nil {
 		return nil, err
 	}
-	if err := writeControlFrame(connection, frameHello, hello{protocolVersion, i.config.Name, i.names, i.id, clusterID, isTransfer, own}); err != nil {
+	if err := writeControlFrame(connection, frameHello, hello{protocolVersion, i.config.Name, i.names, i.id, clusterID, isTransfer, own, true}); err != nil {
 		return nil, err
 	}
 	received := new(hello)

@@ -11,6 +11,8 @@ import (
 
 // Errors that callers distinguish with errors.Is.
 var (
+	// ErrMissingBase means that an incremental backup does not follow the backup from which it was made.
+	ErrMissingBase = errors.New("the backup is incremental, and its base must precede it")
 	// ErrUnavailable means that this member cannot serve the request now. A write
 	// that fails with it may still take effect.
 	ErrUnavailable = errors.New("store unavailable")

@@ -22,14 +22,17 @@ type frameKind uint8
 
 // The values are stored in backups.
 const (
-	frameHello        frameKind = 1 // hello
-	frameRaft         frameKind = 2 // raftpb.Message
-	frameQuery        frameKind = 3 // query
-	frameReport       frameKind = 4 // report
-	frameStreamHeader frameKind = 5 // streamHeader
-	frameKey          frameKind = 6 // a Pebble key
-	frameValue        frameKind = 7 // the value of the preceding key
-	frameChecksum     frameKind = 8 // SHA-256 of the stream
+	frameHello        frameKind = 1  // hello
+	frameRaft         frameKind = 2  // raftpb.Message
+	frameQuery        frameKind = 3  // query
+	frameReport       frameKind = 4  // report
+	frameStreamHeader frameKind = 5  // streamHeader
+	frameKey          frameKind = 6  // a Pebble key
+	frameValue        frameKind = 7  // the value of the preceding key
+	frameChecksum     frameKind = 8  // SHA-256 of the stream
+	frameSegment      frameKind = 9  // segment.Segment: one that the receiver of a stream has
+	frameSegmentsEnd  frameKind = 10 // ends the receiver's list of segments
+	frameKeepalive    frameKind = 11 // the receiver is still reading its segments
 )
 
 type frame struct {

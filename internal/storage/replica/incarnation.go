@@ -39,8 +39,11 @@ type incarnation struct {
 	tasks     sync.WaitGroup
 	admission sync.Mutex
 	isClosed  bool
-	// staging is held while a state transfer is received.
+	// staging is held while a state transfer is received. It guards staged, which is nil until the files of stagingPath are read.
 	staging sync.Mutex
+	staged  *stagedTables
+	// hasStagedFiles is false only if stagingPath does not exist.
+	hasStagedFiles atomic.Bool
 }
 
 // openIncarnation opens the store and returns a loop that is ready to run.
@@ -51,9 +54,8 @@ func (n *Node) openIncarnation(trustDisk bool) (*loop, error) {
 	}
 	opened.closeDialed = sync.OnceFunc(func() { close(opened.dialed) })
 	opened.isRebuilding.Store(n.current.Load() != nil)
-	if err := n.fs.RemoveAll(opened.stagingPath); err != nil {
-		return nil, err
-	}
+	_, stagingErr := n.fs.Stat(opened.stagingPath)
+	opened.hasStagedFiles.Store(stagingErr == nil)
 	opened.ctx, opened.cancel = context.WithCancelCause(n.ctx)
 	created, err := opened.openLoop(n.directory.getStorePath(), &n.shared)
 	if err != nil {

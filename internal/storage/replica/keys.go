@@ -34,6 +34,10 @@ const (
 	// The prefix "p" is reserved. Format version 2 stored fence records there, which are never read.
 )
 
+func isReplicatedKey(key []byte) bool {
+	return string(key) >= keyClusterID && string(key) < replicatedEnd
+}
+
 // position identifies a log entry.
 type position struct{ Term, Index uint64 }
 

@@ -122,7 +122,7 @@ func (s *store) saveRecord(key []byte, record any) error {
 
 // installTables atomically replaces the replicated keys, the applied position, the commit chain and the log.
 func (s *store) installTables(ctx context.Context, tables *stagedTables) error {
-	if _, err := s.IngestAndExcise(ctx, tables.paths, nil, nil, pebble.KeyRange{Start: []byte(keyApplied), End: []byte(transferEnd)}); err != nil {
+	if _, err := s.IngestAndExcise(ctx, tables.listPaths(), nil, nil, pebble.KeyRange{Start: []byte(keyApplied), End: []byte(transferEnd)}); err != nil {
 		return err
 	}
 	return s.verifyChain()

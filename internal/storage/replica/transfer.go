@@ -12,11 +12,14 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"gossipmap/internal/platform/codec"
+	"gossipmap/internal/storage/segment"
 )
 
 // A transfer sends the whole state to a member that needs compacted entries.
-// It has its own connection: Raft's MsgSnap, a state stream, and one byte in
-// reply once the receiver has processed both.
+// It has its own connection: Raft's MsgSnap, in reply the segments that the receiver has kept
+// from interrupted transfers, a state stream, and one byte once the receiver has processed it.
 const transferIdleTimeout = 10 * time.Second
 
 // startTransfer must run before any entry is applied that follows message's position.
@@ -71,7 +74,7 @@ func (i *incarnation) sendTransfer(ctx context.Context, address string, message 
 	if err != nil {
 		return err
 	}
-	connection, _, err := i.dialMember(ctx, message.GetTo(), address, true)
+	connection, receiver, err := i.dialMember(ctx, message.GetTo(), address, true)
 	if err != nil {
 		return err
 	}
@@ -79,11 +82,44 @@ func (i *incarnation) sendTransfer(ctx context.Context, address string, message 
 	if err := writeFrame(stream, frameRaft, payload); err != nil {
 		return err
 	}
-	if err := writeState(ctx, stream, view); err != nil {
+	var known []segment.Segment
+	if receiver.ResumesTransfers {
+		if known, err = readSegments(stream); err != nil {
+			return err
+		}
+	}
+	if err := writeState(ctx, stream, view, known); err != nil {
 		return err
 	}
 	_, err = io.ReadFull(stream, make([]byte, 1))
 	return err
+}
+
+func writeSegments(destination io.Writer, segments []segment.Segment) error {
+	writer := bufio.NewWriterSize(destination, streamBufferBytes)
+	for _, offered := range segments {
+		if err := writeControlFrame(writer, frameSegment, offered); err != nil {
+			return err
+		}
+	}
+	return errors.Join(writeFrame(writer, frameSegmentsEnd, nil), writer.Flush())
+}
+
+func readSegments(source io.Reader) (segments []segment.Segment, _ error) {
+	for {
+		next, err := readFrame(source, maxControlFrameBytes)
+		if err != nil || next.kind == frameSegmentsEnd {
+			return segments, errors.Join(err, segment.ValidateOrder(segments))
+		}
+		if next.kind == frameKeepalive {
+			continue
+		}
+		var offered segment.Segment
+		if err := codec.Unmarshal(next.payload, &offered); err != nil {
+			return nil, err
+		}
+		segments = append(segments, offered)
+	}
 }
 
 func (i *incarnation) receiveTransfer(stream io.ReadWriter, sender *hello) (err error) {
@@ -91,45 +127,89 @@ func (i *incarnation) receiveTransfer(stream io.ReadWriter, sender *hello) (err 
 		return errors.New("another state transfer is being received")
 	}
 	defer i.staging.Unlock()
-	// On a full disk the transfer blocks and pauses the member, so the leader does not repeat it.
-	tables, err := newStagedTables(i.db.fs, i.stagingPath)
-	if err != nil {
-		return err
-	}
 	defer func() {
-		if i.ctx.Err() != nil { // the loop may still use the files; the next start removes them
-			err = errors.Join(err, tables.finishTable())
-		} else if err = errors.Join(err, tables.removeFiles()); err != nil {
+		if i.hasStagedFiles.Store(true); err != nil && i.ctx.Err() == nil {
 			i.config.Logger.Warn("cannot receive the leader's state", "member", sender.Name, "error", err)
 		}
 	}()
-	message, err := readTransfer(bufio.NewReaderSize(stream, streamBufferBytes), tables)
+	// On a full disk the transfer blocks and pauses the member, so the leader does not repeat it.
+	message, err := i.stageTransfer(stream, sender)
 	if err != nil {
 		return err
 	}
+	tables := i.staged
+	i.staged = nil // an installation removes files
 	err = i.awaitResult(i.ctx, func(l *loop, result chan<- error) { result <- l.installTransfer(sender, message, tables) })
-	if err == nil {
-		_, err = stream.Write([]byte{0})
+	if err != nil {
+		return err // the loop may still use the files, and the next transfer can
 	}
-	return err
+	_, err = stream.Write([]byte{0})
+	return errors.Join(err, tables.removeFiles())
 }
 
-func readTransfer(source io.Reader, tables *stagedTables) (*raftpb.Message, error) {
+// stageTransfer reads a whole transfer into i.staged. After an error, that keeps what has arrived.
+func (i *incarnation) stageTransfer(stream io.ReadWriter, sender *hello) (*raftpb.Message, error) {
+	source, message := bufio.NewReaderSize(stream, streamBufferBytes), new(raftpb.Message)
 	payload, err := readPayload(source, frameRaft, maxControlFrameBytes)
-	if err != nil {
+	if err := errors.Join(err, proto.Unmarshal(payload, message)); err != nil {
 		return nil, err
 	}
-	message := new(raftpb.Message)
-	if err := proto.Unmarshal(payload, message); err != nil {
+	var reply io.Writer = stream
+	if !sender.ResumesTransfers {
+		reply = io.Discard
+	}
+	if err := i.loadStagedTables(reply); err != nil {
+		return nil, err
+	}
+	known, err := i.staged.beginStream()
+	if err := errors.Join(err, writeSegments(reply, known)); err != nil {
 		return nil, err
 	}
 	metadata := message.GetSnapshot().GetMetadata()
 	expected := position{metadata.GetTerm(), metadata.GetIndex()}
-	actual, err := readState(source, tables)
+	actual, err := readState(source, i.staged)
 	if err == nil && actual != expected {
 		err = fmt.Errorf("the transferred state is at position %+v, expected %+v", actual, expected)
 	}
-	return message, err
+	if err != nil {
+		return nil, errors.Join(err, i.staged.finishTable())
+	}
+	return message, i.staged.finishState(actual)
+}
+
+// loadStagedTables sets i.staged unless it is set, and meanwhile sends keepalives to reply.
+func (i *incarnation) loadStagedTables(reply io.Writer) error {
+	if i.staged != nil {
+		return nil
+	}
+	if err := createDirectory(i.db.fs, i.stagingPath, directoryMode); err != nil {
+		return err
+	}
+	tables := &stagedTables{fs: i.db.fs, directory: i.stagingPath}
+	// Damage to a staged file is none to the store, so i.db.fs must not see it.
+	err := tables.loadEarlierTables(i.ctx, i.fs, func() {
+		_ = writeFrame(reply, frameKeepalive, nil) // the next attempt needs the result, even if this one has failed
+	})
+	if err == nil {
+		i.staged = tables
+	}
+	return err
+}
+
+// discardStagedFiles deletes what transfers have left, unless one is being received. The member has
+// just applied an entry, so it needs no transfer. No staged file is the only copy of anything.
+func (i *incarnation) discardStagedFiles() {
+	if !i.hasStagedFiles.Load() || !i.staging.TryLock() {
+		return
+	}
+	i.hasStagedFiles.Store(false)
+	i.tasks.Go(func() {
+		defer i.staging.Unlock()
+		i.staged = nil
+		if err := i.fs.RemoveAll(i.stagingPath); err != nil {
+			i.config.Logger.Warn("cannot delete the files of a state transfer", "error", err)
+		}
+	})
 }
 
 // installTransfer offers a received state to Raft, which ignores it if it is outdated.

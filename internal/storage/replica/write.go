@@ -122,6 +122,7 @@ func (l *loop) applyEntries(entries []*raftpb.Entry) (err error) {
 		return err
 	}
 	l.log.applied = applied
+	l.discardStagedFiles()
 	for id, outcome := range outcomes {
 		if result := l.writes[id]; result != nil {
 			result <- outcome
