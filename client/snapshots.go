@@ -21,12 +21,6 @@ func formatNumber(number uint64) string {
 
 func getSnapshotPath(number uint64) string { return "/v1/snapshots/" + formatNumber(number) }
 
-// ListSnapshots returns the manifest of every snapshot, oldest first.
-func (c *Client) ListSnapshots(ctx context.Context) ([]snapshot.Manifest, error) {
-	list, err := fetchJSON[map[string][]snapshot.Manifest](ctx, c, request{path: "/v1/snapshots"})
-	return list["snapshots"], err
-}
-
 // GetManifest describes one snapshot. Here and below, number may be Latest.
 func (c *Client) GetManifest(ctx context.Context, number uint64) (snapshot.Manifest, error) {
 	return fetchJSON[snapshot.Manifest](ctx, c, request{path: getSnapshotPath(number) + "/manifest"})

@@ -28,12 +28,6 @@ func (c *Client) GetSweep(ctx context.Context, id snapshot.SweepID) (Sweep, erro
 	return fetchJSON[Sweep](ctx, c, request{path: fmt.Sprintf("/v1/sweeps/%d", id)})
 }
 
-// ListSweeps returns the record of every sweep, oldest first.
-func (c *Client) ListSweeps(ctx context.Context) ([]SweepRecord, error) {
-	list, err := fetchJSON[map[string][]SweepRecord](ctx, c, request{path: "/v1/sweeps"})
-	return list["sweeps"], err
-}
-
 // CancelSweep ends a running sweep.
 func (c *Client) CancelSweep(ctx context.Context, id snapshot.SweepID) error {
 	return c.send(ctx, request{method: http.MethodPost, path: fmt.Sprintf("/v1/sweeps/%d/cancel", id)}, io.Discard)

@@ -31,11 +31,11 @@ func newSnapshotCommand() *cobra.Command {
 }
 
 func runSnapshotList(ctx context.Context, call *invocation, period query.Period) error {
-	manifests, err := call.client.ListSnapshots(ctx)
+	manifests, err := call.client.SelectSnapshots(ctx, client.ListOptions{Period: period})
 	if err != nil {
 		return err
 	}
-	return printResult(call, period.SelectManifests(manifests), formatManifests)
+	return printResult(call, manifests, formatManifests)
 }
 
 func formatManifests(t *table, manifests []snapshot.Manifest) {

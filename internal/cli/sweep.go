@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"gossipmap/client"
 	"gossipmap/internal/cli/progress"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/serve/query"
@@ -54,7 +55,7 @@ func newSweepStartCommand() *cobra.Command {
 	return command
 }
 
-func resolveSweepID(ctx context.Context, call *invocation, listSweeps func(context.Context) ([]measurement.Sweep, error)) (measurement.SweepID, error) {
+func resolveSweepID(ctx context.Context, call *invocation, listSweeps func(context.Context, client.ListOptions) ([]measurement.Sweep, error)) (measurement.SweepID, error) {
 	if reference := call.getOptionalArgument(); reference != latestReference {
 		id, err := strconv.ParseUint(reference, 10, 64)
 		if err != nil {
@@ -62,20 +63,20 @@ func resolveSweepID(ctx context.Context, call *invocation, listSweeps func(conte
 		}
 		return measurement.SweepID(id), nil
 	}
-	records, err := listSweeps(ctx)
+	records, err := listSweeps(ctx, client.ListOptions{IsNewestFirst: true, Limit: 1})
 	if err != nil {
 		return 0, err
 	}
 	if len(records) == 0 {
 		return 0, errors.New("no sweep has been started")
 	}
-	return records[len(records)-1].ID, nil
+	return records[0].ID, nil
 }
 
 func runSweepFollow(ctx context.Context, call *invocation) error {
-	id, err := resolveSweepID(ctx, call, func(ctx context.Context) (records []measurement.Sweep, err error) {
+	id, err := resolveSweepID(ctx, call, func(ctx context.Context, options client.ListOptions) (records []measurement.Sweep, err error) {
 		err = call.client.RetryDuringOutage(ctx, func() (err error) {
-			records, err = call.client.ListSweeps(ctx)
+			records, err = call.client.SelectSweeps(ctx, options)
 			return err
 		})
 		return records, err
@@ -106,11 +107,11 @@ func reportSweep(call *invocation, sweep status.Sweep) error {
 }
 
 func runSweepList(ctx context.Context, call *invocation, period query.Period) error {
-	records, err := call.client.ListSweeps(ctx)
+	records, err := call.client.SelectSweeps(ctx, client.ListOptions{Period: period})
 	if err != nil {
 		return err
 	}
-	return printResult(call, period.SelectSweeps(records), formatSweeps)
+	return printResult(call, records, formatSweeps)
 }
 
 func formatSweeps(t *table, records []measurement.Sweep) {
@@ -130,7 +131,7 @@ func formatSweeps(t *table, records []measurement.Sweep) {
 func formatTime(t time.Time) string { return t.UTC().Format(time.RFC3339) }
 
 func runSweepCancel(ctx context.Context, call *invocation) error {
-	id, err := resolveSweepID(ctx, call, call.client.ListSweeps)
+	id, err := resolveSweepID(ctx, call, call.client.SelectSweeps)
 	if err != nil {
 		return err
 	}

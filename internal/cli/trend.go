@@ -66,8 +66,8 @@ func listRangeReferences(ctx context.Context, call *invocation, period query.Per
 	if !isFirstRemote || !isLastRemote || len(arguments) != 2 {
 		return nil, false, nil
 	}
-	manifests, err := call.client.ListSnapshots(ctx)
-	for _, manifest := range period.SelectManifests(manifests) {
+	manifests, err := call.client.SelectSnapshots(ctx, client.ListOptions{Period: period})
+	for _, manifest := range manifests {
 		if first != client.Latest && manifest.Number >= first && (last == client.Latest || manifest.Number <= last) {
 			references = append(references, strconv.FormatUint(manifest.Number, 10))
 		}

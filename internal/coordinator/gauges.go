@@ -40,13 +40,16 @@ func (g *gaugeCollector) Collect(output chan<- prometheus.Metric) {
 	gaugeWriter(output).addGauge("gossipmap_ready", "1 if this coordinator has caught up and reaches a quorum.", nil, convertBool(hasQuorum))
 	gaugeWriter(output).addGauge("gossipmap_earliest_prober_certificate_expiry_timestamp_seconds",
 		"Earliest expiry of a connected prober's certificate, or +Inf.", nil, g.coordinator.getEarliestProberExpiry())
-	sweeps, _ := g.coordinator.archive.ListSweeps(ctx) // Without a quorum, both gauges are 0.
-	gaugeWriter(output).addRefusals(sweeps)
 	gaugeWriter(output).addMembership(g.coordinator.node.GetStatus())
 	if manifest, err := g.coordinator.archive.GetLatestManifest(ctx); err == nil {
 		g.latest.Store(&manifest)
 	}
 	gaugeWriter(output).addMap(g.latest.Load())
+	sweeps, err := g.coordinator.archive.ListRecentSweeps(ctx)
+	if err != nil { // Without a quorum, both gauges are 0.
+		sweeps = nil
+	}
+	gaugeWriter(output).addRefusals(sweeps)
 }
 
 type gaugeWriter chan<- prometheus.Metric

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"time"
 
 	"gossipmap/internal/leader"
 	"gossipmap/internal/measurement"
@@ -30,6 +31,20 @@ func ignoreNotFound[T any](value T, err error) (T, error) {
 
 func (s store) GetLatestSweep(ctx context.Context) (measurement.Sweep, error) {
 	return ignoreNotFound(s.Archive.GetLatestSweep(ctx))
+}
+
+func (s store) ListSweeps(ctx context.Context) ([]measurement.Sweep, error) {
+	return s.ListRecentSweeps(ctx)
+}
+
+func (s store) ListManifests(ctx context.Context) ([]snapshot.Manifest, error) {
+	manifests, _, err := s.Archive.ListManifests(ctx, archive.Page{})
+	return manifests, err
+}
+
+// Prune also extends the indexes, which is the other periodic work on the archive.
+func (s store) Prune(ctx context.Context, lastExpired measurement.SweepID, before time.Time) error {
+	return errors.Join(s.ExtendIndexes(ctx), s.Writer.Prune(ctx, lastExpired, before))
 }
 
 func (s store) GetLatestManifest(ctx context.Context) (snapshot.Manifest, error) {

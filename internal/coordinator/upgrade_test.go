@@ -127,7 +127,7 @@ func (r release) requireReport(t *testing.T, report evidence.Report) {
 }
 
 func (r release) requireSweeps(t *testing.T, store *archive.Archive) {
-	sweeps, err := store.ListSweeps(t.Context())
+	sweeps, _, err := store.ListSweeps(t.Context(), archive.Page{})
 	require.NoError(t, err)
 	r.requireJSONFields(t, "sweeps.json", sweeps)
 	for id, expectedCount := range r.eventCounts {

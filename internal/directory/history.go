@@ -112,11 +112,16 @@ func (h *History) updateBaseline(manifest snapshot.Manifest, peerCount int) {
 	}
 }
 
+// IsBaselineWithdrawn reports whether manifests show the map of the baseline as withdrawn.
+func (h *History) IsBaselineWithdrawn(manifests []snapshot.Manifest) bool {
+	return slices.ContainsFunc(manifests, func(m snapshot.Manifest) bool {
+		return m.Withdrawal.Reason != "" && m.Window.End.Time().Equal(h.BaselineAt)
+	})
+}
+
 // ReplaceWithdrawnBaseline selects the baseline again from manifests, in ascending order, if its map is withdrawn.
 func (h *History) ReplaceWithdrawnBaseline(manifests []snapshot.Manifest) {
-	if !slices.ContainsFunc(manifests, func(m snapshot.Manifest) bool {
-		return m.Withdrawal.Reason != "" && m.Window.End.Time().Equal(h.BaselineAt)
-	}) {
+	if !h.IsBaselineWithdrawn(manifests) {
 		return
 	}
 	h.BaselinePeerCount = 0

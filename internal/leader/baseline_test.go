@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,6 +25,10 @@ type manifestStore struct {
 
 func (s *manifestStore) ListManifests(context.Context) ([]snapshot.Manifest, error) {
 	return s.manifests, nil
+}
+
+func (s *manifestStore) ListWithdrawnManifests(context.Context) ([]snapshot.Manifest, error) {
+	return slices.DeleteFunc(slices.Clone(s.manifests), func(m snapshot.Manifest) bool { return m.Withdrawal.Reason == "" }), nil
 }
 
 func (s *manifestStore) GetLatestManifest(context.Context) (snapshot.Manifest, error) {

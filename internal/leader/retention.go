@@ -30,8 +30,8 @@ type retentionTimer struct {
 	Age       time.Duration
 }
 
-// advanceTimers starts a timer for lastUnpublished unless it has had one. It reports whether the record has changed.
-func (r *retentionRecord) advanceTimers(elapsed, retention time.Duration, lastUnpublished measurement.SweepID) bool {
+// advanceTimers starts a timer for lastEnded unless it has had one. It reports whether the record has changed.
+func (r *retentionRecord) advanceTimers(elapsed, retention time.Duration, lastEnded measurement.SweepID) bool {
 	hasChanged, latest := len(r.Timers) > 0, retentionTimer{r.LastExpired, retention}
 	for index := range r.Timers {
 		r.Timers[index].Age += elapsed
@@ -40,8 +40,8 @@ func (r *retentionRecord) advanceTimers(elapsed, retention time.Duration, lastUn
 	for len(r.Timers) > 0 && r.Timers[0].Age >= retention {
 		r.LastExpired, r.Timers = r.Timers[0].LastSweep, r.Timers[1:]
 	}
-	if lastUnpublished > latest.LastSweep && latest.Age >= retention/maxTimerCount {
-		r.Timers, hasChanged = append(r.Timers, retentionTimer{LastSweep: lastUnpublished}), true
+	if lastEnded > latest.LastSweep && latest.Age >= retention/maxTimerCount {
+		r.Timers, hasChanged = append(r.Timers, retentionTimer{LastSweep: lastEnded}), true
 	}
 	return hasChanged
 }
@@ -56,47 +56,32 @@ func (l *Leader) stepRetention(clusterTime, now time.Time) {
 	}
 }
 
-func isUnpublished(record *measurement.Sweep) bool {
-	return record.Outcome == measurement.OutcomeRefused || record.Outcome == measurement.OutcomeCancelled
-}
-
 // applyRetention adds elapsed to the timers. It prunes the sweeps that are older than retention both by those and at clusterTime.
 func applyRetention(ctx context.Context, store Store, retention, elapsed time.Duration, clusterTime time.Time) error {
-	history, err := store.ListSweeps(ctx)
+	latest, err := store.GetLatestSweep(ctx)
+	if err != nil || latest.ID == 0 {
+		return err
+	}
+	lastEnded := latest.ID
+	if latest.Outcome == measurement.OutcomeRunning {
+		lastEnded--
+	}
+	lastExpired, err := updateRetentionRecord(ctx, store, retention, elapsed, lastEnded)
 	if err != nil {
 		return err
 	}
-	var lastUnpublished measurement.SweepID
-	for _, record := range history {
-		if isUnpublished(&record) {
-			lastUnpublished = record.ID
-		}
-	}
-	if lastUnpublished == 0 {
-		return nil
-	}
-	lastExpired, err := updateRetentionRecord(ctx, store, retention, elapsed, lastUnpublished)
-	if err != nil {
-		return err
-	}
-	before := clusterTime.Add(-retention)
-	for _, record := range history {
-		if record.ID > lastExpired && record.Outcome != measurement.OutcomePublished && record.EndedAt.Before(before) {
-			before = record.EndedAt
-		}
-	}
-	return store.Prune(ctx, before)
+	return store.Prune(ctx, lastExpired, clusterTime.Add(-retention))
 }
 
 func updateRetentionRecord(
-	ctx context.Context, store Store, retention, elapsed time.Duration, lastUnpublished measurement.SweepID,
+	ctx context.Context, store Store, retention, elapsed time.Duration, lastEnded measurement.SweepID,
 ) (lastExpired measurement.SweepID, err error) {
 	saved, err := store.LoadState(ctx)
 	if err != nil {
 		return 0, err
 	}
 	var record retentionRecord
-	if err := state.DecodeValue(saved, state.RetentionKey, &record); err != nil || !record.advanceTimers(elapsed, retention, lastUnpublished) {
+	if err := state.DecodeValue(saved, state.RetentionKey, &record); err != nil || !record.advanceTimers(elapsed, retention, lastEnded) {
 		return record.LastExpired, err
 	}
 	changes, err := state.Changes{state.RetentionKey: record}.TakeEncoded()

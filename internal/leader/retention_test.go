@@ -16,10 +16,10 @@ type pruningStore struct {
 	pruned map[measurement.SweepID]bool
 }
 
-func (s pruningStore) Prune(ctx context.Context, before time.Time) error {
+func (s pruningStore) Prune(ctx context.Context, lastExpired measurement.SweepID, before time.Time) error {
 	history, err := s.ListSweeps(ctx)
 	for _, record := range history {
-		if record.EndedAt.Before(before) {
+		if record.ID <= lastExpired && record.EndedAt.Before(before) {
 			s.pruned[record.ID] = true
 		}
 	}

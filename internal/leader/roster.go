@@ -41,13 +41,26 @@ func (d *directoryPoller) loadHistory(ctx context.Context, store Store, saved ma
 	if err := state.DecodeValue(saved, historyKey, &d.history); err != nil || latest == nil {
 		return err
 	}
-	manifests, err := store.ListManifests(ctx)
+	manifest, err := store.GetLatestManifest(ctx)
 	if err != nil {
 		return err
 	}
-	d.history.AddMap(manifests[len(manifests)-1], latest.Peers)
-	d.history.ReplaceWithdrawnBaseline(manifests)
+	d.history.AddMap(manifest, latest.Peers)
+	if err := replaceWithdrawnBaseline(ctx, store, &d.history); err != nil {
+		return err
+	}
 	return saveHistory(ctx, store, d.history)
+}
+
+// replaceWithdrawnBaseline reads all manifests only if the map of the baseline is withdrawn.
+func replaceWithdrawnBaseline(ctx context.Context, store Store, history *directory.History) error {
+	withdrawn, err := store.ListWithdrawnManifests(ctx)
+	if err != nil || !history.IsBaselineWithdrawn(withdrawn) {
+		return err
+	}
+	manifests, err := store.ListManifests(ctx)
+	history.ReplaceWithdrawnBaseline(manifests)
+	return err
 }
 
 func (r *sweepRun) pollDirectory(now time.Time) {
@@ -175,9 +188,7 @@ func (r *sweepRun) saveFinalBaseline() {
 		r.directory.historyMutex.Lock()
 		history = r.directory.history
 		r.directory.historyMutex.Unlock()
-		manifests, err := r.runtime.Store.ListManifests(ctx)
-		history.ReplaceWithdrawnBaseline(manifests)
-		return err
+		return replaceWithdrawnBaseline(ctx, r.runtime.Store, &history)
 	}, func(now time.Time) {
 		r.directory.finalBaseline = new(history.GetBaseline(&r.record))
 		if summary := r.findChangedSummary(); summary != nil && r.state == sweepMeasuring {

@@ -31,10 +31,13 @@ type Store interface {
 
 	CreateSweep(ctx context.Context, record measurement.Sweep) (measurement.Sweep, error)
 	UpdateSweep(ctx context.Context, record measurement.Sweep) error
+	// ListSweeps returns, in ascending order of ID, at least the last 256 sweeps, that with the latest
+	// alarm, and the last of each outcome and refusal code, both scheduled and requested.
 	ListSweeps(ctx context.Context) ([]measurement.Sweep, error)
 	// IsSchedulePaused reports whether no client has requested a sweep since a restore.
 	IsSchedulePaused(ctx context.Context) (bool, error)
-	Prune(ctx context.Context, before time.Time) error
+	// Prune applies the end of the retention period to the sweeps up to lastExpired that ended before the given time.
+	Prune(ctx context.Context, lastExpired measurement.SweepID, before time.Time) error
 
 	AppendEvent(ctx context.Context, id measurement.SweepID, event measurement.Event) error
 	// SaveObservation returns another ID than the observation's if that has other content.
@@ -45,6 +48,7 @@ type Store interface {
 	Publish(ctx context.Context, record measurement.Sweep, content *snapshot.Snapshot) (snapshot.Manifest, error)
 	// ListManifests returns them in ascending order of number.
 	ListManifests(ctx context.Context) ([]snapshot.Manifest, error)
+	ListWithdrawnManifests(ctx context.Context) ([]snapshot.Manifest, error)
 }
 
 // DirectoryReader returns the directory, or nil if it is that of the previous call.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"gossipmap/internal/lab/scenario"
@@ -95,10 +96,12 @@ func (s *simulation) requestSweep() (id measurement.SweepID, err error) {
 // getRecord returns the zero value if a test has replaced the store by one without the sweep.
 func (s *simulation) getRecord(ctx context.Context, id measurement.SweepID) (measurement.Sweep, error) {
 	records, err := s.cluster.Store.ListSweeps(ctx)
-	if int(id) > len(records) {
-		return measurement.Sweep{}, err
+	for _, record := range slices.Backward(records) {
+		if record.ID == id {
+			return record, err
+		}
 	}
-	return records[id-1], err
+	return measurement.Sweep{}, err
 }
 
 func (s *simulation) readProgress(state *Sweep) {

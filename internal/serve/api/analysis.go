@@ -116,14 +116,23 @@ func (s *server) getTrend(w http.ResponseWriter, r *http.Request, first snapshot
 	if err != nil {
 		return err
 	}
-	manifests, err := s.selectManifests(r)
+	page, err := parsePage(r)
 	if err != nil {
 		return err
 	}
-	manifests = slices.DeleteFunc(manifests, func(m snapshot.Manifest) bool { return m.Number < first.Number || m.Number > last.Number })
+	page.After, page.Limit = first.Number-1, maxTrendLength+1
+	manifests, _, err := s.Archive.ListManifests(r.Context(), page)
+	if err != nil {
+		return err
+	}
+	manifests = slices.DeleteFunc(manifests, func(m snapshot.Manifest) bool { return m.Number > last.Number })
 	if len(manifests) == 0 || len(manifests) > maxTrendLength {
+		count := "0"
+		if len(manifests) > 0 {
+			count = "too many"
+		}
 		return newStatusError(http.StatusBadRequest,
-			"the range from %d to %d has %d snapshots between since and until, expected 1 to %d", first.Number, last.Number, len(manifests), maxTrendLength)
+			"the range from %d to %d has %s snapshots between since and until, expected 1 to %d", first.Number, last.Number, count, maxTrendLength)
 	}
 	return serveCached(w, r, s.trends, manifests, func() (*document, error) {
 		options.WorkerCount = s.countAnalysisWorkers(r.Context())

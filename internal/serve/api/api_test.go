@@ -81,7 +81,7 @@ func TestInvalidRequests(t *testing.T) {
 	s.requireResponse("GET /v1/snapshots/1?format=csv&table=nodes", "", 400, "nodes")
 	s.requireResponse("GET /v1/snapshots/1?compression=gzip", "", 400, "not none or zstd")
 	s.requireResponse("GET /v1/snapshots/1?type=csv", "", 400, "not one of format")
-	s.requireResponse("GET /v1/snapshots?after=2027-01-01", "", 400, "not one of since, until")
+	s.requireResponse("GET /v1/snapshots?from=2027-01-01", "", 400, "not one of since, until")
 	s.requireResponse("GET /v1/snapshots?since=monday", "", 400, "not a date")
 	s.requireResponse("GET /v1/snapshots/latest/graph?since=2027-01-01", "", 400, "has none")
 	s.requireResponse("GET /v1/snapshots/1/trend/1?since=2100-01-01", "", 400, "has 0 snapshots")

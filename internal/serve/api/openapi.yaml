@@ -163,13 +163,22 @@ paths:
       operationId: listSweeps
       summary: Every sweep with its outcome and reason, oldest first.
       x-permission: read
-      parameters: [{$ref: "#/components/parameters/Since"}, {$ref: "#/components/parameters/Until"}]
+      parameters:
+        - {$ref: "#/components/parameters/Since"}
+        - {$ref: "#/components/parameters/Until"}
+        - {$ref: "#/components/parameters/Order"}
+        - {$ref: "#/components/parameters/After"}
+        - {$ref: "#/components/parameters/Limit"}
       responses:
         "200":
           description: The history.
           content:
             application/json:
-              schema: {type: object, properties: {sweeps: {type: array, items: {$ref: "#/components/schemas/Sweep"}}}}
+              schema:
+                type: object
+                properties:
+                  sweeps: {type: array, items: {$ref: "#/components/schemas/Sweep"}}
+                  next_after: {type: integer, description: The parameter after of the next page. The last page has none.}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: startSweep
@@ -224,13 +233,22 @@ paths:
       operationId: listSnapshots
       summary: The manifest of every snapshot, oldest first.
       x-permission: read
-      parameters: [{$ref: "#/components/parameters/Since"}, {$ref: "#/components/parameters/Until"}]
+      parameters:
+        - {$ref: "#/components/parameters/Since"}
+        - {$ref: "#/components/parameters/Until"}
+        - {$ref: "#/components/parameters/Order"}
+        - {$ref: "#/components/parameters/After"}
+        - {$ref: "#/components/parameters/Limit"}
       responses:
         "200":
           description: The manifests.
           content:
             application/json:
-              schema: {type: object, properties: {snapshots: {type: array, items: {$ref: "#/components/schemas/Manifest"}}}}
+              schema:
+                type: object
+                properties:
+                  snapshots: {type: array, items: {$ref: "#/components/schemas/Manifest"}}
+                  next_after: {type: integer, description: The parameter after of the next page. The last page has none.}
         default: {$ref: "#/components/responses/Error"}
   /v1/snapshots/{number}:
     get:
@@ -475,6 +493,9 @@ components:
     TrialCount: {name: trial_count, in: query, schema: {type: integer, minimum: 0, maximum: 100, default: 20}}
     Since: {name: since, in: query, description: "The earliest instant of a snapshot, or start of a sweep: an RFC 3339 time or a date in UTC.", schema: {type: string}}
     Until: {name: until, in: query, description: The latest one. A date is included as a whole., schema: {type: string}}
+    Order: {name: order, in: query, description: By sweep ID or snapshot number., schema: {type: string, enum: [oldest, newest], default: oldest}}
+    After: {name: after, in: query, description: The sweep ID or snapshot number that precedes the page in its order., schema: {type: integer, minimum: 0}}
+    Limit: {name: limit, in: query, description: "The largest length of the page. With 0, it has all records.", schema: {type: integer, minimum: 0, default: 0}}
     KeyColumn: {name: key_column, in: query, description: The column of the body that holds peer IDs., schema: {type: string, default: id}}
   requestBodies:
     Attributes:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"strings"
 
 	"gossipmap/internal/serve/query"
+	"gossipmap/internal/storage/archive"
 )
 
 // repeatableParameters form a selection. No other query parameter may occur twice.
@@ -51,4 +53,35 @@ func parseParameter(r *http.Request, name string, limit uint64) (uint64, error) 
 		return 0, fmt.Errorf("%s %q is not an integer from 0 to %d", name, text, limit)
 	}
 	return value, nil
+}
+
+// parsePage reads the query parameters of a list. Without a limit, the page has all records.
+func parsePage(r *http.Request) (archive.Page, error) {
+	period, err := parsePeriod(r)
+	if err != nil {
+		return archive.Page{}, err
+	}
+	order := cmp.Or(r.URL.Query().Get("order"), "oldest")
+	if order != "oldest" && order != "newest" {
+		return archive.Page{}, newStatusError(http.StatusBadRequest, "order %q is not oldest or newest", order)
+	}
+	limit, limitErr := parseParameter(r, "limit", math.MaxInt32)
+	after, afterErr := parseParameter(r, "after", math.MaxUint64)
+	if err := cmp.Or(limitErr, afterErr); err != nil {
+		return archive.Page{}, &statusError{err, http.StatusBadRequest}
+	}
+	page := archive.Page{IsNewestFirst: order == "newest", After: after, Limit: int(limit)}
+	if period != (query.Period{}) {
+		page.Period = period
+	}
+	return page, nil
+}
+
+// writePage omits next_after on the last page.
+func writePage(w http.ResponseWriter, name string, records any, nextAfter uint64) error {
+	body := map[string]any{name: records}
+	if nextAfter != 0 {
+		body["next_after"] = nextAfter
+	}
+	return writeJSON(w, http.StatusOK, body)
 }

@@ -68,22 +68,16 @@ func serveCached(w http.ResponseWriter, r *http.Request, results *cache[string, 
 	return report.serve(w, r)
 }
 
-// selectManifests returns the manifests in the period of the query parameters.
-func (s *server) selectManifests(r *http.Request) ([]snapshot.Manifest, error) {
-	period, err := parsePeriod(r)
-	if err != nil {
-		return nil, err
-	}
-	manifests, err := s.Archive.ListManifests(r.Context())
-	return period.SelectManifests(manifests), err
-}
-
 func (s *server) listManifests(w http.ResponseWriter, r *http.Request) error {
-	manifests, err := s.selectManifests(r)
+	page, err := parsePage(r)
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusOK, map[string]any{"snapshots": manifests})
+	manifests, nextAfter, err := s.Archive.ListManifests(r.Context(), page)
+	if err != nil {
+		return err
+	}
+	return writePage(w, "snapshots", manifests, nextAfter)
 }
 
 func (s *server) getPeer(w http.ResponseWriter, r *http.Request, manifest snapshot.Manifest) error {

@@ -19,8 +19,8 @@ type route struct {
 
 // queryParameters holds the query parameters of each operation below /v1/ that has any.
 var queryParameters = map[string][]string{
-	"GET /v1/sweeps":                           {"since", "until"},
-	"GET /v1/snapshots":                        {"since", "until"},
+	"GET /v1/sweeps":                           {"since", "until", "order", "after", "limit"},
+	"GET /v1/snapshots":                        {"since", "until", "order", "after", "limit"},
 	"GET /v1/snapshots/{number}":               {"format", "table", "compression"},
 	"GET /v1/snapshots/{number}/analysis":      {"seed", "source_count", "trial_count", "random_graph_count"},
 	"GET /v1/snapshots/{number}/what-if":       {"peer", "attribute", "seed", "source_count"},

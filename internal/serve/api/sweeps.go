@@ -45,18 +45,18 @@ func (s *server) cancelSweep(r *http.Request, _ []byte) (any, error) {
 }
 
 func (s *server) listSweeps(w http.ResponseWriter, r *http.Request) error {
-	period, err := parsePeriod(r)
+	page, err := parsePage(r)
 	if err != nil {
 		return err
 	}
-	records, err := s.Archive.ListSweeps(r.Context())
+	records, nextAfter, err := s.Archive.ListSweeps(r.Context(), page)
 	if err != nil {
 		return err
 	}
 	for index := range records {
 		records[index].Reason = redactReason(records[index].Reason)
 	}
-	return writeJSON(w, http.StatusOK, map[string]any{"sweeps": period.SelectSweeps(records)})
+	return writePage(w, "sweeps", records, nextAfter)
 }
 
 // getSweep omits the progress of a running sweep if the leader does not supply it.

@@ -2,12 +2,9 @@ package query
 
 import (
 	"fmt"
-	"slices"
+	"net/url"
 	"strings"
 	"time"
-
-	"gossipmap/internal/measurement"
-	"gossipmap/snapshot"
 )
 
 // Period is a closed interval of time. A zero end is open.
@@ -43,23 +40,29 @@ func parseTime(parameterName, text string, defaultTimeOfDay time.Duration) (time
 	return parsed, nil
 }
 
-// Contains ignores fractions of a second at the end of p unless until has one, because lists print whole seconds.
-func (p Period) Contains(t time.Time) bool {
-	if t.Before(p.since) {
-		return false
-	}
+// Contains reports whether t is in p.
+func (p Period) Contains(t time.Time) bool { return p.Overlaps(t, t) }
+
+// Overlaps reports whether p has a time from earliest to latest. It ignores fractions of a
+// second at the end of p unless until has one, because lists print whole seconds.
+func (p Period) Overlaps(earliest, latest time.Time) bool {
 	if !p.hasUntilFraction {
-		t = t.Truncate(time.Second)
+		earliest = earliest.Truncate(time.Second)
 	}
-	return p.until.IsZero() || !t.After(p.until)
+	return !latest.Before(p.since) && (p.until.IsZero() || !earliest.After(p.until))
 }
 
-// SelectManifests returns the manifests whose instant is in p. The result is not nil.
-func (p Period) SelectManifests(manifests []snapshot.Manifest) []snapshot.Manifest {
-	return slices.DeleteFunc(append([]snapshot.Manifest{}, manifests...), func(m snapshot.Manifest) bool { return !p.Contains(m.Window.Instant.Time()) })
-}
-
-// SelectSweeps returns the sweeps that started in p. The result is not nil.
-func (p Period) SelectSweeps(sweeps []measurement.Sweep) []measurement.Sweep {
-	return slices.DeleteFunc(append([]measurement.Sweep{}, sweeps...), func(s measurement.Sweep) bool { return !p.Contains(s.StartedAt) })
+// FormatParameters returns the query parameters since and until from which ParsePeriod gives p.
+func (p Period) FormatParameters() url.Values {
+	parameters, untilLayout := url.Values{}, time.RFC3339
+	if p.hasUntilFraction {
+		untilLayout = "2006-01-02T15:04:05.000000000Z07:00"
+	}
+	if !p.since.IsZero() {
+		parameters.Set("since", p.since.Format(time.RFC3339Nano))
+	}
+	if !p.until.IsZero() {
+		parameters.Set("until", p.until.Format(untilLayout))
+	}
+	return parameters
 }

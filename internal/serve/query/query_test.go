@@ -161,6 +161,9 @@ func TestPeriodIncludesBothEnds(t *testing.T) {
 		period, err := ParsePeriod(ends[0], ends[1])
 		require.NoError(t, err)
 		require.Equal(t, expected, period.Contains(instant), ends)
+		parsed, err := ParsePeriod(period.FormatParameters().Get("since"), period.FormatParameters().Get("until"))
+		require.NoError(t, err)
+		require.Equal(t, expected, parsed.Contains(instant), ends)
 	}
 	for _, ends := range [][2]string{{"yesterday", ""}, {"", "31.01.2027"}, {"2027-02-01", "2027-01-31"}} {
 		_, err := ParsePeriod(ends[0], ends[1])

@@ -73,7 +73,7 @@ func TestConcurrentWritersGetDistinctNumbers(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 	require.ElementsMatch(t, expected, collectEvents(t, store, shared.ID))
-	manifests, err := store.ListManifests(t.Context())
+	manifests, _, err := store.ListManifests(t.Context(), Page{})
 	require.NoError(t, err)
 	require.Len(t, manifests, writerCount)
 	for index, manifest := range manifests {
@@ -144,7 +144,7 @@ func TestPruneKeepsCitedRecentAndRunningData(t *testing.T) {
 	require.NoError(t, writer.UpdateSweep(t.Context(), old))
 	require.NoError(t, writer.UpdateSweep(t.Context(), recent))
 
-	require.NoError(t, writer.Prune(t.Context(), recent.EndedAt))
+	require.NoError(t, writer.Prune(t.Context(), running.ID, recent.EndedAt))
 	requirePublished(t, store, published)
 	require.Len(t, collectEvents(t, store, recent.ID), 1)
 	require.Len(t, collectEvents(t, store, running.ID), 1)

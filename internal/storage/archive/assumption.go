@@ -6,9 +6,13 @@ import (
 	"gossipmap/snapshot"
 )
 
-// addAssumption sets manifest.Assumption from the first chunk of the document, because stored manifests lack it.
+// addAssumption sets manifest.Assumption, which is not stored. Without manifest.Settings it reads the first chunk of the document.
 // It leaves the field empty if that chunk is unreadable, so that one damaged document does not fail a list.
-func (a *Archive) addAssumption(manifest *snapshot.Manifest) {
+func (a *Archive) addAssumption(manifest *manifestRecord) {
+	if manifest.Settings != nil {
+		manifest.Assumption = (&snapshot.Snapshot{Settings: *manifest.Settings}).GetAssumption()
+		return
+	}
 	if cached, isCached := a.assumptions.Load(manifest.SHA256); isCached {
 		manifest.Assumption, _ = cached.(string)
 		return

@@ -18,7 +18,8 @@ const (
 	prefixOptOut        = "opt-out/"           // coordinator NAME -> optOutRecord
 	prefixState         = "state/"             // NAME -> bytes
 	prefixSweep         = "sweep/"             // NUMBER -> measurement.Sweep
-	prefixManifest      = "manifest/"          // NUMBER -> snapshot.Manifest
+	prefixManifest      = "manifest/"          // NUMBER -> manifestRecord
+	prefixIndex         = "index/"             // prefixSweep or prefixManifest, NUMBER -> indexBlock
 	prefixWithdrawal    = "withdrawal/"        // NUMBER -> snapshot.Withdrawal
 	prefixPart          = "part/"              // sweep NUMBER, "/", SHA-256 of a value, "/", index NUMBER -> part of that value
 	prefixEvent         = "event/"             // sweep NUMBER, "/", sequence NUMBER -> eventRecord

@@ -21,7 +21,7 @@ func TestTextWithInvalidUTF8IsReadable(t *testing.T) {
 	store, writer := startArchive(t)
 	sweep, err := writer.CreateSweep(t.Context(), measurement.Sweep{Outcome: measurement.OutcomeRefused, Reason: "503 Dienst nicht verf\xfcgbar"})
 	require.NoError(t, err)
-	sweeps, err := store.ListSweeps(t.Context())
+	sweeps, _, err := store.ListSweeps(t.Context(), Page{})
 	require.NoError(t, err)
 	require.Equal(t, []measurement.Sweep{sweep}, sweeps)
 }
@@ -37,7 +37,7 @@ func TestRosterAboveTheTransactionLimitIsSplit(t *testing.T) {
 
 	sweep.Outcome = measurement.OutcomeRefused
 	require.NoError(t, writer.UpdateSweep(t.Context(), sweep))
-	require.NoError(t, writer.Prune(t.Context(), makeTime(1)))
+	require.NoError(t, writer.Prune(t.Context(), sweep.ID, makeTime(1)))
 	key, _, err := store.node.GetLast(prefixPart)
 	require.NoError(t, err)
 	require.Empty(t, key)

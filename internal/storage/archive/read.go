@@ -64,22 +64,6 @@ func getLastRecord[T any](ctx context.Context, a *Archive, prefix string) (recor
 	return decodeRecord[T](value)
 }
 
-func listRecords[T any](ctx context.Context, a *Archive, prefix string) ([]T, error) {
-	if err := a.node.AwaitReadIndex(ctx); err != nil {
-		return nil, err
-	}
-	records := []T{}
-	err := a.node.ScanPrefix(prefix, func(key string, value []byte) error {
-		record, err := decodeRecord[T](value)
-		records = append(records, record)
-		return annotateError(err, "key %q", key)
-	})
-	if err != nil {
-		return nil, err
-	}
-	return records, nil
-}
-
 // runInParallel calls process for each index below count on all cores, and returns the first error.
 func runInParallel(ctx context.Context, count int, process func(index int) error) error {
 	group, groupContext := errgroup.WithContext(ctx)

@@ -26,6 +26,13 @@ const (
 	FailpointAfterManifest   = "publish-after-manifest"
 )
 
+// manifestRecord is a stored manifest.
+type manifestRecord struct {
+	snapshot.Manifest
+	// Settings are those of the document. They are nil in records of releases up to 07b5534.
+	Settings *measurement.Settings `cbor:",omitempty"`
+}
+
 // Publish stores content as the next snapshot and sets content.Number. It writes
 // the chunks, and then one entry with the manifest and the published sweep
 // record, so that readers see all of the snapshot or none. It fails with
@@ -51,7 +58,7 @@ func (w *Writer) Publish(ctx context.Context, sweep measurement.Sweep, content *
 		return snapshot.Manifest{}, err
 	}
 	failpoint.CrashAt(FailpointBeforeManifest)
-	if err := w.commitManifest(ctx, sweep, &manifest); err != nil {
+	if err := w.commitManifest(ctx, sweep, &manifestRecord{manifest, &content.Settings}); err != nil {
 		return snapshot.Manifest{}, err
 	}
 	failpoint.CrashAt(FailpointAfterManifest)
@@ -72,7 +79,7 @@ func (w *Writer) writeDocument(ctx context.Context, content *snapshot.Snapshot) 
 	return manifest, err
 }
 
-func (w *Writer) commitManifest(ctx context.Context, sweep measurement.Sweep, manifest *snapshot.Manifest) error {
+func (w *Writer) commitManifest(ctx context.Context, sweep measurement.Sweep, manifest *manifestRecord) error {
 	sweep.Outcome, sweep.Snapshot, sweep.Reason = measurement.OutcomePublished, manifest.Number, ""
 	if sweep.EndedAt.IsZero() {
 		sweep.EndedAt = manifest.Window.End.Time()
@@ -87,23 +94,29 @@ func (w *Writer) commitManifest(ctx context.Context, sweep measurement.Sweep, ma
 	})
 }
 
-// ListManifests returns all manifests in ascending order of number.
-func (a *Archive) ListManifests(ctx context.Context) ([]snapshot.Manifest, error) {
-	manifests, err := listRecords[snapshot.Manifest](ctx, a, prefixManifest)
-	for index := 0; index < len(manifests) && err == nil; index++ {
-		a.addAssumption(&manifests[index])
-		err = a.addWithdrawal(&manifests[index])
+// ListManifests returns the manifests of page, and Page.After of the next page, or 0 if that is empty.
+func (a *Archive) ListManifests(ctx context.Context, page Page) (manifests []snapshot.Manifest, nextAfter uint64, err error) {
+	records, nextAfter, err := manifestList.readPage(ctx, a, page)
+	manifests = make([]snapshot.Manifest, len(records))
+	for index := 0; index < len(records) && err == nil; index++ {
+		manifests[index], err = a.completeManifest(records[index])
 	}
-	return manifests, a.addHighestLocalNumber(err)
+	return manifests, nextAfter, a.addHighestLocalNumber(err)
+}
+
+// completeManifest adds the assumption, and the withdrawal from the local copy.
+func (a *Archive) completeManifest(record manifestRecord) (snapshot.Manifest, error) {
+	a.addAssumption(&record)
+	err := a.addWithdrawal(&record.Manifest)
+	return record.Manifest, err
 }
 
 // GetLatestManifest returns the manifest with the highest number. Without a
 // quorum, its error names the highest number that this member can still serve.
-func (a *Archive) GetLatestManifest(ctx context.Context) (snapshot.Manifest, error) {
-	manifest, err := getLastRecord[snapshot.Manifest](ctx, a, prefixManifest)
+func (a *Archive) GetLatestManifest(ctx context.Context) (manifest snapshot.Manifest, _ error) {
+	record, err := getLastRecord[manifestRecord](ctx, a, prefixManifest)
 	if err == nil {
-		a.addAssumption(&manifest)
-		err = a.addWithdrawal(&manifest)
+		manifest, err = a.completeManifest(record)
 	}
 	return manifest, annotateError(a.addHighestLocalNumber(err), "latest snapshot")
 }
@@ -120,16 +133,16 @@ func (a *Archive) addHighestLocalNumber(cause error) error {
 // GetManifest returns the manifest of snapshot number. isConfirmed is false if no quorum
 // has answered, so that the manifest may lack a withdrawal.
 func (a *Archive) GetManifest(ctx context.Context, number uint64) (manifest snapshot.Manifest, isConfirmed bool, err error) {
-	if manifest, err = a.getPublishedManifest(ctx, number); err == nil {
-		a.addAssumption(&manifest)
+	record, err := a.getPublishedManifest(ctx, number)
+	if err == nil {
 		isConfirmed = a.confirmWithdrawals(ctx)
-		err = a.addWithdrawal(&manifest)
+		manifest, err = a.completeManifest(record)
 	}
 	return manifest, isConfirmed, err
 }
 
-func (a *Archive) getPublishedManifest(ctx context.Context, number uint64) (snapshot.Manifest, error) {
-	manifest, err := getImmutableRecord[snapshot.Manifest](ctx, a, makeKey(prefixManifest, number))
+func (a *Archive) getPublishedManifest(ctx context.Context, number uint64) (manifestRecord, error) {
+	manifest, err := getImmutableRecord[manifestRecord](ctx, a, makeKey(prefixManifest, number))
 	return manifest, annotateError(err, "snapshot %d", number)
 }
 
@@ -173,7 +186,7 @@ func (a *Archive) readChunks(ctx context.Context, number uint64) (*storedDocumen
 	if err != nil {
 		return nil, err
 	}
-	stored := &storedDocument{manifest: manifest}
+	stored := &storedDocument{manifest: manifest.Manifest}
 	err = a.node.ScanPrefix(makeSweepPrefix(prefixChunk, manifest.Sweep), func(_ string, value []byte) error {
 		stored.values = append(stored.values, bytes.Clone(value))
 		return nil

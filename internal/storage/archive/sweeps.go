@@ -3,8 +3,6 @@ package archive
 import (
 	"context"
 	"fmt"
-	"strings"
-	"time"
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/storage/replica"
@@ -79,46 +77,7 @@ func (a *Archive) GetLatestSweep(ctx context.Context) (measurement.Sweep, error)
 	return sweep, annotateError(err, "latest sweep")
 }
 
-// ListSweeps returns all records in ascending order of ID.
-func (a *Archive) ListSweeps(ctx context.Context) ([]measurement.Sweep, error) {
-	return listRecords[measurement.Sweep](ctx, a, prefixSweep)
-}
-
-// Prune deletes the events, observations and orphaned chunks of the sweeps that
-// ended without a snapshot before the given time. Their records remain.
-func (w *Writer) Prune(ctx context.Context, before time.Time) error {
-	sweeps, err := w.archive.ListSweeps(ctx)
-	if err != nil {
-		return err
-	}
-	for _, sweep := range sweeps {
-		if hasEnded(&sweep) && sweep.Outcome != measurement.OutcomePublished && sweep.EndedAt.Before(before) {
-			if err := w.pruneSweep(ctx, sweep.ID); err != nil {
-				return fmt.Errorf("prune sweep %d: %w", sweep.ID, err)
-			}
-		}
-	}
-	return nil
-}
-
-// pruneSweep deletes the events before what they refer to. The Raft loop reads all that
-// a transaction deletes, so each has the observations of only one batch.
-func (w *Writer) pruneSweep(ctx context.Context, id measurement.SweepID) error {
-	for kinds := []string{prefixEvent, prefixObservation, prefixChunk, prefixPart}; len(kinds) > 0; {
-		prefix := makeSweepPrefix(kinds[0], id)
-		key, _, err := w.archive.node.GetLast(prefix)
-		switch {
-		case err != nil:
-			return err
-		case key == "":
-			kinds = kinds[1:]
-			continue
-		case kinds[0] == prefixObservation:
-			prefix = strings.Join(strings.SplitAfterN(key, "-", 3)[:2], "") // up to SWEEP-BATCH-
-		}
-		if err := w.commitTransaction(ctx, new(replica.Transaction).DeletePrefix(prefix)); err != nil {
-			return err
-		}
-	}
-	return nil
+// ListSweeps returns the records of page, and Page.After of the next page, or 0 if that is empty.
+func (a *Archive) ListSweeps(ctx context.Context, page Page) (sweeps []measurement.Sweep, nextAfter uint64, err error) {
+	return sweepList.readPage(ctx, a, page)
 }

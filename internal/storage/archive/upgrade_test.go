@@ -40,7 +40,7 @@ func requireFixtureSweeps(t *testing.T, cluster *replicatest.Cluster, fixture st
 	require.NotEmpty(t, expected.Sweeps)
 	cluster.Start().AwaitCaughtUp()
 	for _, member := range cluster.Members {
-		sweeps, err := New(member.GetNode()).ListSweeps(t.Context())
+		sweeps, _, err := New(member.GetNode()).ListSweeps(t.Context(), Page{})
 		require.NoError(t, err)
 		require.True(t, slices.EqualFunc(expected.Sweeps, sweeps, func(a, b measurement.Sweep) bool {
 			return a.ID == b.ID && a.StartedAt.Equal(b.StartedAt) && a.Reason == b.Reason

@@ -31,6 +31,22 @@ func (a *Archive) WithdrawSnapshot(ctx context.Context, number uint64, withdrawa
 	return writer.commitRecord(ctx, new(replica.Transaction), makeKey(prefixWithdrawal, number), withdrawal)
 }
 
+// ListWithdrawnManifests returns the manifests that have a withdrawal, in ascending order of number.
+func (a *Archive) ListWithdrawnManifests(ctx context.Context) (manifests []snapshot.Manifest, _ error) {
+	if err := a.node.AwaitReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	err := a.node.ScanPrefix(prefixWithdrawal, func(key string, _ []byte) error {
+		record, err := getLocalRecord[manifestRecord](a, prefixManifest+strings.TrimPrefix(key, prefixWithdrawal))
+		if err == nil {
+			err = a.addWithdrawal(&record.Manifest)
+		}
+		manifests = append(manifests, record.Manifest)
+		return err
+	})
+	return manifests, err
+}
+
 // confirmWithdrawals makes the local withdrawals current, and reports whether it did.
 // A member that lacks both a leader and another member does not delay its readers.
 func (a *Archive) confirmWithdrawals(ctx context.Context) bool {

@@ -30,7 +30,7 @@ func TestWithdrawalReachesEveryReaderAndOutlastsARestore(t *testing.T) {
 		latest, err := reader.GetLatestManifest(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, withdrawn, latest)
-		manifests, err := reader.ListManifests(t.Context())
+		manifests, _, err := reader.ListManifests(t.Context(), Page{})
 		require.NoError(t, err)
 		require.Equal(t, []snapshot.Manifest{kept, withdrawn}, manifests)
 	}

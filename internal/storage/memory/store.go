@@ -67,7 +67,7 @@ func (s *store) GetLatestSweep(context.Context) (measurement.Sweep, error) {
 func (*store) IsSchedulePaused(context.Context) (bool, error) { return false, nil }
 
 // Prune has nothing to delete, because CreateSweep discards the data of earlier sweeps.
-func (*store) Prune(context.Context, time.Time) error { return nil }
+func (*store) Prune(context.Context, measurement.SweepID, time.Time) error { return nil }
 
 func (s *store) AppendEvent(_ context.Context, _ measurement.SweepID, event measurement.Event) error {
 	s.events = append(s.events, event)
@@ -103,6 +103,9 @@ func (s *store) ListManifests(ctx context.Context) ([]snapshot.Manifest, error) 
 	manifest, err := s.GetLatestManifest(ctx)
 	return []snapshot.Manifest{manifest}, err
 }
+
+// ListWithdrawnManifests returns none, because the store has no withdrawals.
+func (*store) ListWithdrawnManifests(context.Context) ([]snapshot.Manifest, error) { return nil, nil }
 
 func (s *store) LoadSnapshot(context.Context, uint64) (*snapshot.Snapshot, error) {
 	return s.latest, nil

@@ -2,7 +2,11 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // GetIncarnationID changes whenever the store is reopened. Otherwise the local state changes only by committed writes.
@@ -41,5 +45,26 @@ func (n *Node) ScanPrefix(prefix string, visit func(key string, value []byte) er
 		return scanPrefix(current.ctx, current.db, prefixData+prefix, func(key, value []byte) error {
 			return visit(string(key[len(prefixData):]), value)
 		})
+	})
+}
+
+// ScanRange is ScanPrefix for the keys in [start, end), in descending order if isReverse.
+func (n *Node) ScanRange(start, end string, isReverse bool, visit func(key string, value []byte) error) error {
+	return n.useContents(func(current *incarnation) error {
+		iterator, err := current.db.NewIter(&pebble.IterOptions{LowerBound: []byte(prefixData + start), UpperBound: []byte(prefixData + end)})
+		if err != nil {
+			return err
+		}
+		seekStart, advance := iterator.First, iterator.Next
+		if isReverse {
+			seekStart, advance = iterator.Last, iterator.Prev
+		}
+		for isValid := seekStart(); isValid && err == nil; isValid = advance() {
+			var value []byte
+			if value, err = iterator.ValueAndErr(); err == nil {
+				err = cmp.Or(context.Cause(current.ctx), visit(string(iterator.Key()[len(prefixData):]), value))
+			}
+		}
+		return errors.Join(err, iterator.Close())
 	})
 }

@@ -16,7 +16,7 @@ export function renderCluster({ node, cluster, sweeps }) {
   }
   const { leader, coordinators, probers, sweep, budget, dial_errors } = cluster.body;
   updateContent("cluster-view",
-    sweep ? createProgressCard(sweep, budget) : createIdleCard(sweeps.body?.sweeps.at(-1)),
+    sweep ? createProgressCard(sweep, budget) : createIdleCard(sweeps.body?.sweeps[0]),
     createCard("Schedule", describeSchedule(cluster.body)),
     createCoordinatorCard(leader, coordinators, cluster.body),
     dial_errors ? createDialErrorCard(dial_errors) : "",

@@ -20,6 +20,8 @@ const fileQueries = {
 /** Bytes, by the checksum of a snapshot and a query. A coordinator must build a file to know its size, so only a click requests them. */
 const fileSizes = new Map();
 let latestList;
+const sweepPageLength = 1000;
+let sweepLimit = sweepPageLength;
 
 async function loadFileSizes({ number, sha256 }) {
   try {
@@ -57,8 +59,17 @@ export function renderSnapshots({ body, error }) {
   ], { emptyText: "No snapshot has been published yet." }));
 }
 
+export function getSweepListPath() {
+  return `sweeps?order=newest&limit=${sweepLimit}`;
+}
+
+/** The next poll loads the additional sweeps. */
+function createOlderSweepsButton(shownCount) {
+  return createLinkButton("Show older sweeps", () => { sweepLimit = shownCount + sweepPageLength; });
+}
+
 export function renderSweeps({ body, error }) {
-  updateContent("sweeps", error ? createLoadError("the list of sweeps", error) : createTable(body.sweeps.toReversed(), [
+  updateContent("sweeps", error ? createLoadError("the list of sweeps", error) : createTable(body.sweeps, [
     createTextColumn("Sweep", (sweep) => sweep.id),
     createTextColumn("Started", (sweep) => formatTime(sweep.started_at)),
     createTextColumn("Trigger", (sweep) => (sweep.scheduled_for ? "schedule" : "request")),
@@ -66,5 +77,5 @@ export function renderSweeps({ body, error }) {
     createNumberColumn("Layers", (sweep) => (sweep.ended_at ? formatNumber(sweep.layer_count) : "")),
     createTextColumn("Outcome", (sweep) => createBadge(sweep.outcome)),
     createTextColumn("Result", (sweep) => (sweep.snapshot ? createSnapshotLink(sweep.snapshot) : sweep.reason ?? "")),
-  ], { emptyText: "No sweep has been started yet." }));
+  ], { emptyText: "No sweep has been started yet." }), body?.next_after ? createOlderSweepsButton(body.sweeps.length) : "");
 }

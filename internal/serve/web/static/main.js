@@ -1,6 +1,6 @@
 // Entry point: connects the polled resources to the views.
 import { renderCluster } from "./cluster.js";
-import { renderSnapshots, renderSweeps } from "./history.js";
+import { getSweepListPath, renderSnapshots, renderSweeps } from "./history.js";
 import { pollResource } from "./loading.js";
 import { renderLiveStatus } from "./status.js";
 import { renderTerms } from "./terms.js";
@@ -27,7 +27,7 @@ pollResource(() => "node", clusterIntervalMs, (node) => {
   renderTokenForm(node);
   updateLiveState({ node });
 });
-pollResource(() => "sweeps", historyIntervalMs, (sweeps) => {
+pollResource(getSweepListPath, historyIntervalMs, (sweeps) => {
   renderSweeps(sweeps);
   updateLiveState({ sweeps });
 });

@@ -12,7 +12,7 @@ function listProblems({ node, cluster, sweeps }) {
   const countProbers = (...states) => (probers ?? []).filter(({ state }) => states.includes(state)).length;
   const usableCount = countProbers("healthy", "overloaded", "flapping");
   const disconnectedCount = coordinators.filter(({ connected }) => !connected).length;
-  const lastSweep = sweep ?? sweeps.body?.sweeps.at(-1);
+  const lastSweep = sweep ?? sweeps.body?.sweeps[0];
   return [
     disconnectedCount > 0 && `${formatCount(disconnectedCount, "coordinator")} disconnected`,
     node.body?.disk_full && "disk full",
