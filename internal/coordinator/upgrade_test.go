@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -209,8 +210,10 @@ func (r release) requireStoreOpens(t *testing.T, isRestored bool, install func(d
 	t.Parallel()
 	cluster := replicatest.NewDiskCluster(t, 1)
 	require.NoError(t, install(cluster.Members[0].Config.DataDirectory))
-	member, _ := cluster.Start().AwaitLeader()
+	member, leadership := cluster.Start().AwaitLeader()
 	store := archive.New(member.GetNode())
+	// The end of the retention period deletes nothing of these maps, whose digests cover their whole observations.
+	require.NoError(t, store.NewWriter(leadership).Prune(t.Context(), 1, time.Now().AddDate(100, 0, 0)))
 	r.requireSnapshot(t, store)
 	r.requireSweeps(t, store)
 

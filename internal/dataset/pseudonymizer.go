@@ -9,8 +9,8 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/directory/address"
+	"gossipmap/internal/evidence"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/platform/codec"
 	"gossipmap/snapshot"
 )
 
@@ -34,8 +34,8 @@ func newPseudonymizer(options Options, original *snapshot.Snapshot) *pseudonymiz
 }
 
 func (p *pseudonymizer) convertEvent(encoded []byte) ([]byte, error) {
-	var event measurement.Event
-	if err := codec.Unmarshal(encoded, &event); err != nil {
+	event, err := evidence.DecodeEvent(encoded)
+	if err != nil {
 		return nil, err
 	}
 	if event.Roster != nil {
@@ -59,7 +59,7 @@ func (p *pseudonymizer) convertEvent(encoded []byte) ([]byte, error) {
 	if p.err != nil {
 		return nil, p.err
 	}
-	return codec.Marshal(event)
+	return evidence.EncodeEvent(event)
 }
 
 // convertRosterChange extends p.order, and removes the addresses that the evidence of early releases has.

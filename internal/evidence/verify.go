@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/platform/codec"
 	"gossipmap/internal/platform/parallel"
 	"gossipmap/internal/status"
 	"gossipmap/internal/verify"
@@ -88,7 +87,7 @@ func (v *verification) readRemainingEvents(yield func([]byte) bool) {
 }
 
 func (v *verification) decodeEvents(yield func(measurement.Event, error) bool) {
-	for event, err := range parallel.Map(v.readRemainingEvents, decodeEvent) {
+	for event, err := range parallel.Map(v.readRemainingEvents, DecodeEvent) {
 		if event.Result != nil {
 			v.observationCount += len(event.Result.Observations)
 		}
@@ -96,12 +95,6 @@ func (v *verification) decodeEvents(yield func(measurement.Event, error) bool) {
 			return
 		}
 	}
-}
-
-func decodeEvent(data []byte) (measurement.Event, error) {
-	var event measurement.Event
-	err := codec.Unmarshal(data, &event)
-	return event, err
 }
 
 // buildReport compares what was read with recorded, unless that is nil.

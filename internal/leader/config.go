@@ -42,7 +42,7 @@ func NewConfig(flags *pflag.FlagSet, capabilities protocol.Capabilities) *Config
 	c.reusedChannelsFlag = flags.Lookup("reused-channels")
 	flags.StringVar(&c.Provenance.Network, "network-name", "", "name of the measured network, which snapshots record")
 	flags.DurationVar(&c.SweepInterval, "sweep-interval", 6*time.Hour, "period of scheduled sweeps; 0 disables them")
-	flags.DurationVar(&c.Retention, "retention", 7*24*time.Hour, "how long observations of unpublished sweeps are kept")
+	flags.DurationVar(&c.Retention, "retention", 7*24*time.Hour, "how long whole observations are kept after their sweep; a map keeps what its verification reads")
 	flags.IntVar(&c.MinProbers, "min-probers", minProberCount, "refuse a sweep with fewer working probers")
 	flags.IntVar(&c.MaxProberConnections, "max-prober-connections", 8000, "refuse a sweep that needs more peer connections per prober")
 	return c

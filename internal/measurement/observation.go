@@ -20,6 +20,8 @@ func (m Microseconds) Duration() time.Duration { return time.Duration(m) * time.
 type Observation struct {
 	// SavedID is set only in responses of the API. It has a suffix such as ~2 if the acknowledged ID was in use for other content.
 	SavedID ObservationID `json:"id,omitempty" cbor:"-"`
+	// IsReduced is set only in responses of the API, after the retention period. The observation then has only what verification reads.
+	IsReduced bool `json:"reduced,omitempty" cbor:"-"`
 
 	Sweep  SweepID `json:"sweep"`
 	Batch  BatchID `json:"batch_id,string"`

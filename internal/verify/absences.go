@@ -12,12 +12,15 @@ import (
 
 // applyHorizons confirms the absences of the sinks that show their decoys again in result.
 func (v *Verifier) applyHorizons(result *measurement.Result) {
-	for _, id := range result.Batch.HorizonBatches {
-		b := v.findBatch(id)
+	for _, record := range result.Summary.Horizons {
+		b := v.findBatch(record.Batch)
 		if b == nil || b.hasAbsences || result.Batch.CheckedAt.Sub(b.releasedAt) < v.settings.AbsenceHorizon {
 			continue
 		}
-		held := mergeHorizonRecords(result, id, len(v.peers))
+		held := make([]measurement.LayerMask, len(v.peers))
+		for index, peer := range record.Peers {
+			held[peer] = record.Held[index]
+		}
 		for index, l := range b.layers {
 			for peer := range l.roles {
 				if !held[peer].Contains(index) {
@@ -27,18 +30,6 @@ func (v *Verifier) applyHorizons(result *measurement.Result) {
 		}
 		b.hasAbsences = true
 	}
-}
-
-func mergeHorizonRecords(result *measurement.Result, id measurement.BatchID, peerCount int) []measurement.LayerMask {
-	held := make([]measurement.LayerMask, peerCount)
-	for _, observation := range result.Observations {
-		for _, record := range observation.Horizons {
-			for index := 0; record.Batch == id && index < len(record.Peers); index++ {
-				held[record.Peers[index]] |= record.Held[index]
-			}
-		}
-	}
-	return held
 }
 
 func (v *Verifier) findBatch(id measurement.BatchID) *batch {

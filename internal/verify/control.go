@@ -34,7 +34,7 @@ func (v *Verifier) applyControlBatch(result *measurement.Result) error {
 		return nil
 	}
 	b := controlBatch{id: record.ID, startID: startID}
-	reader := layerReader{Result: result, responses: mergeResponses(result, len(v.peers)), replaceable: pairs.NewSet(len(v.peers)),
+	reader := layerReader{Result: result, responses: indexResponses(result, len(v.peers)), replaceable: pairs.NewSet(len(v.peers)),
 		required: pairs.NewSet(len(v.peers)), unconfirmed: pairs.NewSet(len(v.peers))}
 	for index := range record.Layers {
 		read := reader.readLayer(index)

@@ -26,7 +26,7 @@ func (v *Verifier) applyFill(result *measurement.Result) error {
 	if !v.channels.hasAlarm { // a keeper that has joined since can have carried the probes of the baseline too
 		return errors.New("it is a fill, but no baseline precedes it")
 	}
-	responses, allLayers := mergeResponses(result, len(v.peers)), measurement.LayerMask(uint64(1)<<len(record.Layers)-1)
+	responses, allLayers := indexResponses(result, len(v.peers)), measurement.LayerMask(uint64(1)<<len(record.Layers)-1)
 	v.channels.fills[record.Channel.Slot.Channel] = observedFill{
 		id:    record.ID,
 		Fill:  measurement.Fill{SequenceCount: 1 + uint32(len(record.Layers)), ReleasedAt: record.ReleasedAt},

@@ -87,17 +87,16 @@ type response struct {
 	hasRelayed   bool
 }
 
-func mergeResponses(result *measurement.Result, peerCount int) []response {
+func (r *response) add(other response) {
+	r.echoed, r.held, r.hasRelayed = r.echoed|other.echoed, r.held|other.held, r.hasRelayed || other.hasRelayed
+}
+
+// indexResponses returns the responses of result's summary by peer.
+func indexResponses(result *measurement.Result, peerCount int) []response {
 	responses := make([]response, peerCount)
-	for _, observation := range result.Observations {
-		for _, record := range observation.Peers {
-			merged := &responses[record.Peer]
-			merged.echoed |= record.Echoed
-			merged.held |= record.Held
-			merged.hasRelayed = merged.hasRelayed || record.EchoAt != 0 || record.Echoed != 0
-		}
-		for _, hit := range observation.Hits {
-			responses[hit.Peer].hasRelayed = true
+	if result.Summary != nil {
+		for _, stated := range result.Summary.Responses {
+			responses[stated.Peer].add(response{stated.Echoed, stated.Held, stated.HasRelayed})
 		}
 	}
 	return responses
@@ -115,7 +114,7 @@ type layerReader struct {
 func (v *Verifier) readBatch(result *measurement.Result) *batch {
 	record := result.Batch
 	reader := layerReader{
-		Result: result, responses: mergeResponses(result, len(v.peers)), unconfirmed: pairs.NewSet(len(v.peers), record.Unconfirmed...),
+		Result: result, responses: indexResponses(result, len(v.peers)), unconfirmed: pairs.NewSet(len(v.peers), record.Unconfirmed...),
 		replaceable: selectPeers(len(v.peers), func(peer peerIndex) bool {
 			return !v.settings.Calibrated || v.peers[peer].calibration.GetUsableBump() > 0
 		}),

@@ -3,6 +3,7 @@
 //
 // Apply reduces each event to what it shows:
 //
+//	reduce.go      what the rules can read of a result, which is all that is kept with a map
 //	peers.go       which peers a batch must account for
 //	membership.go  which peers can have relayed on a batch's channel
 //	pair.go        whether a channel pair was filled, seeded and used in the right order
@@ -148,6 +149,7 @@ func (v *Verifier) applyResult(result *measurement.Result) error {
 	if err := cmp.Or(v.validateResult(result), v.checkDefenses(result.Batch)); err != nil {
 		return fmt.Errorf("batch %d: %w", result.Batch.ID, err)
 	}
+	result = reduceResult(result)
 	if v.settings.CutLayers {
 		if err := v.applyCutResult(result); err != nil {
 			return fmt.Errorf("batch %d: %w", result.Batch.ID, err)

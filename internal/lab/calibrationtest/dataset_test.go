@@ -15,6 +15,7 @@ import (
 	"gossipmap/internal/evidence/evidencetest"
 	"gossipmap/internal/lab/simulator"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/parallel"
 	"gossipmap/snapshot"
 )
 
@@ -34,7 +35,13 @@ func TestDatasetOfAliasesAndJoinersVerifies(t *testing.T) {
 		require.NoError(t, err)
 		var archive bytes.Buffer
 		manifest := snapshot.NewManifest(sweep.Snapshot, len(document), sha256.Sum256(document))
-		require.NoError(t, evidence.WriteArchive(&archive, manifest, document, (&evidencetest.Sweep{Events: sweep.Events}).EncodeEvents))
+		events := (&evidencetest.Sweep{Events: sweep.Events}).EncodeEvents // as in releases up to 07b5534
+		if sweep.Snapshot.Number == 2 {
+			events = parallel.Map(slices.Values(sweep.Events), func(event measurement.Event) ([]byte, error) {
+				return evidence.EncodeEvent(evidence.ReduceEvent(event))
+			})
+		}
+		require.NoError(t, evidence.WriteArchive(&archive, manifest, document, events))
 		require.NoError(t, writer.AddMap(bytes.NewReader(archive.Bytes())))
 	}
 	_, err = writer.Finish()

@@ -667,6 +667,7 @@ components:
       description: peer and source index the snapshot's peers. Times in microseconds are relative to epoch_time.
       properties:
         id: {type: string}
+        reduced: {type: boolean, description: "True after the retention period, when the observation has only what the verification of its map reads."}
         sweep: {type: integer}
         batch_id: {type: string}
         prober: {type: string}

@@ -86,7 +86,7 @@ func (s *server) getSweep(w http.ResponseWriter, r *http.Request) error {
 
 func (s *server) getObservation(w http.ResponseWriter, r *http.Request) error {
 	id := measurement.ObservationID(r.PathValue("id"))
-	observation, err := s.Archive.GetObservation(r.Context(), id)
+	observation, err := s.Archive.GetKeptObservation(r.Context(), id)
 	if err != nil {
 		return err
 	}

@@ -31,6 +31,8 @@ type Archive struct {
 	publication sync.Mutex
 	// assumptions maps the SHA-256 of a document to its snapshot.Manifest.Assumption.
 	assumptions sync.Map
+	// unverifiedSweeps has the ID of each published sweep whose evidence records have failed their verification in Prune.
+	unverifiedSweeps sync.Map
 }
 
 // New returns the archive that node stores.

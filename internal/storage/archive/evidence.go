@@ -3,79 +3,89 @@ package archive
 import (
 	"context"
 	"crypto/sha256"
-
-	"github.com/fxamacker/cbor/v2"
+	"errors"
+	"fmt"
+	"strings"
 
 	"gossipmap/internal/evidence"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/platform/codec"
+	"gossipmap/internal/storage/replica"
 )
 
-// rawResult encodes as a measurement.Result.
-type rawResult struct {
-	Batch        cbor.RawMessage
-	Observations []cbor.RawMessage
+// An event is stored twice, in one transaction. Its eventRecord and its observations let a leader resume the sweep, and end
+// with the retention period. Its evidence record holds what verification reads, in the bytes of an archive, and lasts as long as the map.
+
+// getEvidenceKey returns the key of the evidence record of the event at eventKey.
+func getEvidenceKey(eventKey string) string {
+	return prefixEvidence + strings.TrimPrefix(eventKey, prefixEvent)
 }
 
-// ReadEncodedEvents is ReadEvents with each event in the encoding that the evidence digest covers.
+func makeBatchKey(sweep measurement.SweepID, batch measurement.BatchID) string {
+	return makeKey(makeSweepPrefix(prefixEvidenceBatch, sweep), batch)
+}
+
+// prepareEvidence returns the value of event's evidence record, and the checksum of its content.
+func (w *Writer) prepareEvidence(ctx context.Context, id measurement.SweepID, event measurement.Event) ([]byte, evidence.Checksum, error) {
+	content, err := evidence.EncodeEvent(evidence.ReduceEvent(event))
+	if err != nil {
+		return nil, evidence.Checksum{}, err
+	}
+	value, err := w.prepareValue(ctx, makeSweepPrefix(prefixEvidencePart, id), content)
+	return value, sha256.Sum256(content), err
+}
+
+// addEvidence adds the records that keep the event at eventKey to transaction. batch can be nil.
+func addEvidence(transaction *replica.Transaction, id measurement.SweepID, eventKey string, batch *measurement.Batch, value []byte) error {
+	transaction.Put(getEvidenceKey(eventKey), value)
+	if batch == nil {
+		return nil
+	}
+	reference, err := encodeRecord(getEvidenceKey(eventKey))
+	transaction.Put(makeBatchKey(id, batch.ID), reference)
+	return err
+}
+
+// ReadEncodedEvents yields the events of sweep id in the encoding that the evidence digest covers.
 func (a *Archive) ReadEncodedEvents(ctx context.Context, id measurement.SweepID) evidence.Events {
-	return iterateEvents(ctx, a, id, 0, a.readEncodedEvent)
+	return iterateEvents(ctx, a, id, 0, a.readEncodedEvent, prefixEvent, prefixEvidence)
 }
 
 func (a *Archive) readEncodedEvent(ctx context.Context, key string) ([]byte, error) {
-	encodedRecord, err := a.getLocalContent(key)
+	content, err := a.getLocalContent(getEvidenceKey(key))
+	if errors.Is(err, ErrNotFound) {
+		return a.assembleWholeEvent(ctx, key)
+	}
+	return content, err
+}
+
+// findReducedObservation returns what the local evidence has of observation id, or ErrNotFound.
+func (a *Archive) findReducedObservation(id measurement.ObservationID) (*measurement.Observation, error) {
+	var sweep measurement.SweepID
+	var batch measurement.BatchID
+	if _, err := fmt.Sscanf(string(id), "%d-%d-", &sweep, &batch); err != nil {
+		return nil, ErrNotFound
+	}
+	key, err := getLocalRecord[string](a, makeBatchKey(sweep, batch))
 	if err != nil {
 		return nil, err
 	}
-	return a.assembleEvent(ctx, encodedRecord)
-}
-
-// assembleEvent joins the encoding of an eventRecord with its batch's stored observations.
-// It copies stored bytes, so its result does not change when a later version adds a field.
-func (a *Archive) assembleEvent(ctx context.Context, encodedRecord []byte) ([]byte, error) {
-	var fields map[string]cbor.RawMessage
-	if err := codec.Unmarshal(encodedRecord, &fields); err != nil {
+	content, err := a.getLocalContent(key)
+	if err != nil {
 		return nil, err
 	}
-	encodedBatch := fields["Batch"]
-	delete(fields, "Batch")
-	delete(fields, "Checksum")
-	delete(fields, "AddressedRoster")
-	fields["Result"] = nil
-	var batch *struct{ Observations []measurement.ObservationID }
-	if err := codec.Unmarshal(encodedBatch, &batch); err != nil {
+	event, err := evidence.DecodeEvent(content)
+	if err != nil {
 		return nil, err
 	}
-	if batch == nil {
-		return codec.Marshal(fields)
-	}
-	result := &rawResult{Batch: encodedBatch, Observations: make([]cbor.RawMessage, len(batch.Observations))}
-	err := runInParallel(ctx, len(batch.Observations), func(index int) error {
-		key, err := makeObservationKey(batch.Observations[index])
-		if err == nil {
-			result.Observations[index], err = a.getLocalContent(key)
+	for _, observation := range event.Result.Observations {
+		if observation.ID() == id {
+			observation.IsReduced = true
+			// A response of the API has these lists, even if they are empty.
+			observation.Peers, observation.Hits = append([]measurement.PeerRecord{}, observation.Peers...), append([]measurement.Hit{}, observation.Hits...)
+			return observation, nil
 		}
-		return annotateError(err, "observation %q", batch.Observations[index])
-	})
-	if err != nil {
-		return nil, err
 	}
-	event := make(map[string]any, len(fields))
-	for name, value := range fields {
-		event[name] = value
-	}
-	event["Result"] = result
-	return codec.Marshal(event)
-}
-
-// computeEventChecksum returns the checksum of the event that record will store.
-func (a *Archive) computeEventChecksum(ctx context.Context, record eventRecord) (evidence.Checksum, error) {
-	encodedRecord, err := codec.Marshal(record)
-	if err != nil {
-		return evidence.Checksum{}, err
-	}
-	event, err := a.assembleEvent(ctx, encodedRecord)
-	return sha256.Sum256(event), err
+	return nil, ErrNotFound
 }
 
 // readEventChecksum computes the checksum only of an event that was saved without one.
@@ -90,7 +100,7 @@ func (a *Archive) readEventChecksum(ctx context.Context, key string) (evidence.C
 
 func (a *Archive) computeEvidenceDigest(ctx context.Context, id measurement.SweepID, documentChecksum evidence.Checksum) (string, error) {
 	checksums := evidence.Checksums{Document: documentChecksum}
-	for checksum, err := range iterateEvents(ctx, a, id, 0, a.readEventChecksum) {
+	for checksum, err := range iterateEvents(ctx, a, id, 0, a.readEventChecksum, prefixEvent) {
 		if err != nil {
 			return "", err
 		}

@@ -23,6 +23,9 @@ const (
 	prefixWithdrawal    = "withdrawal/"        // NUMBER -> snapshot.Withdrawal
 	prefixPart          = "part/"              // sweep NUMBER, "/", SHA-256 of a value, "/", index NUMBER -> part of that value
 	prefixEvent         = "event/"             // sweep NUMBER, "/", sequence NUMBER -> eventRecord
+	prefixEvidence      = "evidence/"          // sweep NUMBER, "/", sequence NUMBER -> result of evidence.EncodeEvent
+	prefixEvidencePart  = "evidence-part/"     // as prefixPart, for the values of prefixEvidence
+	prefixEvidenceBatch = "evidence-batch/"    // sweep NUMBER, "/", batch NUMBER -> key of the evidence of its result
 	prefixChunk         = "chunk/"             // sweep NUMBER, "/", byte offset NUMBER -> part of the JSON document
 	prefixObservation   = "observation/"       // sweep NUMBER, "/", observation ID -> measurement.Observation
 )

@@ -41,7 +41,13 @@ func (w *Writer) saveObservationAs(ctx context.Context, id measurement.Observati
 	if err != nil {
 		return err
 	}
-	value, err := w.prepareValue(ctx, observation.Sweep, content)
+	var value []byte
+	// The ID of an observation that is evidence stays in use after the retention period.
+	if _, err = w.archive.findReducedObservation(id); err == nil {
+		err = replica.ErrConflict
+	} else if errors.Is(err, ErrNotFound) {
+		value, err = w.prepareValue(ctx, makeSweepPrefix(prefixPart, observation.Sweep), content)
+	}
 	if err == nil {
 		err = w.commitTransaction(ctx, new(replica.Transaction).Require(key, nil).Put(key, value))
 	}
@@ -55,6 +61,9 @@ func (w *Writer) saveObservationAs(ctx context.Context, id measurement.Observati
 // encodes the stored record again, because an earlier release may have written it.
 func (a *Archive) compareObservation(key string, observation *measurement.Observation) error {
 	stored, err := getLocalRecord[*measurement.Observation](a, key)
+	if errors.Is(err, ErrNotFound) { // it is pruned
+		return ErrObservationConflict
+	}
 	if err != nil {
 		return err
 	}
@@ -69,7 +78,7 @@ func (a *Archive) compareObservation(key string, observation *measurement.Observ
 	return err
 }
 
-// GetObservation returns a saved observation.
+// GetObservation returns a whole saved observation.
 func (a *Archive) GetObservation(ctx context.Context, id measurement.ObservationID) (*measurement.Observation, error) {
 	key, err := makeObservationKey(id)
 	if err != nil {
@@ -77,4 +86,35 @@ func (a *Archive) GetObservation(ctx context.Context, id measurement.Observation
 	}
 	observation, err := getImmutableRecord[*measurement.Observation](ctx, a, key)
 	return observation, annotateError(err, "observation %q", id)
+}
+
+// GetKeptObservation is GetObservation, but returns the reduced observation in a map's evidence once the whole one is pruned.
+func (a *Archive) GetKeptObservation(ctx context.Context, id measurement.ObservationID) (*measurement.Observation, error) {
+	key, err := makeObservationKey(id)
+	if err != nil {
+		return nil, err
+	}
+	observation, err := a.findLocalObservation(key, id)
+	if errors.Is(err, ErrNotFound) {
+		if err = a.node.AwaitReadIndex(ctx); err == nil {
+			observation, err = a.findLocalObservation(key, id)
+		}
+	}
+	return observation, annotateError(err, "observation %q", id)
+}
+
+func (a *Archive) findLocalObservation(key string, id measurement.ObservationID) (*measurement.Observation, error) {
+	whole, err := getLocalRecord[*measurement.Observation](a, key)
+	if !errors.Is(err, ErrNotFound) {
+		return whole, err
+	}
+	reduced, err := a.findReducedObservation(id)
+	if err != nil {
+		return nil, err
+	}
+	whole, err = getLocalRecord[*measurement.Observation](a, key) // this member may have applied both since the first read
+	if errors.Is(err, ErrNotFound) {
+		return reduced, nil
+	}
+	return whole, err
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"gossipmap/internal/measurement"
 	"gossipmap/internal/storage/replica"
 )
 
@@ -14,16 +13,16 @@ import (
 // and the prefix of their keys, and is written last, so a reader sees all of it or nothing.
 const (
 	splitRecordVersion = 2
-	maxPartBytes       = replica.MaxTransactionBytes / 2
+	maxPartBytes       = replica.MaxTransactionBytes / 4 // an event has two values
 )
 
-// prepareValue returns the value that stores content in a record of sweep id. It first commits any parts.
-func (w *Writer) prepareValue(ctx context.Context, id measurement.SweepID, content []byte) ([]byte, error) {
+// prepareValue returns the value that stores content in a record. It first commits any parts, under partPrefix.
+func (w *Writer) prepareValue(ctx context.Context, partPrefix string, content []byte) ([]byte, error) {
 	value, err := compressValue(content)
 	if len(value) <= maxPartBytes {
 		return value, err
 	}
-	prefix := fmt.Sprintf("%s%x/", makeSweepPrefix(prefixPart, id), sha256.Sum256(value))
+	prefix := fmt.Sprintf("%s%x/", partPrefix, sha256.Sum256(value))
 	for index, part := range slices.Collect(slices.Chunk(value, maxPartBytes)) {
 		if err := w.commitTransaction(ctx, new(replica.Transaction).Put(makeKey(prefix, uint64(index)), part)); err != nil {
 			return nil, err

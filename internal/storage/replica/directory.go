@@ -17,7 +17,7 @@ import (
 // The format version is part of the store's directory name, so that damaged
 // file contents cannot be mistaken for a later version, or the reverse.
 const (
-	formatVersion    = 4
+	formatVersion    = 5
 	storeNameFormat  = "store-v%d"
 	stagingName      = "staging"
 	quarantinePrefix = "corrupt-"

@@ -14,7 +14,7 @@ import (
 	"gossipmap/internal/storage/replica/replicatest"
 )
 
-const storePath = "/data/store-v4"
+const storePath = "/data/store-v5"
 
 // listStoreFiles returns the paths of the store's files whose names contain pattern.
 func listStoreFiles(t *testing.T, disk vfs.FS, pattern string) (paths []string) {
@@ -111,10 +111,10 @@ func TestCorruptionOfEveryCopyDoesNotCreateEmptyCluster(t *testing.T) {
 func TestLaterFormatVersionIsRefused(t *testing.T) {
 	replicatest.RunInVirtualTime(t, func(t *testing.T) {
 		member := replicatest.NewCluster(t, 3).Members[0]
-		require.NoError(t, member.Disk.MkdirAll("/data/store-v5", 0o700))
+		require.NoError(t, member.Disk.MkdirAll("/data/store-v6", 0o700))
 		err := member.Open()
 		require.ErrorIs(t, err, replica.ErrUnsupportedFormat)
-		require.ErrorContains(t, err, "has version 5")
+		require.ErrorContains(t, err, "has version 6")
 		require.False(t, member.HasQuarantinedStore())
 	})
 }

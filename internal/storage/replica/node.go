@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"sync/atomic"
@@ -131,6 +132,9 @@ func (n *Node) runIncarnations(opened chan<- struct{}) {
 	_ = n.listener.Close() // Close may have closed it
 	n.closeErr = errors.Join(n.closeErr, n.directory.lock.Close())
 }
+
+// GetLogger returns Config.Logger or its default.
+func (n *Node) GetLogger() *slog.Logger { return n.config.Logger }
 
 // Done is closed when the member stops, through Close or a fatal storage error.
 func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }

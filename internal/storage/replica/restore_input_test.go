@@ -27,7 +27,7 @@ func TestRestoreRefusesDataAfterTheChecksum(t *testing.T) {
 func TestRefusedRestoreKeepsTheStoreVersion(t *testing.T) {
 	replicatest.RunInVirtualTime(t, func(t *testing.T) {
 		backup := takeBackup(t, replicatest.NewCluster(t, 1).Start())
-		for _, name := range []string{"store-v1", "store-v2", "store-v3", "store-v4"} {
+		for _, name := range []string{"store-v1", "store-v2", "store-v3", "store-v4", "store-v5"} {
 			directory := t.TempDir()
 			require.NoError(t, os.Mkdir(filepath.Join(directory, name), 0o700))
 			require.ErrorIs(t, replica.Restore(directory, bytes.NewReader(backup)), os.ErrExist)
