@@ -23,6 +23,7 @@ type (
 	OptOutSummary = status.OptOutSummary
 	Node          = membership.Status
 	Member        = membership.Member
+	DiskForecast  = membership.DiskForecast
 	BackupSegment = segment.Segment
 )
 

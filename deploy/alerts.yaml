@@ -27,6 +27,11 @@ groups:
         expr: gossipmap_disk_full == 1
         labels: {severity: critical}
         annotations: {summary: "A coordinator's disk is full."}
+      - alert: GossipmapDiskFilling
+        expr: gossipmap_disk_days_until_full < 30
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "A coordinator's disk will be full in {{ $value | printf \"%.0f\" }} days."}
       - alert: GossipmapStoreDiverged
         expr: gossipmap_store_diverged == 1
         for: 1m

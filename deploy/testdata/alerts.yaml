@@ -10,6 +10,7 @@ tests:
       - {series: 'gossipmap_ready{instance="follower"}', values: 1+0x60 0+0x40}
       - {series: 'gossipmap_map_age_seconds', values: 22000+0x60 24000+0x40}
       - {series: 'gossipmap_disk_full', values: 0+0x60 1+0x40}
+      - {series: 'gossipmap_disk_days_until_full', values: 31+0x60 29+0x40}
       - {series: 'gossipmap_store_diverged', values: 0+0x60 1+0x40}
       - {series: 'gossipmap_last_refusal_timestamp_seconds', values: 0+0x60 3650+0x40}
       - {series: 'gossipmap_map_grade{grade="degraded"}', values: 0+0x60 1+0x40}
@@ -29,6 +30,7 @@ tests:
           - {labels: '{alertname="GossipmapCircuitBreakerTripped"}', value: 1}
           - {labels: '{alertname="GossipmapMapStale"}', value: 1}
           - {labels: '{alertname="GossipmapDiskFull"}', value: 1}
+          - {labels: '{alertname="GossipmapDiskFilling"}', value: 1}
           - {labels: '{alertname="GossipmapStoreDiverged"}', value: 1}
           - {labels: '{alertname="GossipmapSweepRefused"}', value: 1}
           - {labels: '{alertname="GossipmapMapDegraded"}', value: 1}

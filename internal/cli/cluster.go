@@ -36,6 +36,7 @@ func formatCluster(t *table, cluster status.Cluster) {
 	t.addRow("probers", fmt.Sprintf("%d usable; a sweep requires %d", countUsableProbers(cluster.Probers), cluster.MinProberCount))
 	t.addRow("sweep", describeRunningSweep(cluster.Sweep))
 	t.addRow("next sweep", describeSchedule(cluster))
+	t.addRow("leader's disk", describeDisk(cluster.Disk))
 	addOptOutRows(t, cluster.OptOuts)
 	t.addRow()
 	t.addRow("COORDINATOR", "ADDRESS", "STATE")
@@ -58,6 +59,17 @@ func formatCluster(t *table, cluster status.Cluster) {
 			t.addRow(cluster.DialErrors[cause], cause)
 		}
 	}
+}
+
+func describeDisk(forecast *membership.DiskForecast) string {
+	if forecast == nil {
+		return "unknown"
+	}
+	free := fmt.Sprintf("%.1f GB free", float64(forecast.FreeBytes)/1e9)
+	if forecast.DaysUntilFull == nil {
+		return free + "; the store does not grow"
+	}
+	return fmt.Sprintf("%s; full in %.1f days", free, *forecast.DaysUntilFull)
 }
 
 func countUsableProbers(probers []status.Prober) (count int) {

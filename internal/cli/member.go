@@ -31,6 +31,7 @@ func formatNode(t *table, node membership.Status) {
 	t.addRow("term", node.Term)
 	t.addRow("caught up", node.CaughtUp)
 	t.addRow("disk full", node.DiskFull)
+	t.addRow("disk", describeDisk(node.Disk))
 	if len(node.WaitingFor) > 0 {
 		t.addRow("waiting for", strings.Join(node.WaitingFor, ", "))
 		t.addRow("remedy", membership.WaitRemedy)

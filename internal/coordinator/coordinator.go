@@ -78,6 +78,7 @@ func (c *Coordinator) Run(ctx context.Context, listener net.Listener) error {
 	background.Go(func() { c.acceptProbers(ctx, listener) })
 	background.Go(func() { c.watchShortages(ctx) })
 	background.Go(func() { c.watchOptOutFile(ctx) })
+	background.Go(func() { c.watchDisk(ctx) })
 	for {
 		replay := leader.NewReplay(newEngine, rand.Uint64(), c.logger)
 		term, err := c.followUntilElected(ctx, replay)

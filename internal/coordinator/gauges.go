@@ -41,6 +41,7 @@ func (g *gaugeCollector) Collect(output chan<- prometheus.Metric) {
 	gaugeWriter(output).addGauge("gossipmap_earliest_prober_certificate_expiry_timestamp_seconds",
 		"Earliest expiry of a connected prober's certificate, or +Inf.", nil, g.coordinator.getEarliestProberExpiry())
 	gaugeWriter(output).addMembership(g.coordinator.node.GetStatus())
+	gaugeWriter(output).addDisk(g.coordinator.archive.GetDiskForecast())
 	if manifest, err := g.coordinator.archive.GetLatestManifest(ctx); err == nil {
 		g.latest.Store(&manifest)
 	}

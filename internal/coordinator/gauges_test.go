@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -28,4 +29,14 @@ func TestGaugesDescribeMapOfEarlierProcess(t *testing.T) {
 		"gossipmap_last_success_timestamp_seconds": float64(content.Window.End.Time().Unix()),
 	})
 	require.InDelta(t, time.Since(content.Window.Instant.Time()).Seconds(), values["gossipmap_map_age_seconds"], 60)
+}
+
+func TestGaugesDescribeTheDisk(t *testing.T) {
+	t.Parallel()
+	member, _ := replicatest.NewDiskCluster(t, 1).Start().AwaitLeader()
+	c := startCoordinator(t, newConfig(t), member)
+	replicatest.WaitUntil(t, "the disk has a forecast", func() bool { return c.archive.GetDiskForecast() != nil })
+	values := gatherGauges(t, c.Coordinator)
+	require.Positive(t, values["gossipmap_disk_free_bytes"])
+	require.True(t, math.IsInf(values["gossipmap_disk_days_until_full"], 1))
 }

@@ -65,6 +65,8 @@ type Cluster struct {
 	Budget  Budget   `json:"budget"`
 	// Coordinators includes the leader.
 	Coordinators []membership.Member `json:"coordinators"`
+	// Disk is that of the leader, or nil if it is unknown.
+	Disk *membership.DiskForecast `json:"disk,omitempty"`
 	// MinProberCount is the number of usable probers below which a sweep is refused.
 	MinProberCount int `json:"min_prober_count"`
 	// SchedulePending is true while a new leader has a schedule, but waits for its

@@ -41,7 +41,9 @@ func (s *server) getMetrics(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) getNode(w http.ResponseWriter, _ *http.Request) error {
-	return writeJSON(w, http.StatusOK, s.Node.GetStatus())
+	node := s.Node.GetStatus()
+	node.Disk = s.Archive.GetDiskForecast()
+	return writeJSON(w, http.StatusOK, node)
 }
 
 func (s *server) getCluster(r *http.Request, _ []byte) (any, error) {
@@ -55,7 +57,7 @@ func (s *server) getCluster(r *http.Request, _ []byte) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	cluster.Coordinators = s.Node.GetStatus().Members
+	cluster.Coordinators, cluster.Disk = s.Node.GetStatus().Members, s.Archive.GetDiskForecast()
 	cluster.OptOuts, err = s.getOptOutSummary(r)
 	return cluster, err
 }

@@ -533,6 +533,7 @@ components:
         diverged: {type: boolean, description: It serves nothing because no majority agrees with its data.}
         waiting_for: {$ref: "#/components/schemas/Strings"}
         disk_full: {type: boolean}
+        disk: {$ref: "#/components/schemas/DiskForecast"}
         applied_index: {type: integer}
         compacted_index: {type: integer}
         members: {type: array, items: {$ref: "#/components/schemas/Member"}}
@@ -557,6 +558,7 @@ components:
         next_sweep_at: {$ref: "#/components/schemas/Time"}
         min_prober_count: {type: integer, description: A sweep is refused with fewer usable probers.}
         schedule_pending: {type: boolean, description: True until a new leader has decided next_sweep_at.}
+        disk: {$ref: "#/components/schemas/DiskForecast"}
         schedule_paused: {type: boolean, description: True from a restore until a client requests a sweep.}
         dial_errors: {type: object, additionalProperties: {type: integer}, description: Missing peer connections by cause.}
         opt_outs:
@@ -662,6 +664,13 @@ components:
         candidate_links: {type: integer}
         proved_once: {type: integer}
         proved_twice: {type: integer}
+    DiskForecast:
+      type: object
+      description: The disk of the answering coordinator, or in the cluster's status that of the leader.
+      properties:
+        free_bytes: {type: integer, format: int64}
+        growth_bytes_per_day: {type: integer, format: int64, description: What is kept forever.}
+        days_until_full: {type: number, description: Absent if the store does not grow.}
     Observation:
       type: object
       description: peer and source index the snapshot's peers. Times in microseconds are relative to epoch_time.

@@ -9,7 +9,9 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
+	"gossipmap/internal/storage/membership"
 	"gossipmap/internal/storage/replica"
 )
 
@@ -33,6 +35,7 @@ type Archive struct {
 	assumptions sync.Map
 	// unverifiedSweeps has the ID of each published sweep whose evidence records have failed their verification in Prune.
 	unverifiedSweeps sync.Map
+	diskForecast     atomic.Pointer[membership.DiskForecast]
 }
 
 // New returns the archive that node stores.

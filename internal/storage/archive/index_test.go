@@ -4,19 +4,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/storage/replica"
 )
-
-type closedPeriod struct{ since, until time.Time }
-
-func (p closedPeriod) Overlaps(earliest, latest time.Time) bool {
-	return !latest.Before(p.since) && !earliest.After(p.until)
-}
 
 // storeSweeps stores sweeps as an earlier release does, without an index.
 func storeSweeps(t testing.TB, writer *Writer, sweeps []measurement.Sweep) {

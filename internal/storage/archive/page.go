@@ -77,6 +77,10 @@ func (l recordList[T]) readPage(ctx context.Context, a *Archive, page Page) (rec
 	if err := a.node.AwaitReadIndex(ctx); err != nil {
 		return nil, 0, err
 	}
+	return l.readLocalPage(ctx, a, page)
+}
+
+func (l recordList[T]) readLocalPage(ctx context.Context, a *Archive, page Page) (records []T, nextAfter uint64, _ error) {
 	ranges, err := l.listRanges(ctx, a, page.Period)
 	bounds := numberRange{min(page.After, maxNumber) + 1, maxNumber}
 	if page.IsNewestFirst {

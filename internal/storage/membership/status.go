@@ -31,6 +31,17 @@ type Status struct {
 	// CompactedIndex is the index of the last entry that was deleted from the log.
 	CompactedIndex uint64   `json:"compacted_index"`
 	Members        []Member `json:"members"`
+	// Disk is set only in responses of the API.
+	Disk *DiskForecast `json:"disk,omitempty"`
+}
+
+// DiskForecast extrapolates the growth of one member's store.
+type DiskForecast struct {
+	FreeBytes uint64 `json:"free_bytes"`
+	// GrowthBytesPerDay counts what is kept forever.
+	GrowthBytesPerDay uint64 `json:"growth_bytes_per_day"`
+	// DaysUntilFull also counts the observations, until they cover the retention period. It is nil if the store does not grow.
+	DaysUntilFull *float64 `json:"days_until_full,omitempty"`
 }
 
 // Member describes a member as seen by the one that reports it.

@@ -68,3 +68,18 @@ func (n *Node) ScanRange(start, end string, isReverse bool, visit func(key strin
 		return errors.Join(err, iterator.Close())
 	})
 }
+
+// EstimateBytes returns the disk space of the keys from start to end. It omits writes that are only in the write-ahead log.
+func (n *Node) EstimateBytes(start, end string) (byteCount uint64, err error) {
+	err = n.useIncarnation(func(current *incarnation) error {
+		byteCount, err = current.db.EstimateDiskUsage([]byte(prefixData+start), []byte(prefixData+end))
+		return err
+	})
+	return byteCount, err
+}
+
+// GetFreeBytes returns the space that is available in the data directory.
+func (n *Node) GetFreeBytes() (uint64, error) {
+	usage, err := n.fs.GetDiskUsage(n.config.DataDirectory)
+	return usage.AvailBytes, err
+}
