@@ -34,7 +34,7 @@ func (s *Set) Describe(releaseAt time.Time) measurement.PairSupply {
 		}
 		supply.Pairs = append(supply.Pairs, measurement.PairStatus{ID: r.getID(), ControlIn: max(0, control-at), FilledIn: max(0, filled-at), HasControlBatch: r.HasControlBatch})
 	}
-	supply.LayerCount, supply.IsFull = countLayers(blockerCount), len(supply.Pairs)+2 > 2*s.getPairLimit()
+	supply.LayerCount, supply.IsFull = countLayers(blockerCount), !s.hasRoom()
 	return supply
 }
 

@@ -23,6 +23,8 @@ const (
 	maxPairCount = 160
 	// pairCreditTime is the time of one credit that each pair gets for each renewal of its two channels. Batches get half of it.
 	pairCreditTime = 4 * time.Second
+	// One channel in seededPairInverse is reserved for the pairs that have a seed and no control batch.
+	seededPairInverse = 6
 	// The renewals of many channels start up to renewalLead before the expiry.
 	renewalLead = 6 * time.Second
 	// controlRetention is how long a control channel outlasts the plan of the batch on its filled channel.
@@ -171,6 +173,7 @@ func (s *Set) Step(relays []channel.Relay, now time.Time) {
 			s.saveRecord(now)
 		}
 	}
+	s.removeProbedControlChannels(now)
 	for _, r := range slices.Clone(s.record.Pairs) {
 		if !s.isUseful(r, now) {
 			s.discardPair(r, now)
@@ -221,25 +224,43 @@ func (s *Set) getReadyTimes(r *pair, at channel.Time) (control, filled channel.T
 	return seededUntil, s.getExclusiveTime(r, seededUntil, s.ignore.estimateDuration())
 }
 
-// getPairLimit returns the most pairs that the budget can renew. The witness keeps one credit.
-func (s *Set) getPairLimit() int {
+// getChannelLimit returns the most channels of pairs that the budget can renew. The witness keeps one credit.
+func (s *Set) getChannelLimit() int {
 	creditTime := time.Duration(s.GetLimit()-1) * (s.Pool.Expiry.Shortest - renewalLead)
-	return min(maxPairCount, int(creditTime/pairCreditTime))
+	return 2 * min(maxPairCount, int(creditTime/pairCreditTime))
 }
 
-// hasRoom reports whether the budget can renew both channels of a further pair, besides those that the others have or will get.
-func (s *Set) hasRoom() bool {
-	channelCount := 2 + len(s.record.Pairs)
+// countChannels returns the channels of the pairs that the pool renews.
+func (s *Set) countChannels() (controlCount, filledCount int) {
 	for _, r := range s.record.Pairs {
-		if r.State != pairUsed && s.Pool.FindChannel(r.ControlChannel) != nil {
-			channelCount++
+		if s.Pool.FindChannel(r.ControlChannel) != nil {
+			controlCount++
+		}
+		if s.Pool.FindChannel(r.FilledChannel) != nil {
+			filledCount++
 		}
 	}
-	return channelCount <= 2*s.getPairLimit()
+	return controlCount, filledCount
 }
 
-// removeProbedControlChannels makes room for further pairs, at the cost of the retries on these.
+// hasRoom reports whether the budget can renew a further pair. A pair has both channels only from its seed to its control batch.
+func (s *Set) hasRoom() bool {
+	controlCount, _ := s.countChannels()
+	return len(s.record.Pairs)+1+min(controlCount+1, max(1, s.getChannelLimit()/seededPairInverse)) <= s.getChannelLimit()
+}
+
+// countAffordableSeeds returns the filled channels that the budget can renew besides the present channels.
+func (s *Set) countAffordableSeeds() int {
+	controlCount, filledCount := s.countChannels()
+	return max(0, s.getChannelLimit()-controlCount-filledCount)
+}
+
+// removeProbedControlChannels ends the renewals that no batch needs. Only the control channel shows
+// which non-expiring peers have the fill, so if there are any, it stays while the budget can renew it.
 func (s *Set) removeProbedControlChannels(now time.Time) {
+	if s.Pool.NonExpiring.Any() && s.hasRoom() && s.countAffordableSeeds() > 0 {
+		return
+	}
 	for _, r := range s.record.Pairs {
 		if r.HasControlRelease {
 			s.Pool.RemoveChannel(r.ControlChannel, now)

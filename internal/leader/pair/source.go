@@ -75,9 +75,6 @@ func (s *Set) buildFill(pairCount int, now time.Time) *layout {
 	case unusedCount < pairCount && s.extraCount == 0:
 		s.extraCount = max(0, min(pairCount/4, pairCount-s.record.FirstDemand))
 	}
-	if unusedCount < pairCount && !s.hasRoom() {
-		s.removeProbedControlChannels(now)
-	}
 	needsHead := unusedCount < pairCount+s.extraCount && s.hasRoom() && s.countGossipLeft() > 3*s.GetLimit()
 	if !needsHead {
 		s.extraCount = 0
@@ -97,9 +94,14 @@ func (s *Set) getSeedTime(r *pair) channel.Time {
 	return r.FilledUntil + s.ignore.estimateAcceptedAge()
 }
 
-// listDuePairs returns the unseeded pairs whose seeds may be released at the given time.
+// listDuePairs returns the unseeded pairs whose seeds may be released at the given time. They wait for
+// control batches to free the renewals of their channels, unless the cap on gossip would stop those batches.
 func (s *Set) listDuePairs(at channel.Time) []*pair {
-	return slices.DeleteFunc(s.listPairs(pairFilled), func(r *pair) bool { return s.ignore.record.Result == nil || s.getSeedTime(r) > at })
+	due := slices.DeleteFunc(s.listPairs(pairFilled), func(r *pair) bool { return s.ignore.record.Result == nil || s.getSeedTime(r) > at })
+	if len(due) == 0 || s.countGossipLeft() <= s.GetLimit() {
+		return due
+	}
+	return due[:min(len(due), s.countAffordableSeeds())]
 }
 
 // getMaxLength limits the frames other than fills, whose origins get renewals meanwhile.
