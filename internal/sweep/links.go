@@ -57,7 +57,7 @@ func (e *Engine) assessRisks(links []provedLink) (proved *provedMap, reopeningRi
 	bounded.assignRisks(links, e.state.GetInstant())
 	proved = &provedMap{links: links, churn: rates, closureRateBound: bounded.closureRate, likelyRisk: reopeningRisk}
 	if e.pairs != nil {
-		proved.twoPathRisk = e.addTwoPathRisks(links)
+		proved.twoPathRisk = e.addTwoPathRisks(links, rates.closureRate)
 		proved.likelyRisk += proved.twoPathRisk
 	}
 	return proved, reopeningRisk

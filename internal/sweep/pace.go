@@ -87,11 +87,20 @@ func (s *sequencer) estimatePassTime() time.Duration {
 
 // estimatePassLayerCount returns the layers that one proof of each candidate link in table takes.
 func estimatePassLayerCount(table *pairs.Table) float64 {
-	squareSum := 0
-	for peer := range measurement.PeerIndex(table.GetPeerCount()) {
-		squareSum += len(table.GetNeighbors(peer)) * len(table.GetNeighbors(peer))
+	degrees := make([]int, table.GetPeerCount())
+	for peer := range degrees {
+		degrees[peer] = len(table.GetNeighbors(measurement.PeerIndex(peer)))
 	}
-	return passLayersPerDegree * float64(squareSum) / float64(max(1, 2*table.GetCandidateCount()))
+	return convertDegreesToLayers(degrees)
+}
+
+// convertDegreesToLayers returns the layers that one proof of each link takes, if the peers have the given degrees.
+func convertDegreesToLayers(degrees []int) float64 {
+	sum, squareSum := 0, 0
+	for _, degree := range degrees {
+		sum, squareSum = sum+degree, squareSum+degree*degree
+	}
+	return passLayersPerDegree * float64(squareSum) / float64(max(1, sum))
 }
 
 // estimateMissedLinks estimates the links among the undecided pairs, from their share among the

@@ -65,7 +65,8 @@ func canUsePair(s *sequencer) bool {
 func addPairDemand(s *sequencer, channels *measurement.ChannelDemand) {
 	channels.NeedsOpen = needsOpenBatches(s)
 	if !s.pairs.isRefreshed && !s.hasInstant() {
-		passCount := int(spareFactor * float64(estimatePassBatchCount(s)))
+		estimate := float64(estimatePassBatchCount(s))
+		passCount := int(min(spareFactor*estimate, max(amplePairCount, scarceFactor*estimate)))
 		channels.PairCount = max(passCount, min(joinerPairCount, s.state.GetPeerCount()/peersPerJoinerPair)) + countSpares(s)
 	}
 	if s.stage == measurement.StageProve {

@@ -1,14 +1,15 @@
 package sweep
 
+import (
+	"slices"
+	"time"
+)
+
 // The risk of reopened links grows with the time from a link's probes to the instant. Batches on channel pairs have
 // few layers and wait for their seeds, so where that risk matters, a faster pass on other channels runs on each side of the instant.
 
-const (
-	// unbracketedRiskFactor is the risk without those passes, as a multiple of the risk with them.
-	unbracketedRiskFactor = 4
-	// A pass ends when unbracketedShare of the links lack their probe, or after maxBracketPassCount times the batches of a pass on channel pairs.
-	unbracketedShare, maxBracketPassCount = 0.005, 2
-)
+// A pass ends when unbracketedShare of the links lack their probe, or after maxBracketPassCount times the batches of a pass on channel pairs.
+const unbracketedShare, maxBracketPassCount = 0.005, 2
 
 type bracketState struct {
 	pass      repetition
@@ -17,8 +18,20 @@ type bracketState struct {
 	isOpen bool
 }
 
+// needsBracket predicts the risk of an instant that is now, if the filled channels then repeat the control batches in their order.
 func needsBracket(s *sequencer) bool {
-	return unbracketedRiskFactor*s.forecast.estimateRefreshedRisk(s) >= s.getHighRisk()
+	now, period, replays := s.state.GetTime(), estimatePeriod(s), s.pairs.ListReplays()
+	if len(replays) == 0 {
+		return false
+	}
+	var links []provedLink
+	for _, link := range listCandidates(&s.state) {
+		index, _ := slices.BinarySearchFunc(s.pairs.controlTimes, link.GetLatestTrialTime(), time.Time.Compare)
+		replayDelay := max(time.Duration(1+index)*period, replays[min(index, len(replays)-1)].FilledIn)
+		links = append(links, provedLink{History: link, lastPassAt: link.GetLatestTrialTime(), nextPassAt: now.Add(replayDelay)})
+	}
+	estimateChurnRates(s.Engine, true).assignRisks(links, now)
+	return sumRisks(links) >= s.getHighRisk()
 }
 
 func enterBracket(s *sequencer) {

@@ -8,7 +8,7 @@ import (
 )
 
 // addTwoPathRisks adds to the risk of each link the chance that two paths have carried its probes, and returns their sum.
-func (e *Engine) addTwoPathRisks(links []provedLink) (sum float64) {
+func (e *Engine) addTwoPathRisks(links []provedLink, closureRate float64) (sum float64) {
 	// groups and indexes are indexed by whether a pair has passed the screening.
 	groups, indexes := map[bool]*pairing.Group{false: {}, true: {}}, map[bool][]int{}
 	for index, link := range links {
@@ -18,7 +18,8 @@ func (e *Engine) addTwoPathRisks(links []provedLink) (sum float64) {
 	for pair, isScreened := range e.state.ControlFailures() {
 		groups[isScreened].Failures = append(groups[isScreened].Failures, pair)
 	}
-	passRates := e.pairs.census.EstimatePassRates(e.state.EstimateRelayCount(e.selectMappedPeers()), e.state.CountFreshPaths(), e.state.GetTable())
+	failureCount := max(1, len(groups[false].Failures)+len(groups[true].Failures))
+	passRates := e.estimatePassRates(min(1, closureRate*e.state.SumControlSeconds()/float64(failureCount)))
 	for _, isScreened := range [...]bool{false, true} {
 		for index, risk := range pairing.EstimateRisks(*groups[isScreened], e.state.GetTable(), passRates, &e.pairs.transits) {
 			links[indexes[isScreened][index]].risk += risk
@@ -26,6 +27,28 @@ func (e *Engine) addTwoPathRisks(links []provedLink) (sum float64) {
 		}
 	}
 	return sum
+}
+
+// estimatePassRates takes pairing.Evidence.ClosureShare.
+func (e *Engine) estimatePassRates(closureShare float64) pairing.Weights {
+	return e.pairs.census.EstimatePassRates(pairing.Evidence{
+		RelayCount: e.state.EstimateRelayCount(e.selectMappedPeers()), FreshPairCount: e.state.CountFreshPaths(), ClosureShare: closureShare,
+		IsLink: func(pair measurement.Probe) bool {
+			link := e.state.GetHistory(pair.Source, pair.Sink)
+			return link != nil && link.HasDirectControlPass()
+		},
+	}, e.state.GetTable())
+}
+
+// needsScreening reports whether non-expiring relays carry so many pairs that the risk of two paths demands a complete screening.
+func needsScreening(s *sequencer) bool {
+	if p := s.pairs; p.unstableRiskExpiresAt <= s.pace.probingTime {
+		p.unstableRisk, p.unstableRiskExpiresAt = 0, s.pace.probingTime+forecastLifetime
+		if unstable := s.state.ListUnstablePairs(); len(unstable) > 0 {
+			p.unstableRisk = pairing.EstimateSecondPaths(unstable, s.state.GetTable(), s.estimatePassRates(0))
+		}
+	}
+	return s.pairs.unstableRisk > screenedRiskShare*s.getHighRisk()
 }
 
 // needsCensus reports whether a census is due. It follows the replays, while their results are awaited.

@@ -24,6 +24,10 @@ const (
 	joinerPairCount, peersPerJoinerPair = 20, 20
 	// initialPassLayerCount is the assumed length of a pass until the degrees are known, unless the peers are fewer than twice that.
 	initialPassLayerCount = 90
+	// Above amplePairCount, whose fills and renewals slow every batch, the supply has only scarceFactor times that estimate.
+	amplePairCount, scarceFactor = 112, 0.8
+	// maxOpenLayerCount open layers suffice for the count of hidden peers.
+	maxOpenLayerCount = 180
 	// usualPeriod is the time between two batches on a network without slow links.
 	usualPeriod = 1250 * time.Millisecond
 	// refreshedAge is the age from which a refresh repeats an absence.
@@ -35,6 +39,8 @@ const (
 	lateScreeningTime = 12 * time.Second
 	// The share of the links that may lack a screening pass, or may leave their control probe to the retries.
 	unscreenedShare, deferredControlShare = 0.002, 0.003
+	// The screening may delay the map if the unstable pairs give screenedRiskShare of the high risk.
+	screenedRiskShare = 0.25
 	// A screening ends after the batches of maxScreeningPassCount passes in any case.
 	maxScreeningPassCount = 8
 	// A pair that is usable later than maxPairDelay is worth another wait, with its refresh.
@@ -58,8 +64,16 @@ type pairProofs struct {
 	isOfferDeclined bool
 	// screeningStart is the number of results before the latest screening.
 	screeningStart int
-	trend          discoveryTrend
-	bracket        bracketState
+	// unstableRisk is the expected number of unstable pairs with a second path. It is renewed at the probing time unstableRiskExpiresAt.
+	unstableRisk          float64
+	unstableRiskExpiresAt time.Duration
+	trend                 discoveryTrend
+	bracket               bracketState
+	// controlTimes holds the release times of the control batches since the latest wait.
+	controlTimes []time.Time
+	// openLayerCount counts the layers of the open batches. passLayerCount caches estimateLinkPassLayerCount until the next result, unless it is 0.
+	openLayerCount int
+	passLayerCount float64
 	// lastResultAt is the probing time at the latest result on a pair.
 	lastResultAt time.Duration
 	// peerCount is the roster length at the start of the control stage, or 0 before. Later joiners get no role.
@@ -76,6 +90,7 @@ func (p *pairProofs) addResult(result *measurement.Result, table *pairs.Table, p
 	}
 	if use.IsControl { // a new leader continues the pass
 		p.isRefreshed, p.hasControlBatch = true, true
+		p.controlTimes = append(p.controlTimes, result.Batch.ReleasedAt)
 	} else if pairing.IsCensus(result.Batch) {
 		p.census.AddResult(result, table)
 		p.hasCensus = true
@@ -86,12 +101,33 @@ func (p *pairProofs) applyEvent(event measurement.Event) {
 	p.isOfferDeclined, p.hasCensus = false, p.hasCensus && event.Instant == nil
 	if event.Result != nil {
 		p.trend.recordBatch(event.Result.Batch)
+		if p.passLayerCount = 0; event.Result.Batch.Members == nil {
+			p.openLayerCount += len(event.Result.Batch.Layers)
+		}
 	}
+}
+
+// estimateLinkPassLayerCount omits the candidates that only open batches have shown, while a detected relay makes many of them false.
+func estimateLinkPassLayerCount(s *sequencer) float64 {
+	if s.stage != measurement.StageDiscover || !s.state.IsRelayDetected() {
+		return estimatePassLayerCount(s.state.GetTable())
+	}
+	if s.pairs.passLayerCount == 0 {
+		degrees := make([]int, s.state.GetPeerCount())
+		for link := range s.state.Histories() {
+			if link.HasExclusiveTrial() {
+				degrees[link.A]++
+				degrees[link.B]++
+			}
+		}
+		s.pairs.passLayerCount = max(1, convertDegreesToLayers(degrees))
+	}
+	return s.pairs.passLayerCount
 }
 
 // estimatePassBatchCount returns the number of pairs that one proof of every link takes.
 func estimatePassBatchCount(s *sequencer) int {
-	layerCount := 1.5 * estimatePassLayerCount(s.state.GetTable())
+	layerCount := 1.5 * estimateLinkPassLayerCount(s)
 	if s.stage == measurement.StageDiscover && !s.work.isInTail() {
 		layerCount = max(layerCount, float64(min(initialPassLayerCount, s.state.GetPeerCount()/2)))
 	}
@@ -106,12 +142,16 @@ func countSpares(s *sequencer) int {
 	return min(maxSpareCount, minSpareCount+s.state.GetPeerCount()/peersPerSpare)
 }
 
-func estimatePairPassTime(s *sequencer) time.Duration {
-	period := usualPeriod
+// estimatePeriod returns the time between two batches that wait for no channel.
+func estimatePeriod(s *sequencer) time.Duration {
 	if count := len(s.pace.periods); count > 0 {
-		period = max(period, slices.Sorted(slices.Values(s.pace.periods))[(count-1)/4])
+		return max(usualPeriod, slices.Sorted(slices.Values(s.pace.periods))[(count-1)/4])
 	}
-	return time.Duration(estimatePassBatchCount(s)) * period
+	return usualPeriod
+}
+
+func estimatePairPassTime(s *sequencer) time.Duration {
+	return time.Duration(estimatePassBatchCount(s)) * estimatePeriod(s)
 }
 
 // getControlDelay returns the time until the control pass should start. The rediscovery or the bracket takes two passes
@@ -139,20 +179,37 @@ func isPairDiscoveryOver(s *sequencer) bool {
 
 // needsOpenBatches reports whether too few pairs are decided for the count of hidden peers, which show only in open batches.
 func needsOpenBatches(s *sequencer) bool {
-	return s.pairs != nil && s.stage == measurement.StageDiscover && 2*s.work.undecidedPairCount > draft.CountPairs(s.work.awaited.Count()) && !s.stall.isSlow()
+	return s.pairs != nil && s.stage == measurement.StageDiscover && s.pairs.openLayerCount < maxOpenLayerCount &&
+		2*s.work.undecidedPairCount > draft.CountPairs(s.work.awaited.Count()) && !s.stall.isSlow()
 }
 
 // hasDiscoveryPlateau reports whether the last undecided pairs resist. Non-expiring relays carry most probes of some pairs.
-func hasDiscoveryPlateau(s *sequencer) bool { return s.work.isInTail() && s.pairs.trend.isFlat() }
+func hasDiscoveryPlateau(s *sequencer) bool {
+	return s.work.isInTail() && (s.pairs.trend.isFlat(flatShare) || s.pairs.trend.isFlat(relayedFlatShare) && needsScreening(s))
+}
 
 func enterScreening(s *sequencer) {
 	s.pairs.screeningStart = s.state.GetBatchCount() + len(s.inFlight)
 	restartSurvey(s)
 }
 
+// hasScreeningTime reports whether a further batch of the screening neither delays the next stage nor takes its gossip.
+func hasScreeningTime(s *sequencer) bool {
+	if s.pairs.isRefreshed {
+		return getControlDelay(s) > 0 && hasSpareGossip(s, 1)
+	}
+	return getRefreshDelay(s) > 0
+}
+
+// hasSpareGossip reports whether the cap on gossip leaves more than passCount passes.
+func hasSpareGossip(s *sequencer, passCount int) bool {
+	supply := s.pairs.GetSupply()
+	return supply == nil || supply.GossipLeft >= passCount*estimatePassBatchCount(s)*s.planner.budget
+}
+
 // isScreeningOver leaves the gossip that the refresh needs. The last few links do not delay the control pass.
 func isScreeningOver(s *sequencer) bool {
-	if supply := s.pairs.GetSupply(); supply != nil && !s.pairs.isRefreshed && supply.GossipLeft < 2*estimatePassBatchCount(s)*s.planner.budget {
+	if !s.pairs.isRefreshed && !hasSpareGossip(s, 2) || !needsScreening(s) && !hasScreeningTime(s) {
 		return true
 	}
 	allowedCount := unscreenedShare * float64(s.work.linkCount)
@@ -170,6 +227,7 @@ func listScreeningDemand(s *sequencer) demand {
 func enterPairWait(s *sequencer) {
 	s.pairs.hasWaitedAgain = s.pairs.hasWaitedAgain || s.pairs.isRefreshed
 	s.pairs.isRefreshed, s.pairs.hasControlBatch, s.pairs.peerCount = false, false, 0
+	s.pairs.controlTimes = nil
 	s.pairs.ResetAttempts()
 }
 

@@ -26,7 +26,7 @@ func (s *linkSurvey) surveyPairedLink(link *infer.History) (isFinished bool) {
 	}
 	hasFirstProof := s.state.FindExclusiveProof(s.proofs)
 	switch stage := s.sequencer.stage; {
-	case s.isStray(link) && s.hasInstant() && link.IsReturnDoubtful():
+	case s.isStray(link) && s.hasInstant() && (link.IsReturnDoubtful() || s.isUnexplainedHit(link)):
 		s.notProvedTwiceCount++
 		return s.surveyControlPass(link, false, true)
 	case s.isStray(link):
@@ -53,6 +53,11 @@ func (s *linkSurvey) isStray(link *infer.History) bool {
 	stage := s.sequencer.stage
 	return link.IsReopened() && stage != measurement.StageDiscover && stage != measurement.StageRefresh && link.HasStartedAfter(s.pairs.screeningStart) &&
 		s.pairs.screeningStart > 0
+}
+
+// isUnexplainedHit reports whether link is a hit of the census that a control probe can still show to be a new link, and no relay without the fills.
+func (s *linkSurvey) isUnexplainedHit(link *infer.History) bool {
+	return s.pairs.census.IsHit(getProbe(link)) && !link.HasFailed() && !link.HasDirectControlPass()
 }
 
 func (s *linkSurvey) surveyScreening(link *infer.History, hasFirstProof bool) (isFinished bool) {

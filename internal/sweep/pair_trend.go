@@ -2,8 +2,9 @@ package sweep
 
 import "gossipmap/internal/measurement"
 
-// The undecided pairs have reached a plateau if flatBatchCount batches have left over flatShare of them.
-const flatBatchCount, flatShare = 8, 0.5
+// The undecided pairs have reached a plateau if flatBatchCount batches have left over flatShare of them, or relayedFlatShare
+// where non-expiring relays carry many pairs. Among hubs, those batches leave up to 70% without any relay.
+const flatBatchCount, flatShare, relayedFlatShare = 8, 0.85, 0.5
 
 // discoveryTrend follows the undecided pairs over the batches that can decide them.
 type discoveryTrend struct {
@@ -23,6 +24,6 @@ func (t *discoveryTrend) recordCount(undecidedPairCount int64) {
 	}
 }
 
-func (t *discoveryTrend) isFlat() bool {
-	return len(t.counts) > flatBatchCount && float64(t.counts[flatBatchCount]) > flatShare*float64(t.counts[0])
+func (t *discoveryTrend) isFlat(share float64) bool {
+	return len(t.counts) > flatBatchCount && float64(t.counts[flatBatchCount]) > share*float64(t.counts[0])
 }

@@ -42,8 +42,12 @@ func (s *State) HasExclusiveFirstPasses() bool {
 // Batches on filled channels observe no link, because they refute the pairs of non-expiring relays too.
 // Nor has a pair closed that a relay without the fills carries.
 func (s *State) MeasureChurn(exclusiveOnly bool) (churn Churn) {
+	rule := observationRule{exclusiveOnly: exclusiveOnly}
+	if exclusiveOnly {
+		rule.variedPassCount = s.countTrustedPasses()
+	}
 	parts := make([]Churn, (len(s.peers)+peersPerTask-1)/peersPerTask)
-	parallel.ProcessRanges(len(s.peers), peersPerTask, func(start, end int) { parts[start/peersPerTask] = s.measureChurnInRange(start, end, exclusiveOnly) })
+	parallel.ProcessRanges(len(s.peers), peersPerTask, func(start, end int) { parts[start/peersPerTask] = s.measureChurnInRange(start, end, rule) })
 	for _, part := range parts {
 		churn.Links = append(churn.Links, part.Links...)
 		churn.ClosedLinks = append(churn.ClosedLinks, part.ClosedLinks...)
@@ -55,23 +59,23 @@ func (s *State) MeasureChurn(exclusiveOnly bool) (churn Churn) {
 	return churn
 }
 
-func (s *State) measureChurnInRange(start, end int, exclusiveOnly bool) (churn Churn) {
+func (s *State) measureChurnInRange(start, end int, rule observationRule) (churn Churn) {
 	for history := range s.listHistories(start, end) {
 		switch {
 		case len(history.failedRuns) == 0:
-			s.addObservedLink(&churn, history, &history.current, exclusiveOnly)
+			s.addObservedLink(&churn, history, &history.current, rule)
 		case history.failedRuns[0].refutedBy.isFilled() || history.hasFreshPath():
-			s.addObservedLink(&churn, history, &history.failedRuns[0].run, exclusiveOnly)
+			s.addObservedLink(&churn, history, &history.failedRuns[0].run, rule)
 		default:
-			s.addClosedPair(&churn, history, exclusiveOnly)
+			s.addClosedPair(&churn, history, rule)
 		}
 	}
 	return churn
 }
 
 // addObservedLink takes the first run of a pair that has not been seen to close.
-func (s *State) addObservedLink(churn *Churn, history *History, passes *run, exclusiveOnly bool) {
-	first := s.findFirstPass(passes, exclusiveOnly)
+func (s *State) addObservedLink(churn *Churn, history *History, passes *run, rule observationRule) {
+	first := s.findFirstPass(passes, rule)
 	if first == nil || passes.isReopened {
 		return
 	}
@@ -84,7 +88,7 @@ func (s *State) addObservedLink(churn *Churn, history *History, passes *run, exc
 	}
 }
 
-func (s *State) addClosedPair(churn *Churn, history *History, exclusiveOnly bool) {
+func (s *State) addClosedPair(churn *Churn, history *History, rule observationRule) {
 	closed, returned := &history.failedRuns[0], s.findReturn(history)
 	closedUntil := s.now
 	if returned != nil && s.isRefutationConfirmed(closed) {
@@ -92,8 +96,10 @@ func (s *State) addClosedPair(churn *Churn, history *History, exclusiveOnly bool
 		closedUntil = returned.releasedAt
 	}
 	churn.ClosedSeconds += closedUntil.Sub(closed.refutedBy.releasedAt).Seconds()
-	// A pair that is a link later has hardly passed through a relay before.
-	if first := s.findFirstPass(&closed.run, exclusiveOnly && returned == nil); first != nil && !closed.isReopened {
+	if returned != nil { // a pair that is a link later has hardly passed through a relay before
+		rule = observationRule{}
+	}
+	if first := s.findFirstPass(&closed.run, rule); first != nil && !closed.isReopened {
 		churn.Links = append(churn.Links, history)
 		churn.ClosedLinks = append(churn.ClosedLinks, history)
 		churn.ClosureCount++
@@ -110,21 +116,27 @@ func (s *State) findReturn(history *History) *batch {
 		}
 		return nil
 	}
-	needsExclusiveReturn := s.isRelayDetected || s.settings.ExclusiveChannels || s.settings.Receipts
-	returned := s.findFirstPass(&history.current, needsExclusiveReturn)
+	rule := observationRule{exclusiveOnly: s.isRelayDetected || s.settings.ExclusiveChannels || s.settings.Receipts}
+	returned := s.findFirstPass(&history.current, rule)
 	for index := 1; index < len(history.failedRuns) && returned == nil; index++ {
-		returned = s.findFirstPass(&history.failedRuns[index].run, needsExclusiveReturn)
+		returned = s.findFirstPass(&history.failedRuns[index].run, rule)
 	}
 	return returned
 }
 
-// findFirstPass returns the batch of the first proof of passes, or nil. With channel pairs, non-expiring
-// relays carry exclusive batches too, so exclusiveOnly also skips the proofs before the end of the screening.
-func (s *State) findFirstPass(passes *run, exclusiveOnly bool) *batch {
+// observationRule selects the proof from which a link is observed.
+type observationRule struct {
+	exclusiveOnly bool
+	// variedPassCount passes with varied origins must precede or include that proof, because non-expiring relays carry exclusive batches too.
+	variedPassCount int
+}
+
+// findFirstPass returns the batch of the first proof of passes that rule selects, or nil.
+func (s *State) findFirstPass(passes *run, rule observationRule) *batch {
 	for index := range passes.trials {
 		tested := &passes.trials[index]
-		isTrusted := tested.layer.batch.isExclusive() && (!s.usesPairs() || countVariedPasses(passes.trials[:index+1]) >= ScreenedPassCount)
-		if (!exclusiveOnly || isTrusted) && s.isProof(tested, nil) {
+		isTrusted := tested.layer.batch.isExclusive() && countVariedPasses(passes.trials[:index+1]) >= rule.variedPassCount
+		if (!rule.exclusiveOnly || isTrusted) && s.isProof(tested, nil) {
 			return tested.layer.batch
 		}
 	}

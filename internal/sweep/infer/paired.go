@@ -1,6 +1,7 @@
 package infer
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -163,3 +164,54 @@ func (s *State) CountFreshPaths() (count int) {
 
 // hasFreshPath reports whether the pair has failed on control channels twice, and has passed in between.
 func (h *History) hasFreshPath() bool { return h.countControlRefutations() > 1 }
+
+// ListUnstablePairs returns, in a fixed order, the pairs that have changed twice between an absence and an exclusive proof.
+// A non-expiring relay that copies different neighbors causes that, and a link seldom does.
+func (s *State) ListUnstablePairs() (unstable []measurement.Probe) {
+	hasExclusiveProof := func(passes *run) bool {
+		return slices.ContainsFunc(passes.trials, func(tested trial) bool { return tested.layer.batch.isExclusive() && s.isProof(&tested, nil) })
+	}
+	for history := range s.failedPairs {
+		if slices.ContainsFunc(history.failedRuns, func(failed failedRun) bool {
+			return hasExclusiveProof(&failed.run) && (failed.isReopened || hasExclusiveProof(&history.current))
+		}) {
+			unstable = append(unstable, measurement.Probe{Source: history.A, Sink: history.B})
+		}
+	}
+	slices.SortFunc(unstable, func(a, b measurement.Probe) int { return int(cmp.Or(a.Source-b.Source, a.Sink-b.Sink)) })
+	return unstable
+}
+
+// countTrustedPasses returns the passes with varied origins after which a pair is observed as a link. That is
+// ScreenedPassCount, or 0 unless most candidates have had time for the screening.
+func (s *State) countTrustedPasses() int {
+	if !s.usesPairs() {
+		return 0
+	}
+	screenedCount := 0
+	for history := range s.Histories() {
+		if history.CountVariedPasses() >= ScreenedPassCount {
+			screenedCount++
+		}
+	}
+	if 2*screenedCount < s.openPairCount {
+		return 0
+	}
+	return ScreenedPassCount
+}
+
+// HasDirectControlPass reports whether the pair has passed on a control channel since its latest absence verdict.
+func (h *History) HasDirectControlPass() bool {
+	return slices.ContainsFunc(h.current.trials, func(pass trial) bool { return pass.isDirect && pass.layer.batch.pairUse.IsControl })
+}
+
+// SumControlSeconds returns the time for which all open pairs together have been observed since their first trials on a control channel.
+func (s *State) SumControlSeconds() (seconds float64) {
+	for history := range s.Histories() {
+		trials := history.current.trials
+		if index := slices.IndexFunc(trials, func(pass trial) bool { return pass.layer.batch.pairUse.IsControl }); index >= 0 {
+			seconds += history.GetLatestTrialTime().Sub(trials[index].layer.batch.releasedAt).Seconds()
+		}
+	}
+	return seconds
+}

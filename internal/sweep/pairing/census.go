@@ -23,9 +23,21 @@ const (
 // Census is a batch on a filled channel whose markers can cross no known link. Only a new link, or a
 // hidden relay that lacks the fill, can cause a hit. It relates their number to that of the mapped peers.
 type Census struct {
-	// hitCount counts the markers that have reached a sink, and tested sums the pairs of a source and a sink.
-	hitCount float64
-	tested   Weights
+	// hits holds the pairs whose markers have reached a sink, and tested sums all pairs of a source and a sink.
+	hits   map[[2]measurement.PeerIndex]int
+	tested Weights
+}
+
+// Evidence is what the other batches of a sweep add to its census.
+type Evidence struct {
+	// RelayCount is the estimated number of hidden relays.
+	RelayCount float64
+	// FreshPairCount pairs are known to have a fresh path: the census omits those that are candidates at its time.
+	FreshPairCount int
+	// IsLink reports whether the pair of a hit has passed on a control channel since, which no relay without the fills can carry.
+	IsLink func(measurement.Probe) bool
+	// ClosureShare of the pairs that have passed on a control channel and then failed are links that have closed.
+	ClosureShare float64
 }
 
 // PlanCensus returns up to layerCount layers with random sinks, each of which is a sink once. A source is adjacent to no sink
@@ -75,13 +87,18 @@ func (c *Census) AddResult(result *measurement.Result, table *pairs.Table) {
 		sink  measurement.PeerIndex
 		layer uint8
 	}
-	hits := map[layerHit]bool{}
+	if c.hits == nil {
+		c.hits = map[[2]measurement.PeerIndex]int{}
+	}
+	isCounted := map[layerHit]bool{}
 	for _, observation := range result.Observations {
 		for _, hit := range observation.Hits {
-			hits[layerHit{hit.Peer, hit.Layer}] = true
+			if key := (layerHit{hit.Peer, hit.Layer}); !isCounted[key] {
+				isCounted[key] = true
+				c.hits[measurement.Probe{Source: hit.Source, Sink: hit.Peer}.Normalize()]++
+			}
 		}
 	}
-	c.hitCount += float64(len(hits))
 	unconfirmed := pairs.NewSet(table.GetPeerCount(), result.Batch.Unconfirmed...)
 	countNeighbors := func(peers []measurement.PeerIndex) (counts []float64, degreeWeight float64) {
 		counts = make([]float64, table.GetPeerCount())
@@ -101,22 +118,38 @@ func (c *Census) AddResult(result *measurement.Result, table *pairs.Table) {
 	}
 }
 
+// countHits returns the hits of the pairs for which isLink is false, and those of the others.
+func (c *Census) countHits(isLink func(measurement.Probe) bool) (unexplainedCount, linkCount int) {
+	for ends, count := range c.hits {
+		if isLink(measurement.Probe{Source: ends[0], Sink: ends[1]}) {
+			linkCount += count
+		} else {
+			unexplainedCount += count
+		}
+	}
+	return unexplainedCount, linkCount
+}
+
 // EstimatePassRates returns the chance that a pair without a link passes on a filled channel, for each unit of its Weights.
-// freshPairCount pairs are known to have a fresh path: the census omits those that are candidates at its time.
-func (c *Census) EstimatePassRates(relayCount float64, freshPairCount int, table *pairs.Table) Weights {
+// It omits a new link after a closed one, which the risk of reopened links covers.
+func (c *Census) EstimatePassRates(evidence Evidence, table *pairs.Table) Weights {
 	// A relay copies one neighbor in a batch, so at the mean degree it adds 1/endCount to the rate.
 	endCount := float64(2 * max(1, table.GetCandidateCount()))
-	priorWeight := priorHitCount * endCount / (priorFreshShare * (relayCount + undetectedRelayCount))
-	knownRate := float64(2*freshPairCount*table.GetPeerCount()) / (endCount * endCount)
+	priorWeight := priorHitCount * endCount / (priorFreshShare * (evidence.RelayCount + undetectedRelayCount))
+	knownRate := float64(2*evidence.FreshPairCount*table.GetPeerCount()) / (endCount * endCount)
 	hitCount := priorHitCount
-	if relayCount > 0 { // otherwise the hits are new links and the failures closed ones, which the risk of reopened links covers
-		hitCount += c.hitCount
+	if evidence.RelayCount > 0 { // otherwise all hits are new links, and all failures closed ones
+		unexplainedCount, linkCount := c.countHits(evidence.IsLink)
+		hitCount += float64(unexplainedCount) + (1-evidence.ClosureShare)*float64(linkCount)
 	}
 	return Weights{Clustered: knownRate + hitCount/(c.tested.Clustered+priorWeight), Random: knownRate + hitCount/(c.tested.Random+priorWeight)}
 }
 
 // IsPrecise reports whether a further batch would hardly change the pass rate.
-func (c *Census) IsPrecise() bool { return c.hitCount >= preciseHitCount }
+func (c *Census) IsPrecise() bool { return len(c.hits) >= preciseHitCount }
 
 // HasHit reports whether a marker has crossed a pair without a known link.
-func (c *Census) HasHit() bool { return c.hitCount > 0 }
+func (c *Census) HasHit() bool { return len(c.hits) > 0 }
+
+// IsHit reports whether a marker has crossed pair.
+func (c *Census) IsHit(pair measurement.Probe) bool { return c.hits[pair.Normalize()] > 0 }

@@ -133,6 +133,11 @@ func (l *Ledger) ListUnusedPairs() []measurement.PairStatus {
 	return l.listPairs(func(status measurement.PairStatus) bool { return !status.HasControlBatch && l.used[status.ID] == nil })
 }
 
+// ListReplays returns the pairs that await their replay, oldest first.
+func (l *Ledger) ListReplays() []measurement.PairStatus {
+	return l.listPairs(func(status measurement.PairStatus) bool { return l.AwaitsReplay(status.ID) })
+}
+
 // ListDueReplays returns the pairs that await their replay, oldest first. It omits
 // those whose control batch has a result, unless a link needs them: isNeeded says so.
 func (l *Ledger) ListDueReplays(isNeeded map[measurement.PairID]bool) []measurement.PairStatus {

@@ -111,9 +111,18 @@ func TestCensusCrossesNoKnownLink(t *testing.T) {
 
 func TestPassRateStartsAtThePriorAndApproachesTheCensus(t *testing.T) {
 	var empty Census
-	table := newRingTable()
-	assert.InDelta(t, priorFreshShare*10/80, empty.EstimatePassRates(9, 0, table).Random, 1e-9)
-	large := Census{hitCount: 1000, tested: Weights{1e6, 2e6}}
-	assert.InEpsilon(t, 1e-3, large.EstimatePassRates(9, 0, table).Clustered, 0.01)
-	assert.InEpsilon(t, 5e-4+1.0/80, large.EstimatePassRates(9, 1, table).Random, 0.01)
+	table, evidence := newRingTable(), Evidence{RelayCount: 9, IsLink: func(measurement.Probe) bool { return false }}
+	assert.InDelta(t, priorFreshShare*10/80, empty.EstimatePassRates(evidence, table).Random, 1e-9)
+	large := Census{hits: map[[2]measurement.PeerIndex]int{{0, 5}: 1000}, tested: Weights{1e6, 2e6}}
+	assert.InEpsilon(t, 1e-3, large.EstimatePassRates(evidence, table).Clustered, 0.01)
+	evidence.FreshPairCount = 1
+	assert.InEpsilon(t, 5e-4+1.0/80, large.EstimatePassRates(evidence, table).Random, 0.01)
+}
+
+func TestNewLinksCountOnlyForFailuresThatAreNoClosures(t *testing.T) {
+	census := Census{hits: map[[2]measurement.PeerIndex]int{{0, 5}: 900, {1, 7}: 100}, tested: Weights{1e6, 1e6}}
+	for closureShare, expectedRate := range map[float64]float64{0: 1e-3, 0.5: 5.5e-4, 1: 1e-4} {
+		evidence := Evidence{RelayCount: 9, ClosureShare: closureShare, IsLink: func(pair measurement.Probe) bool { return pair.Source == 0 }}
+		assert.InEpsilon(t, expectedRate, census.EstimatePassRates(evidence, newRingTable()).Random, 0.01, "closure share %v", closureShare)
+	}
 }

@@ -28,11 +28,7 @@ func EstimateRisks(group Group, table *pairs.Table, passRates Weights, transits 
 		weights[index], buckets[index] = both.Clustered+both.Random, transits.getChangeBucket(link)
 		bucketWeights[buckets[index]] += weights[index]
 	}
-	var failed Weights
-	for _, failure := range group.Failures {
-		failed.add(weighPair(table, randomFactor, failure))
-	}
-	expectedCount := max(passRates.Clustered*failed.Clustered, passRates.Random*failed.Random)
+	expectedCount := EstimateSecondPaths(group.Failures, table, passRates)
 	// A false link has the transits of two paths, so it is in a bucket with that bucket's share. A bucket without a link holds none.
 	unknownShare := bucketWeights[unknownChange] / floats.Sum(bucketWeights[:])
 	risks := make([]float64, len(group.Links))
@@ -44,6 +40,16 @@ func EstimateRisks(group Group, table *pairs.Table, passRates Weights, transits 
 		risks[index] = min(1, expectedCount*share*weights[index]/bucketWeights[bucket])
 	}
 	return risks
+}
+
+// EstimateSecondPaths returns the expected number of probes, whose pairs have no link, that pass on a filled channel.
+func EstimateSecondPaths(probes []measurement.Probe, table *pairs.Table, passRates Weights) float64 {
+	var sum Weights
+	randomFactor := getRandomFactor(table)
+	for _, probe := range probes {
+		sum.add(weighPair(table, randomFactor, probe))
+	}
+	return max(passRates.Clustered*sum.Clustered, passRates.Random*sum.Random)
 }
 
 // Weights predicts how many hidden common neighbors pairs have, relative to the mapped ones, in two ways. Hidden peers
