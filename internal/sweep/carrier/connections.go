@@ -31,6 +31,8 @@ type connectionHistory struct {
 	known         []connectionID
 	seenAt        time.Time
 	interruptions []interruption
+	// replacedCount elements at the start of known precede the latest batch with two connections. Their loss shows nothing.
+	replacedCount int
 }
 
 // ApplyConnections adds the connections of a valid result.
@@ -66,7 +68,7 @@ func (t *Tracker) ApplyConnections(result *measurement.Result) {
 func (h *connectionHistory) addBatch(current []connectionID, steadyProbers map[uint64]bool, releasedAt time.Time) {
 	hasPersisted := slices.ContainsFunc(current, func(id connectionID) bool { return slices.Contains(h.known, id) })
 	isOpen := len(h.interruptions) > 0 && h.interruptions[len(h.interruptions)-1].until.IsZero()
-	if !isOpen && !hasPersisted && slices.ContainsFunc(h.known, func(id connectionID) bool { return steadyProbers[id.incarnation] }) {
+	if !isOpen && !hasPersisted && slices.ContainsFunc(h.known[h.replacedCount:], func(id connectionID) bool { return steadyProbers[id.incarnation] }) {
 		h.interruptions, isOpen = append(h.interruptions, interruption{from: h.seenAt}), true
 	}
 	switch last := len(h.interruptions) - 1; {
@@ -77,8 +79,13 @@ func (h *connectionHistory) addBatch(current []connectionID, steadyProbers map[u
 	case isOpen:
 		h.interruptions[last].until = releasedAt
 	}
-	h.known = append(slices.DeleteFunc(h.known, func(id connectionID) bool { return slices.Contains(current, id) }), current...)
+	isCurrent, liveCount := func(id connectionID) bool { return slices.Contains(current, id) }, len(current)
+	if len(current) == 1 {
+		liveCount += len(slices.DeleteFunc(slices.Clone(h.known[h.replacedCount:]), isCurrent))
+	}
+	h.known = append(slices.DeleteFunc(h.known, isCurrent), current...)
 	h.known, h.seenAt = h.known[max(0, len(h.known)-maxConnectionCount):], releasedAt
+	h.replacedCount = max(0, len(h.known)-liveCount)
 }
 
 // WasInterrupted reports whether peer may have been offline at some time from start to end.

@@ -58,3 +58,15 @@ func TestProberWithOneConnectionShowsAnInterruption(t *testing.T) {
 	assert.True(t, tracker.WasInterrupted(0, start.Add(time.Second), start.Add(5*time.Second)))
 	assert.False(t, tracker.WasInterrupted(1, start.Add(time.Second), start.Add(5*time.Second)))
 }
+
+// Prober 1 gives up its connection in a move, and dials again when the probers that replaced it fail.
+func TestReplacedConnectionShowsNoLaterInterruption(t *testing.T) {
+	var history connectionHistory
+	start := time.Unix(0, 0)
+	history.addBatch([]connectionID{{1, 1}, {2, 1}}, map[uint64]bool{1: true, 2: true}, start)
+	history.addBatch([]connectionID{{2, 1}, {3, 1}}, map[uint64]bool{1: true, 2: true, 3: true}, start.Add(time.Second))
+	history.addBatch([]connectionID{{1, 2}}, map[uint64]bool{1: true}, start.Add(2*time.Second))
+	assert.Empty(t, history.interruptions)
+	history.addBatch([]connectionID{{1, 3}}, map[uint64]bool{1: true}, start.Add(3*time.Second))
+	assert.Len(t, history.interruptions, 1)
+}
