@@ -3,6 +3,9 @@ package sweep
 import (
 	"slices"
 	"time"
+
+	"gossipmap/internal/sweep/infer"
+	"gossipmap/internal/sweep/plan"
 )
 
 // The risk of reopened links grows with the time from a link's probes to the instant. Batches on channel pairs have
@@ -11,32 +14,47 @@ import (
 // A pass ends when unbracketedShare of the links lack their probe, or after maxBracketPassCount times the batches of a pass on channel pairs.
 const unbracketedShare, maxBracketPassCount = 0.005, 2
 
+// Below twoSidedRiskFactor times the high risk, one pass before the instant suffices. It omits links with omittedRiskShare of the high risk.
+const twoSidedRiskFactor, omittedRiskShare = 2, 0.15
+
 type bracketState struct {
 	pass      repetition
 	linkCount int
-	// isOpen is true from the first pass until the second starts.
+	// isOpen is true from the first of two passes until the second starts.
 	isOpen bool
 }
 
-// needsBracket predicts the risk of an instant that is now, if the filled channels then repeat the control batches in their order.
-func needsBracket(s *sequencer) bool {
+// predictRisks returns the candidates with their risks for an instant that is now, if the filled channels then repeat the control batches in their order.
+func predictRisks(s *sequencer) (links []provedLink) {
 	now, period, replays := s.state.GetTime(), estimatePeriod(s), s.pairs.ListReplays()
 	if len(replays) == 0 {
-		return false
+		return nil
 	}
-	var links []provedLink
 	for _, link := range listCandidates(&s.state) {
 		index, _ := slices.BinarySearchFunc(s.pairs.controlTimes, link.GetLatestTrialTime(), time.Time.Compare)
 		replayDelay := max(time.Duration(1+index)*period, replays[min(index, len(replays)-1)].FilledIn)
 		links = append(links, provedLink{History: link, lastPassAt: link.GetLatestTrialTime(), nextPassAt: now.Add(replayDelay)})
 	}
 	estimateChurnRates(s.Engine, true).assignRisks(links, now)
-	return sumRisks(links) >= s.getHighRisk()
+	return links
 }
 
+func needsBracket(s *sequencer) bool { return sumRisks(predictRisks(s)) >= s.getHighRisk() }
+
 func enterBracket(s *sequencer) {
-	pass := startLinkPass(s)
-	s.pairs.bracket = bracketState{pass: pass, linkCount: len(pass.links), isOpen: !s.hasInstant()}
+	pass, isOpen := startLinkPass(s), false
+	if !s.hasInstant() {
+		links := predictRisks(s)
+		if isOpen = sumRisks(links) >= twoSidedRiskFactor*s.getHighRisk(); !isOpen {
+			safest, _ := withholdRiskiest(links, sumRisks(links)-omittedRiskShare*s.getHighRisk())
+			isOmitted := make(map[*infer.History]bool, len(safest))
+			for _, link := range safest {
+				isOmitted[link.History] = true
+			}
+			pass.links = slices.DeleteFunc(pass.links, func(link *infer.History) bool { return isOmitted[link] })
+		}
+	}
+	s.pairs.bracket = bracketState{pass: pass, linkCount: len(pass.links), isOpen: isOpen}
 }
 
 func isBracketOver(s *sequencer) bool {
@@ -51,6 +69,9 @@ func listBracketDemand(s *sequencer) demand {
 	for index := range requests { // among adjacent sinks, strict probes are overtaken less often
 		r := &requests[index]
 		r.Strict = float64(max(len(table.GetNeighbors(r.Source)), len(table.GetNeighbors(r.Sink)))) <= strictLoadLimit
+		if !r.Strict {
+			r.Direction = plan.DirectionAny
+		}
 		if s.hasInstant() {
 			r.Weight = s.surveyor.weighSecondProof(pass.links[index])
 		}

@@ -39,6 +39,8 @@ const (
 	lateScreeningTime = 12 * time.Second
 	// The share of the links that may lack a screening pass, or may leave their control probe to the retries.
 	unscreenedShare, deferredControlShare = 0.002, 0.003
+	// With fixed origins a non-expiring relay copies the same neighbor, so minScreeningBatchCount batches run in any case.
+	minScreeningBatchCount = 12
 	// The screening may delay the map if the unstable pairs give screenedRiskShare of the high risk.
 	screenedRiskShare = 0.25
 	// A screening ends after the batches of maxScreeningPassCount passes in any case.
@@ -71,6 +73,8 @@ type pairProofs struct {
 	bracket               bracketState
 	// controlTimes holds the release times of the control batches since the latest wait.
 	controlTimes []time.Time
+	// variedBatchCount counts the results with varied origins.
+	variedBatchCount int
 	// openLayerCount counts the layers of the open batches. passLayerCount caches estimateLinkPassLayerCount until the next result, unless it is 0.
 	openLayerCount int
 	passLayerCount float64
@@ -84,6 +88,11 @@ type pairProofs struct {
 func (p *pairProofs) addResult(result *measurement.Result, table *pairs.Table, probingTime time.Duration) {
 	p.AddResult(result.Batch)
 	p.transits.AddResult(result)
+	if result.Batch.OriginRule == measurement.OriginsVaried {
+		if p.variedBatchCount++; p.variedBatchCount == minScreeningBatchCount {
+			p.unstableRiskExpiresAt = 0
+		}
+	}
 	use, isPaired := result.Batch.GetPairUse()
 	if isPaired {
 		p.lastResultAt = probingTime
@@ -193,8 +202,11 @@ func enterScreening(s *sequencer) {
 	restartSurvey(s)
 }
 
-// hasScreeningTime reports whether a further batch of the screening neither delays the next stage nor takes its gossip.
+// hasScreeningTime reports whether a further batch of the screening is among the first, or takes neither time nor gossip from the next stage.
 func hasScreeningTime(s *sequencer) bool {
+	if s.pairs.variedBatchCount < minScreeningBatchCount {
+		return true
+	}
 	if s.pairs.isRefreshed {
 		return getControlDelay(s) > 0 && hasSpareGossip(s, 1)
 	}

@@ -101,10 +101,8 @@ func (s *linkSurvey) surveyControlPass(link *infer.History, hasFirstProof, isOpt
 	case !s.canTakeRole(link.A) || !s.canTakeRole(link.B) || p.unavailable.Contains(link.A) || p.unavailable.Contains(link.B):
 		return false
 	}
-	table, loadLimit := s.state.GetTable(), s.sequencer.starLoadLimit
-	isStrict := loadLimit == 0 || float64(max(len(table.GetNeighbors(link.A)), len(table.GetNeighbors(link.B)))) <= loadLimit
-	proof := newReversedProof(link, isStrict)
-	proof.Weight, proof.HasFailed = s.surveyor.weighSecondProof(link), attemptCount > 0
+	proof := s.newControlProof(link)
+	proof.HasFailed = attemptCount > 0
 	if hasGapSource || hasGapSink {
 		if proof.Probe, proof.Direction, proof.Strict = probe, plan.DirectionRequired, true; hasGapSource {
 			proof.Source, proof.Sink = link.B, link.A
@@ -113,6 +111,21 @@ func (s *linkSurvey) surveyControlPass(link *infer.History, hasFirstProof, isOpt
 	}
 	s.addRequest(request{Proof: proof, probeCount: 1, needsExclusiveBatch: true, needsControlChannel: true, isOptional: isOptional})
 	return false
+}
+
+// newControlProof leaves the direction of a star to the planner. Few links between hubs fit into a layer, so they start first.
+func (s *linkSurvey) newControlProof(link *infer.History) plan.Proof {
+	table, loadLimit := s.state.GetTable(), s.sequencer.starLoadLimit
+	degreeA, degreeB := float64(len(table.GetNeighbors(link.A))), float64(len(table.GetNeighbors(link.B)))
+	proof := newReversedProof(link, loadLimit == 0 || max(degreeA, degreeB) <= loadLimit)
+	proof.Weight = s.surveyor.weighSecondProof(link)
+	switch {
+	case !proof.Strict:
+		proof.Direction, proof.Weight = plan.DirectionAny, proof.Weight*float32(starProofWeight*max(1, min(degreeA, degreeB)/loadLimit))
+	case loadLimit > 0:
+		proof.Weight *= strictProofWeight
+	}
+	return proof
 }
 
 // surveyFilledProof leaves out a link without a first proof, which cannot be published.

@@ -149,3 +149,23 @@ func TestPeerThatMissesTheDiscoveryKeepsItsLinks(t *testing.T) {
 		})
 	}
 }
+
+func TestScreeningDelaysTheMapOnlyWhereNonExpiringRelaysShow(t *testing.T) {
+	t.Parallel()
+	countScreeningBatches := func(relayCount int) (count int) {
+		network := sweeptest.NewRandomNetwork(120, 600, 5)
+		for index := range relayCount {
+			network.AddPeer(sweeptest.Peer{Hidden: true, KeepsChannels: true}, 5*time.Millisecond, index, 30+index, 60+index, 90+index)
+		}
+		run := startRunWithPairs(t, network)
+		run.PairWait = time.Second
+		checkMap(t, network, finishVerifiedRun(t, run))
+		for _, progress := range run.Progress {
+			if progress.Stage == measurement.StageScreen {
+				count++
+			}
+		}
+		return count
+	}
+	assert.Greater(t, countScreeningBatches(12), 5+countScreeningBatches(0))
+}
