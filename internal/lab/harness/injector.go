@@ -35,8 +35,8 @@ type injector struct {
 	reports     []FaultReport
 
 	mutex sync.Mutex
-	// fraction is the highest progress so far. It is 1 once a sweep has published.
-	fraction float64
+	// trigger has the Fraction 1 once a sweep has published.
+	trigger scenario.FaultTrigger
 }
 
 func (e *experiment) startInjector(ctx context.Context, local *cluster.Cluster) *injector {
@@ -62,9 +62,9 @@ func (i *injector) handleProgress(sweep status.Sweep) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if sweep.Outcome == measurement.OutcomePublished {
-		i.fraction = 1
+		i.trigger.Fraction = 1
 	} else if sweep.Progress != nil {
-		i.fraction = max(i.fraction, scenario.GetFaultProgress(sweep.Progress))
+		i.trigger.RecordProgress(sweep.Progress, time.Since(i.startedAt))
 	}
 }
 
@@ -100,12 +100,9 @@ func (i *injector) runFault(ctx context.Context, definition scenario.Fault, faul
 
 // isDue reports whether the run has reached share of the fault's time or progress.
 func (i *injector) isDue(definition scenario.Fault, share float64) bool {
-	if definition.At != nil {
-		return time.Since(i.startedAt).Seconds() >= share*definition.At.Seconds()
-	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	return i.fraction >= *definition.AtProgress*share
+	return i.trigger.IsDue(&definition, time.Since(i.startedAt), share)
 }
 
 // waitUntil returns false if the schedule ends while condition is false.

@@ -3,6 +3,8 @@ package scenario
 import (
 	"strings"
 	"time"
+
+	"gossipmap/internal/measurement"
 )
 
 // Action is what a fault does to its target.
@@ -34,12 +36,14 @@ const (
 // GetRegion returns NAME if the target has the form "region:NAME".
 func (t Target) GetRegion() (string, bool) { return strings.CutPrefix(string(t), "region:") }
 
-// Fault is one failure during the first sweep. Exactly one of At and AtProgress is set.
+// Fault is one failure during the first sweep. It has either AtProgress, or one or both of At and AtStage.
 type Fault struct {
 	At         *time.Duration `yaml:"at,omitempty"`
 	AtProgress *float64       `yaml:"at_progress,omitempty"`
-	Action     Action         `yaml:"action"`
-	Target     Target         `yaml:"target"`
+	// With AtStage, At counts from the first start of that stage.
+	AtStage measurement.Stage `yaml:"at_stage,omitempty"`
+	Action  Action            `yaml:"action"`
+	Target  Target            `yaml:"target"`
 	// Count is the number of probers or followers. Its default is 1.
 	Count int `yaml:"count"`
 	// Duration is the time until the target recovers. Zero means never.
@@ -64,12 +68,15 @@ const (
 
 func (f *Fault) validate(v *validator, key string, mapper *Mapper) {
 	switch {
-	case (f.At == nil) == (f.AtProgress == nil):
-		v.addError("%s needs exactly one of the keys at and at_progress", key)
+	case (f.At == nil && f.AtStage == "") == (f.AtProgress == nil):
+		v.addError("%s needs exactly one of the keys at and at_progress, or at_stage with an optional at", key)
 	case f.At != nil:
 		checkRange(v, key+".at", *f.At, 0, maxFaultTime)
-	default:
+	case f.AtProgress != nil:
 		checkRange(v, key+".at_progress", *f.AtProgress, 0, 1)
+	}
+	if f.AtStage != "" {
+		checkChoice(v, key+".at_stage", f.AtStage, faultStages...)
 	}
 	checkChoice(v, key+".action", f.Action,
 		ActionKill, ActionPause, ActionPartition, ActionSlow, ActionWipeDisk, ActionRestoreOldDisk, ActionClockStep)

@@ -8,14 +8,16 @@ import (
 
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/timeline"
+	"gossipmap/internal/measurement"
 )
 
 // electionTime is the virtual time from the failure of a leader to the start of the next.
 const electionTime = 1200 * time.Millisecond
 
-func (s *simulation) applyDueFaults(elapsed time.Duration, progress float64) {
+func (s *simulation) applyDueFaults(elapsed time.Duration, progress *measurement.Progress) {
+	s.trigger.RecordProgress(progress, elapsed)
 	s.faults = slices.DeleteFunc(s.faults, func(fault scenario.Fault) bool {
-		isDue := fault.At != nil && elapsed >= *fault.At || fault.AtProgress != nil && progress >= *fault.AtProgress
+		isDue := s.trigger.IsDue(&fault, elapsed, 1)
 		if isDue {
 			s.cluster.ApplyFault(fault)
 		}

@@ -96,8 +96,9 @@ type simulation struct {
 	network *virtual.Network
 	cluster *Cluster
 	// faults have not been applied yet.
-	faults []scenario.Fault
-	config *scenario.Scenario
+	faults  []scenario.Fault
+	trigger scenario.FaultTrigger
+	config  *scenario.Scenario
 	// sweepID is that of the latest sweep that the simulation has followed.
 	sweepID measurement.SweepID
 	tasks   map[measurement.SweepID][]timeline.Task

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/lab/timeline"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/status"
@@ -51,7 +50,7 @@ func (s *simulation) runSweep(ctx context.Context) (*Sweep, error) {
 			return nil, err
 		}
 		elapsed := s.network.GetWallTime().Sub(record.StartedAt)
-		s.applyDueFaults(elapsed, scenario.GetFaultProgress(&state.Progress))
+		s.applyDueFaults(elapsed, &state.Progress)
 		if s.options.TimeLimit > 0 && elapsed >= s.options.TimeLimit {
 			s.cluster.GetLeader().CancelSweep(id, s.network.GetWallTime(), func(bool) {})
 		}
