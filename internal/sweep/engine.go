@@ -95,7 +95,8 @@ func New(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (*E
 // Apply adds the next event. A result may belong to a batch that another engine
 // planned, so applying a sweep's saved events resumes it.
 func (e *Engine) Apply(event measurement.Event) {
-	if event.Stage != nil { // the other events imply it
+	if event.Stage != nil {
+		e.sequencer.applySavedStage(event.Stage.Stage)
 		return
 	}
 	e.proved = nil

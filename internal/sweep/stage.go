@@ -187,6 +187,27 @@ func (s *sequencer) requireExclusiveProofs(next measurement.Stage) measurement.S
 	return next
 }
 
+// applySavedStage repeats the decisions that a saved stage shows, and no other event. It has no effect on the engine that has made them.
+func (s *sequencer) applySavedStage(saved measurement.Stage) {
+	if s.pairs == nil {
+		return
+	}
+	switch saved {
+	case measurement.StageDiscover, measurement.StageScreen, measurement.StageWait, measurement.StageRefresh, measurement.StageControl:
+		if s.hasInstant() {
+			s.rejectInstant()
+		}
+		if saved == measurement.StageWait && s.pairs.hasControlBatch {
+			enterPairWait(s)
+		}
+	case measurement.StageBracket:
+		s.pairs.bracket.isOpen = s.pairs.bracket.isOpen || !s.hasInstant()
+	case measurement.StageProve:
+		s.pairs.bracket.isOpen = false
+	default:
+	}
+}
+
 // enterStage is the only function that sets s.stage.
 func (s *sequencer) enterStage(next measurement.Stage) {
 	s.stage = next
