@@ -40,6 +40,7 @@ type Command struct {
 	Shard        *bitset.BitSet              `cbor:",omitempty"`
 	Watches      []*Watch                    `cbor:",omitempty"`
 	Grants       []*Grant                    `cbor:",omitempty"`
+	Standing     *StandingGrant              `cbor:",omitempty"`
 	Checks       []Check                     `cbor:",omitempty"`
 	CutTasks     []CutTask                   `cbor:",omitempty"`
 	Acknowledged []measurement.ObservationID `cbor:",omitempty"`
@@ -176,7 +177,7 @@ func (c *Command) split() []*Command {
 	for grants := range slices.Chunk(c.Grants, 1) {
 		parts = append(parts, &Command{Grants: grants})
 	}
-	parts = append(parts, &Command{IsFleetSteady: c.IsFleetSteady, Checks: c.Checks, CutTasks: c.CutTasks, Acknowledged: c.Acknowledged})
+	parts = append(parts, &Command{Standing: c.Standing, IsFleetSteady: c.IsFleetSteady, Checks: c.Checks, CutTasks: c.CutTasks, Acknowledged: c.Acknowledged})
 	for _, part := range parts {
 		part.Term, part.SentAt = c.Term, c.SentAt
 	}

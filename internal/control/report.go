@@ -84,6 +84,7 @@ type Heartbeat struct {
 	// DialErrors, if it changed, counts the unconnected peers by their last error.
 	DialErrors *map[string]int `cbor:",omitempty"`
 	Anomalies  *Anomalies      `cbor:",omitempty"`
+	Standing   StandingStatus
 }
 
 // Anomalies are events that contradict the assumptions of a sweep.

@@ -41,7 +41,7 @@ func TestSweepResumesWithoutTheVotesOfLostProbers(t *testing.T) {
 }
 
 func TestSweepDoesNotEndBeforeItsStartUnderASlowClock(t *testing.T) {
-	s := startScriptedSweep(t)
+	s := startScriptedSweep(t, "--max-window=1m")
 	s.wallOffset = -8 * 24 * time.Hour
 	s.changeLeader()
 	s.advanceTime(timing.CapacityTimeout + time.Second)

@@ -15,8 +15,8 @@ import (
 	"gossipmap/internal/timing"
 )
 
-func startScriptedSweep(t *testing.T) *script {
-	s := newScript(t)
+func startScriptedSweep(t *testing.T, arguments ...string) *script {
+	s := newScript(t, arguments...)
 	s.connectProbers(0, "p0", "p1")
 	reply := s.requestSweep()
 	s.advanceTime(time.Second)
@@ -124,6 +124,19 @@ func TestRefusalsHaveCodes(t *testing.T) {
 	reply := s.requestSweep()
 	s.advanceTime(timing.StartTimeout + time.Second)
 	require.Equal(t, measurement.RefusalTooFewProbers, reply.ReasonCode)
+}
+
+func TestSweepWaitsForSilentProbersUntilItsWindowEnds(t *testing.T) {
+	for _, changesLeader := range []bool{false, true} {
+		s := startScriptedSweep(t, "--max-window=4m")
+		if s.disconnectProbers(); changesLeader {
+			s.changeLeader()
+		}
+		s.advanceTime(3 * timing.CapacityTimeout)
+		require.Equal(t, measurement.OutcomeRunning, s.getLatestSweep().Outcome)
+		s.advanceTime(timing.CapacityTimeout + time.Second)
+		require.Equal(t, measurement.RefusalTooFewProbers, s.getLatestSweep().ReasonCode)
+	}
 }
 
 func TestPauseOfTheLeaderDoesNotCountAsAShortage(t *testing.T) {

@@ -62,14 +62,15 @@ func (r *sweepRun) checkLimits(now time.Time) *measurement.RefusalError {
 		refusal = measurement.NewRefusal(measurement.RefusalUnreachable,
 			"no prober has reached any of the %d listed peers for %s; dial errors: %v", r.peerCount, timing.CapacityTimeout, r.listDialErrors(now))
 	}
-	// After a pause of the leader, no prober counts as working until its next heartbeat.
-	r.shortageTime, r.checkedAt = r.shortageTime+min(now.Sub(r.checkedAt), timing.Lease), now
+	r.countShortage(now)
 	if refusal == nil {
-		r.shortageTime = 0
-	} else if r.shortageTime > timing.CapacityTimeout {
+		r.shortageTime, r.outageTime = 0, 0
+	} else if r.isShortageFinal(now) {
 		return refusal
 	}
-	if r.view.progress == nil {
+	// The remaining probers would otherwise exceed max-prober-connections for hours.
+	isDisconnected := r.outageTime > timing.CapacityTimeout
+	if r.executor.SetDisconnected(isDisconnected); isDisconnected || r.view.progress == nil {
 		return nil
 	}
 	elapsed := r.readClusterTime(now).Sub(r.record.StartedAt)
@@ -77,6 +78,23 @@ func (r *sweepRun) checkLimits(now time.Time) *measurement.RefusalError {
 		refusal.Reason += "; " + describeDelay(r.view.progress, elapsed)
 	}
 	return refusal
+}
+
+// countShortage adds the time since its last call to outageTime if too few probers send heartbeats, and otherwise to shortageTime.
+func (r *sweepRun) countShortage(now time.Time) {
+	elapsed := min(now.Sub(r.checkedAt), timing.Lease) // after a pause of the leader, no prober works until its next heartbeat
+	if r.checkedAt = now; r.fleet.CountResponsive(now) < r.countRequiredProbers(r.peerCount) {
+		r.shortageTime, r.outageTime = 0, r.outageTime+elapsed
+	} else {
+		r.shortageTime, r.outageTime = r.shortageTime+elapsed, 0
+	}
+}
+
+// isShortageFinal reports whether a running sweep stops waiting for probers or peers. It waits out an outage of
+// probers while its window has room. Probers that send heartbeats and do not work need the operator.
+func (r *sweepRun) isShortageFinal(now time.Time) bool {
+	elapsed := max(r.readClusterTime(now).Sub(r.record.StartedAt), r.outageTime)
+	return r.shortageTime > timing.CapacityTimeout || r.outageTime > timing.CapacityTimeout && elapsed > r.record.Settings.MaxWindow
 }
 
 // updateFraction returns the fraction at elapsed. The engine's is as old as its latest event, so

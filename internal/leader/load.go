@@ -123,7 +123,7 @@ func (s *savedSweep) prepare(ctx context.Context, store Store, preparer *sweepPr
 // awaitProbers creates the executor once enough probers work.
 func (r *sweepRun) awaitProbers(now time.Time) {
 	refusal := r.checkProberCount(r.peerCount, now)
-	if refusal != nil && now.Sub(r.enteredAt) > timing.CapacityTimeout {
+	if r.countShortage(now); refusal != nil && r.isShortageFinal(now) {
 		r.refuseSweep(refusal, now)
 	}
 	if refusal != nil || now.Sub(r.startedAt) < timing.RegistrationTime || r.isResumed && r.awaitsClockVotes(now) {
@@ -137,7 +137,7 @@ func (r *sweepRun) awaitProbers(now time.Time) {
 	}
 	r.startRounds(&config)
 	r.addObservations(r.observations...)
-	r.anchor, r.checkedAt, r.executorConfig, r.observations = r.executor.GetAnchor(), now, execute.Config{}, nil
+	r.anchor, r.shortageTime, r.executorConfig, r.observations = r.executor.GetAnchor(), 0, execute.Config{}, nil
 	r.directory.read = r.runtime.OpenDirectory()
 	r.enterState(sweepMeasuring, now)
 }

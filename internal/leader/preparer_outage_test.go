@@ -78,6 +78,7 @@ func TestSuccessorRepeatsUnfinishedCleanup(t *testing.T) {
 
 func TestResumedSweepWithoutExecutorIsCleanedUp(t *testing.T) {
 	s := resumeChargedSweep(t, 3, new(recordingPreparer))
+	s.now = s.now.Add(s.config.Settings.MaxWindow)
 	s.advanceTime(2 * time.Minute)
 	require.Equal(t, measurement.RefusalTooFewProbers, s.getLatestSweep().ReasonCode)
 	require.Equal(t, s.getLatestSweep().ID, s.loadFinishedSweep())

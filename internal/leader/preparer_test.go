@@ -143,6 +143,7 @@ func TestResumedSweepTakesCostLimitOfLeader(t *testing.T) {
 
 func TestResumedSweepWithoutProbersRecordsWholeCost(t *testing.T) {
 	s := resumeChargedSweep(t, 21, new(recordingPreparer))
+	s.now = s.now.Add(s.config.Settings.MaxWindow)
 	s.advanceTime(2 * time.Minute)
 	require.Equal(t, measurement.RefusalTooFewProbers, s.getLatestSweep().ReasonCode)
 	require.EqualValues(t, 21, s.getLatestSweep().Cost)

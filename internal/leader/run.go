@@ -58,9 +58,9 @@ type sweepRun struct {
 
 	directory directoryPoller
 	roster    measurement.Roster
-	// shortageTime is how long the sweep had lacked probers or a reachable peer at checkedAt.
-	shortageTime time.Duration
-	checkedAt    time.Time
+	// At checkedAt, the sweep had lacked responsive probers for outageTime, or else working ones or a reachable peer for shortageTime.
+	outageTime, shortageTime time.Duration
+	checkedAt                time.Time
 }
 
 // enterState is the only transition function of sweepState.

@@ -11,7 +11,7 @@ import "time"
 // a hidden peer.
 //
 // Times are cluster times. A new leader moves the earlier ones forward by the time without a leader,
-// which only wall clocks can measure, so that no period is overstated.
+// as far as only wall clocks can measure that, so that no period is overstated.
 type ChannelHistory struct {
 	Slot Slot
 	// RelayedUntil is a time after which no peer has stored a message of an earlier batch on the channel.

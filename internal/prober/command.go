@@ -41,6 +41,9 @@ func (p *Prober) applyCommand(command *control.Command) {
 	for _, grant := range command.Grants {
 		p.applyGrant(grant)
 	}
+	if command.Standing != nil {
+		p.applyStandingGrant(command.Standing)
+	}
 	for _, check := range command.Checks {
 		p.applyCheck(check, command.IsFleetSteady)
 	}
@@ -60,6 +63,7 @@ func (p *Prober) applyScope(scope control.Scope) {
 		p.round = nil
 		p.slots, p.batches, p.checks = nil, nil, nil // the leader waits for the credits of an earlier sweep
 		p.writes, p.updates, p.sweepJoinedAt = nil, updateLog{}, now
+		p.standing.grant, p.standing.presencePeriod = nil, 0
 		if p.Configurer != nil && scope.Sweep != 0 {
 			p.logProtocolError(p.Configurer.ConfigureSweep(scope.Parameters))
 		}

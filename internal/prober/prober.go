@@ -95,6 +95,7 @@ type Prober struct {
 	// writes wait for their time or their credits. usedGrants holds the deadline of each grant.
 	writes     []*write
 	usedGrants map[grantKey]time.Duration
+	standing   standingState
 	// checks have not been submitted.
 	checks []*runningCheck
 	// tickQuota is the number of paced requests that may still start in this tick.
@@ -130,6 +131,7 @@ func (p *Prober) HandleTick(lag time.Duration) {
 		if p.hasConnectionChanged || p.unmaintainedTime >= maxMaintenanceInterval {
 			p.maintainPeers(now)
 		}
+		p.advanceStandingGrant(now)
 	}
 	p.refillQuota()
 	p.advanceWrites(now)

@@ -52,13 +52,13 @@ func (p *Prober) HandleCommand(sender control.Sender, command *control.Command, 
 }
 
 // applyLeaderTimeout ends a silent session, and frees the peers' connection slots for other
-// probers. The credits in use and the batches remain, because the sweep can continue.
+// probers unless a standing grant needs them. The credits in use and the batches remain, because the sweep can continue.
 func (p *Prober) applyLeaderTimeout(now time.Duration) {
 	if sender := p.session.sender; sender != nil && now-p.session.commandReceivedAt > timing.LeaderTimeout {
 		sender.Close()
 		p.CloseSession(sender)
 	}
-	if len(p.peersByIndex) > 0 && now-p.shardConfirmedAt > timing.LeaderTimeout {
+	if len(p.peersByIndex) > 0 && p.standing.grant == nil && now-p.shardConfirmedAt > timing.LeaderTimeout {
 		p.Logger.Warn("closing all peer connections: no leader has confirmed the shard", "timeout", timing.LeaderTimeout)
 		p.removeAllPeers()
 	}
@@ -118,6 +118,7 @@ func (p *Prober) sendHeartbeat(now time.Duration) {
 		ClockOrigin: p.scope.ClockOrigin, WallOrigins: p.Runtime.ReadWallOrigins(),
 		Sweep: p.scope.Sweep, SweepStartedAt: p.scope.SweepStartedAt, SweepJoinedAt: p.sweepJoinedAt,
 		Lag: p.Statistics.Lag, MaxLeg: p.maxLeg, Updates: p.updates.takeUnsent(), IsDialing: p.dials.hasFirstDials(),
+		Standing: p.describeStandingGrant(),
 	}
 	if !p.usable.Equal(s.reportedUsable) || !maps.Equal(p.slowPeers, s.reportedSlowPeers) {
 		s.reportedSlowPeers = maps.Clone(p.slowPeers)

@@ -20,8 +20,8 @@ type peerSlot struct {
 }
 
 type sentFrame struct {
-	// write is nil once the frame is answered or lost.
-	write        *write
+	// request is nil once the frame is answered or lost.
+	request      request
 	messageCount int
 	freeAt       time.Duration
 }
@@ -44,11 +44,11 @@ func (s *peerSlot) countCreditsInUse(now time.Duration) (count int) {
 	return count
 }
 
-// returnCredits frees the credits of the unanswered frame of w at freeAt.
-func (s *peerSlot) returnCredits(w *write, freeAt time.Duration) {
+// returnCredits frees the credits of the unanswered frame of sent at freeAt.
+func (s *peerSlot) returnCredits(sent request, freeAt time.Duration) {
 	for index := range s.frames {
-		if frame := &s.frames[index]; frame.write == w {
-			frame.write, frame.freeAt = nil, freeAt
+		if frame := &s.frames[index]; frame.request == sent {
+			frame.request, frame.freeAt = nil, freeAt
 		}
 	}
 }

@@ -139,6 +139,7 @@ func (s *Stream) HandleEcho(messages []gossip.Message, received Timestamp) {
 		switch {
 		case uint32(message.Channel>>32) != p.scope.ClusterID:
 			p.anomalies.HasForeignEcho, p.anomalies.HasForeignLayers = true, p.anomalies.HasForeignLayers || message.Sequence > 0
+			p.standing.grant = nil // only a leader can back off
 		case slices.Contains(p.scope.StagedVersions, *message):
 			p.anomalies.StagedEchoPeer = new(s.peer.index)
 		default:

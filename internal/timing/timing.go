@@ -92,6 +92,19 @@ const (
 	AbsenceHorizon = 10 * time.Second
 )
 
+// Standing grants. docs/budget.md has the argument.
+const (
+	// A standing grant is active from StandingDelay after the latest command, for at most StandingDuration from its issue.
+	StandingDelay    = 3 * time.Second
+	StandingDuration = 11 * time.Minute
+	// StandingLease is how long after a query without the fence a prober may send.
+	StandingLease = 4 * time.Second
+	// MaxClockError bounds the error of a conversion between the clocks of the leader and of a prober that gets grants.
+	MaxClockError = MaxTimeoutExtension / 2
+	// StandingLifetime bounds the time from a standing grant to the arrival of its last frame.
+	StandingLifetime = MaxClockError + StandingDuration + StandingDuration/MaxClockDriftInverse + StalledWriteLifetime
+)
+
 // Batches.
 const (
 	// ConnectTimeout is how long the first batch waits after the latest new connection.

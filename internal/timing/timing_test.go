@@ -13,6 +13,7 @@ func TestDurationsKeepTheirOrder(t *testing.T) {
 	for reason, durations := range map[string][]time.Duration{
 		"a silence escalates":                        {HeartbeatInterval + ProberTick, SuspectTimeout, TakeoverTimeout, ReassignTimeout},
 		"a working leader keeps its probers":         {CommandInterval, ReadinessTimeout, LeaderTimeout},
+		"a fence precedes a standing grant's start":  {CommandInterval + TakeoverTimeout + CreditReturn, Lease, StandingDelay, StandingLease, LeaderTimeout},
 		"an idle connection stays open":              {KeepaliveInterval + AnswerTimeout, gossip.IdleTimeout},
 		"a write can wait for its credits":           {gossip.FloodWindow, CreditReturn, WaveTime + CreditReturn + HeartbeatInterval, Lease},
 		"a paced write can wait for its credits":     {MaxSendWindow, WaveTime + MaxSendWindow + CreditReturn, Lease},

@@ -17,7 +17,7 @@ import (
 )
 
 // Each outage outlasts the control channels of one wait.
-const outagesInTwoWaits = "faults=[{at: 400s, action: kill, target: all_coordinators, duration: 75s}, {at: 900s, action: kill, target: all_coordinators, duration: 75s}]"
+const outagesInTwoWaits = "faults=[{at: 400s, action: kill, target: prober, count: 3, duration: 75s}, {at: 900s, action: kill, target: prober, count: 3, duration: 75s}]"
 
 // simulateRingWithEvictingKeeper has no time limit besides maxWindow. The keeper evicts the oldest fills.
 func simulateRingWithEvictingKeeper(t *testing.T, maxWindow time.Duration, overrides ...string) *simulator.Sweep {
@@ -62,7 +62,7 @@ func TestSweepWithoutTimeForAThirdWaitIsRefused(t *testing.T) {
 }
 
 // The outage overlaps the end of the time for which peers ignore the first fills.
-func TestLongOutageCostsOneFurtherWait(t *testing.T) {
+func TestLongOutageCostsAtMostOneFurtherWait(t *testing.T) {
 	const outageEnd = 1100 * time.Second
 	requireExactRing(t, simulateRingWithEvictingKeeper(t, outageEnd+800*time.Second, "faults=[{at: 500s, action: kill, target: all_coordinators, duration: 600s}]"))
 }

@@ -36,7 +36,7 @@ func TestKeeperThatRestartsBetweenTheProofsIsNoLink(t *testing.T) {
 }
 
 // The outage outlasts the control channels.
-const outageDuringTheWait = "faults=[{at: 300s, action: kill, target: all_coordinators, duration: 100s}]"
+const outageDuringTheWait = "faults=[{at: 300s, action: kill, target: prober, count: 3, duration: 100s}]"
 
 func TestLossOfTheControlChannelsRepeatsTheWait(t *testing.T) {
 	for _, delay := range []time.Duration{2 * time.Minute, 8 * time.Minute} { // in the first wait, and in the second

@@ -12,14 +12,6 @@ import (
 	"gossipmap/internal/platform/knownbug"
 )
 
-// The fixed test requires a map. Each outage is shorter than the expiry.
-func TestKnownBugRepeatedOutagesOfTheCoordinatorsPreventAMap(t *testing.T) {
-	const outage = ", action: kill, target: all_coordinators, duration: 50s}"
-	sweep := runSmallNetwork(t, simulator.Options{MaxWindow: 22 * time.Minute}, defaultReuse, "seed=9100", "network.unreachable_fraction=0",
-		"faults=[{at: 300s"+outage+", {at: 700s"+outage+", {at: 1100s"+outage+"]").Sweeps[0]
-	knownbug.RequireSymptom(t, "sweep-37", sweep.ReasonCode == measurement.RefusalWindow, "the outcome is %s: %s", sweep.Outcome, sweep.Reason)
-}
-
 // The fixed test requires the configured budget. No peer has a lower flood limit.
 func TestKnownBugSmallHiddenPoolsLowerTheBudget(t *testing.T) {
 	t.Parallel()

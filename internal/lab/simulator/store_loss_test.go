@@ -24,8 +24,13 @@ type clusterFixture struct {
 
 func newClusterFixture(t *testing.T, overrides ...string) *clusterFixture {
 	t.Helper()
-	config := parseScenario(t, append([]string{"network={peers: 60, links: 200, churn: {links_per_hour: 0}}"}, overrides...)...)
 	options := Options{TimeLimit: 10 * time.Minute, MapperFlags: []string{"--reused-channels=false"}}
+	return startClusterFixture(t, options, append([]string{"network={peers: 60, links: 200, churn: {links_per_hour: 0}}"}, overrides...)...)
+}
+
+func startClusterFixture(t *testing.T, options Options, overrides ...string) *clusterFixture {
+	t.Helper()
+	config := parseScenario(t, overrides...)
 	mapperConfig, err := buildMapperConfig(config, options)
 	require.NoError(t, err)
 	network, err := virtual.New(config)

@@ -22,6 +22,8 @@ type Reservation struct {
 	MessageCount, FrameSize, Allowance int
 	// LeaseEnd is a time after which the prober sends no frame of the write.
 	LeaseEnd time.Time
+	// IsStanding is true for a standing grant, which sends nothing while its holder has a leader.
+	IsStanding bool
 	// freeAt is zero until the write is confirmed.
 	freeAt time.Time
 }
@@ -60,8 +62,23 @@ type Ledger struct {
 	peakAt  time.Time
 }
 
-// GetAllowance returns the credits of peer that no prober but holder has.
+// GetAllowance returns the credits of peer that no prober but holder has. With holder 0, it
+// returns those that no write has, and so leaves out the standing grants.
 func (l *Ledger) GetAllowance(peer measurement.PeerIndex, holder uint64, now time.Time) int {
+	return l.countFreeCredits(peer, holder, holder != 0, now)
+}
+
+// CountStandingCredits returns the most credits of peer that the standing grant of a prober other than holder has.
+func (l *Ledger) CountStandingCredits(peer measurement.PeerIndex, holder uint64, now time.Time) (count int) {
+	for index := 0; int(peer) < len(l.accounts) && index < len(l.accounts[peer]); index++ {
+		if r := l.accounts[peer][index]; r.IsStanding && r.Holder != holder {
+			count = max(count, r.countInUse(now))
+		}
+	}
+	return count
+}
+
+func (l *Ledger) countFreeCredits(peer measurement.PeerIndex, holder uint64, countsStanding bool, now time.Time) int {
 	if int(peer) >= len(l.accounts) {
 		l.accounts = append(l.accounts, make([][]*Reservation, int(peer)+1-len(l.accounts))...)
 	}
@@ -70,16 +87,16 @@ func (l *Ledger) GetAllowance(peer measurement.PeerIndex, holder uint64, now tim
 	allowance := l.Limit
 	for index, r := range account {
 		if r.Holder != holder && !slices.ContainsFunc(account[:index], func(other *Reservation) bool { return other.Holder == r.Holder }) {
-			messageCount, highestAllowance := l.sumReservations(peer, r.Holder, now)
+			messageCount, highestAllowance := l.sumReservations(peer, r.Holder, countsStanding, now)
 			allowance -= min(messageCount, highestAllowance)
 		}
 	}
 	return allowance
 }
 
-func (l *Ledger) sumReservations(peer measurement.PeerIndex, holder uint64, now time.Time) (messageCount, highestAllowance int) {
+func (l *Ledger) sumReservations(peer measurement.PeerIndex, holder uint64, countsStanding bool, now time.Time) (messageCount, highestAllowance int) {
 	for _, r := range l.accounts[peer] {
-		if r.Holder == holder {
+		if r.Holder == holder && (countsStanding || !r.IsStanding) {
 			messageCount, highestAllowance = messageCount+r.countInUse(now), max(highestAllowance, r.Allowance)
 		}
 	}
@@ -89,8 +106,8 @@ func (l *Ledger) sumReservations(peer measurement.PeerIndex, holder uint64, now 
 // Reserve lowers r.Allowance to what peer has room for. It adds r, and returns true,
 // unless the write would then need more than one flood window.
 func (l *Ledger) Reserve(peer measurement.PeerIndex, r *Reservation, now time.Time) bool {
-	allowance := l.GetAllowance(peer, r.Holder, now)
-	messageCount, highestAllowance := l.sumReservations(peer, r.Holder, now)
+	allowance := l.countFreeCredits(peer, r.Holder, true, now)
+	messageCount, highestAllowance := l.sumReservations(peer, r.Holder, true, now)
 	messageCount += r.MessageCount
 	r.Allowance = min(r.Allowance, allowance) // not only messageCount: a later write can be sent first
 	if r.Allowance < r.MessageCount || min(messageCount, highestAllowance) > allowance || l.IsBlocked != nil && l.IsBlocked(peer) {

@@ -7,7 +7,6 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/budget"
-	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/leader/grant"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
@@ -17,7 +16,7 @@ import (
 const (
 	allCanaries measurement.CanaryMask = 1<<measurement.CanaryCount - 1
 	// The versions of each round replace those of the one before at any bump, and none replaces the blocker of a fill.
-	maxRoundCount = 20 / channel.RenewalRankShift
+	maxRoundCount = 20 / measurement.RenewalRankShift
 	// maxOmittedCount canaries are not worth a seed or a burst of their own.
 	maxOmittedCount = measurement.MaxCanaryBurst - minCanaryCount
 	// maxBurstDelay is how long a burst waits for room for half of its canaries.
@@ -118,7 +117,7 @@ func (t *Test) startBurst(startAt, now time.Time) int {
 		t.round.remaining, t.record.Injected = t.round.remaining&^due, t.record.Injected|due
 	}
 	if t.round.remaining &^= canaries; t.round.rank == 0 {
-		t.round.rank = 1 << (t.record.RoundCount * channel.RenewalRankShift)
+		t.round.rank = 1 << (t.record.RoundCount * measurement.RenewalRankShift)
 		t.record.RoundCount, t.hasInjected = t.record.RoundCount+1, true
 	}
 	b := t.addBurst(canaries, startAt)
@@ -209,7 +208,7 @@ func (t *Test) advanceBurst(b *burst, now time.Time) {
 			return true
 		case !t.Pool.Placement.IsAvailable(peer):
 			return t.Pool.Placement.IsStable(now)
-		case !t.Pool.GrantExchange(group, peer, t.buildVersions(peer, limitCanaries(t.roles.Sources[peer]&b.canaries, t.Pool.Issuer.GetCapacity(peer)))):
+		case !group.AddOwnerExchange(peer, t.buildVersions(peer, limitCanaries(t.roles.Sources[peer]&b.canaries, t.Pool.Issuer.GetCapacity(peer))), t.Pool.Placement):
 			return false
 		}
 		b.openCount++

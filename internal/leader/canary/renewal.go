@@ -6,7 +6,6 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/control"
 	"gossipmap/internal/leader/budget"
-	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/leader/grant"
 	"gossipmap/internal/measurement"
 )
@@ -47,7 +46,7 @@ func (t *Test) advanceRenewal(now time.Time) {
 	group.SendWindow = t.Pool.SendWindow
 	for _, peer := range selectPeers(r.missing, due) {
 		canaries := limitCanaries(r.missing[peer]&due, t.Guard.Limit/budget.MinLimit)
-		if t.Pool.GrantExchange(group, peer, t.getRenewalPayload(canaries)) {
+		if group.AddOwnerExchange(peer, t.getRenewalPayload(canaries), t.Pool.Placement) {
 			r.missing[peer] &^= canaries
 		}
 		if r.missing[peer] != 0 && placement.Roster.Listed[peer] {
@@ -64,7 +63,7 @@ func (t *Test) advanceRenewal(now time.Time) {
 func (t *Test) getRenewalPayload(canaries measurement.CanaryMask) *control.Payload {
 	if t.renewal.payloads[canaries] == nil {
 		t.renewal.payloads[canaries] = t.buildPayload(canaries, func(id uint64, _ uint8) gossip.Message {
-			return channel.NewRenewalPayload(id, t.record.RenewalCount-1).Messages[0]
+			return measurement.RenewalID{Channel: id, Index: t.record.RenewalCount - 1}.NewMessage()
 		})
 	}
 	return t.renewal.payloads[canaries]

@@ -75,7 +75,7 @@ func (t *Test) End() {
 func (t *Test) HasTimes() bool { return len(t.record.Channels) > 0 }
 
 // CorrectTimes implements channel.ClockUser.
-func (t *Test) CorrectTimes(_, clockLag time.Duration, _ time.Time) {
+func (t *Test) CorrectTimes(clockLag time.Duration, _ time.Time) {
 	for index, c := range t.record.Channels {
 		t.record.Channels[index].RelayedAt = c.RelayedAt.Add(-clockLag)
 	}

@@ -145,7 +145,7 @@ func (t *Test) stepChannels(now time.Time) {
 	t.stepBursts(now)
 	switch {
 	case len(t.record.Channels) == 0, t.record.HasPassed:
-	case t.getAgePercent(now) >= 100, t.record.RenewalCount == channel.MaxRenewalCount, t.round != nil && t.round.rank == 0 && t.record.RoundCount == maxRoundCount:
+	case t.getAgePercent(now) >= 100, t.record.RenewalCount == measurement.MaxRenewalCount, t.round != nil && t.round.rank == 0 && t.record.RoundCount == maxRoundCount:
 		t.Restart()
 	case t.getIdleTime(t.getDueCanaries(now), now) > 2*t.getLifetime(): // new canaries take less time than channels that are as old
 		t.Restart()

@@ -4,6 +4,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
+
+	"gossipmap/internal/measurement"
 
 	"github.com/bits-and-blooms/bitset"
 	"github.com/stretchr/testify/require"
@@ -33,4 +36,12 @@ func TestHoldersAreThePeersAtWhichTheChannelCanBeAlive(t *testing.T) {
 			require.Equal(t, now-storedAt <= lifetime, holders == nil || holders.Test(peer))
 		}
 	}
+}
+
+func TestStandingPeriodKeepsItsPeersMembersOfEveryChannel(t *testing.T) {
+	const lifetime = time.Minute
+	period := &renewalRecord{StartedAt: 30 * time.Second, EndedAt: 10 * time.Minute, Peers: bitset.New(2).Set(1)}
+	c := &Channel{Record: Record{Lacking: &bitset.BitSet{}}, standing: &standingPeriods{Renewals: []*renewalRecord{period}}}
+	require.Equal(t, []measurement.PeerIndex{1}, ListIndexes(c.listHolders(period.EndedAt+lifetime, lifetime)))
+	require.Empty(t, ListIndexes(c.listHolders(period.EndedAt+lifetime+1, lifetime)))
 }

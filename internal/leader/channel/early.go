@@ -39,7 +39,7 @@ func (p *Pool) startEarlyRenewals(now time.Time) {
 		if !slices.ContainsFunc(available, c.hasLost) {
 			servedCount++
 		}
-		if now.Sub(c.earlyRenewalAt) <= interval || p.getAge(c, now) <= interval || c.RenewalCount >= MaxRenewalCount {
+		if now.Sub(c.earlyRenewalAt) <= interval || p.getAge(c, now) <= interval || c.RenewalCount >= measurement.MaxRenewalCount {
 			continue
 		}
 		peers := slices.DeleteFunc(slices.Clone(available), c.hasLost)

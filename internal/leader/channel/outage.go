@@ -13,9 +13,9 @@ import (
 type ClockUser interface {
 	// HasTimes reports whether it has saved any.
 	HasTimes() bool
-	// CorrectTimes takes a lower bound of the time without a leader, and an upper bound of the lag of cluster time.
-	CorrectTimes(shortestOutage, clockLag time.Duration, now time.Time)
-	// DiscardTimes replaces CorrectTimes if those bounds are unknown.
+	// CorrectTimes takes an upper bound of the lag of cluster time.
+	CorrectTimes(clockLag time.Duration, now time.Time)
+	// DiscardTimes replaces CorrectTimes if that bound is unknown.
 	DiscardTimes(now time.Time)
 }
 
@@ -30,17 +30,21 @@ func (p *Pool) hasTimes() bool {
 	return len(p.channels) > 0 || slices.ContainsFunc(p.ClockUsers, ClockUser.HasTimes)
 }
 
-// AccountForOutage lets the ClockUsers correct their times for the period without a leader. Only its
-// first call has an effect, and must precede this leader's first release and first save.
+// AccountForOutage advances the pool's clock by a lower bound of the time without a leader, and lets the ClockUsers correct their times.
+// Only its first call has an effect, and must precede this leader's first release and first save.
 func (p *Pool) AccountForOutage(now time.Time) {
 	saved := p.predecessor
 	if p.predecessor = nil; saved == nil {
 		return
 	}
 	savedAt, uncertainty, isKnown := p.Issuer.Fleet.DateReadings(saved.ProberClocks)
+	clockLag := max(0, saved.ClusterTime.Sub(p.Anchor.Convert(savedAt))+uncertainty)
+	if isKnown { // without clockLag, a saved time could become an earlier cluster time than a batch has stated
+		p.origin = p.origin.Add(-max(0, saved.SavedAt-p.ReadClock(savedAt)-uncertainty-clockLag))
+	}
 	for _, user := range p.ClockUsers {
 		if isKnown {
-			user.CorrectTimes(max(0, saved.SavedAt-p.ReadClock(savedAt)-uncertainty), max(0, saved.ClusterTime.Sub(p.Anchor.Convert(savedAt))+uncertainty), now)
+			user.CorrectTimes(clockLag, now)
 		} else {
 			user.DiscardTimes(now)
 		}

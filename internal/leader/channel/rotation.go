@@ -102,7 +102,7 @@ func (p *Pool) hasVanishedPeers() bool { return !p.Placement.Available.IsSuperSe
 // countFreshChannels counts the ordinary channels that have a third of their renewals and sequences left.
 func (p *Pool) countFreshChannels() (count int) {
 	for _, c := range p.listOrdinaryChannels() {
-		if c.RenewalCount < MaxRenewalCount*2/3 && c.NextSlot.ReleaseSequence < maxSequenceCount*2/3 {
+		if c.RenewalCount < measurement.MaxRenewalCount*2/3 && c.NextSlot.ReleaseSequence < maxSequenceCount*2/3 {
 			count++
 		}
 	}

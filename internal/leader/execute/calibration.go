@@ -58,6 +58,7 @@ func (h *calibrationHost) startCalibrator(config Config, now time.Time) error {
 	calibration.Discontinuity, err = findDiscontinuity(&config, h.anchor)
 	err = errors.Join(err, state.DecodeValue(config.State, state.CalibrationKey, &calibration.State), state.DecodeValue(config.State, state.CountersKey, &saved))
 	calibration.IsRestored, calibration.PredecessorStoppedAt = saved.RestoreCount != config.RestoreCount, h.anchor.Convert(config.PredecessorStoppedAt)
+	calibration.State.PresencePeriod = max(calibration.State.PresencePeriod, config.Fleet.GetPresencePeriod(h.sweep.ID))
 	h.calibrator = calibrate.New(calibration, h, h.anchor.Convert(now))
 	return err
 }

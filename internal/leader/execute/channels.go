@@ -26,9 +26,19 @@ func (e *Executor) stepChannels(now time.Time) {
 	e.pool.AreCreditsNeeded, e.pool.PrefersJoiners = e.pairs.NeedsCredits(now), e.sweep.ReusesChannels()
 	e.pool.RecordRelays(relays, now)
 	e.pool.Step(now)
+	e.pool.IssueStandingGrants(e.calibrator.ListPresencePeers, e.counters.ClusterID, now)
 	e.pairs.Step(relays, now)
 	e.canaries.Step(!e.backoff.IsActive(now), now)
 	e.delayOpenBatch()
+}
+
+// followStandingGrants accounts for the messages of the probers that have had no leader.
+func (e *Executor) followStandingGrants(now time.Time) {
+	e.pool.FollowStandingGrants(now)
+	e.calibrator.RecordPresence(e.fleet.GetPresencePeriod(e.sweep.ID))
+	if e.issuer.HasEarlierStandingGrant() {
+		e.quietUntil = clock.GetLater(e.quietUntil, now.Add(timing.CreditReturn))
+	}
 }
 
 func (b *batch) describeRelay() channel.Relay {

@@ -21,7 +21,7 @@ func (e *Executor) GetRefusal() *measurement.RefusalError { return e.refusal }
 // GetWaitingStage returns the stage that keeps the engine's batches from running, or "".
 func (e *Executor) GetWaitingStage(now time.Time) measurement.Stage {
 	switch {
-	case e.backoff.IsActive(now), e.calibrator.IsNetworkOccupied():
+	case e.backoff.IsActive(now), e.calibrator.IsNetworkOccupied(), e.issuer.HasEarlierStandingGrant():
 		return measurement.StageBackOff
 	case !e.rules.isReady:
 		return measurement.StageCalibrate
@@ -45,7 +45,6 @@ func (e *Executor) handleAnomalies(now time.Time) {
 		e.breaker.RecordIncompleteWrites(anomalies.IncompleteWriteCount, now)
 	}
 	e.fleet.Anomalies = nil
-	e.placement.SetSuspended(e.backoff.IsDisconnected(now), now)
 	if burstTime, isKnown := e.guard.GetBurstTime(); e.isBeaconDue && e.calibrator.CanSendMessages() && isKnown && now.After(burstTime) {
 		e.sendBeacon(now)
 	}

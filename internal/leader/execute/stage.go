@@ -119,6 +119,9 @@ func (s stager) stagePeer(b *batch, group, farGroup *grant.Group, peer measureme
 	if progress.openWriteCount > 0 && len(senders) > 0 { // the stalled write keeps more credits until its lease ends
 		count = min(count, s.issuer.Ledger.GetAllowance(peer, senders[0].Incarnation, now))
 	}
+	if len(senders) > 0 { // so does the standing grant of another prober, until that is replaced or fenced
+		count = min(count, s.guard.Limit-s.issuer.Ledger.CountStandingCredits(peer, senders[0].Incarnation, now))
+	}
 	if count > 0 {
 		write := control.Write{Peer: peer, Layers: b.selectLayers(peer, missing, count), Allowance: max(count, s.issuer.GetOwnerAllowance(peer, s.placement))}
 		if isFar && capacity < s.guard.Limit { // two round trips and a wait for credits can outlast the lease

@@ -186,6 +186,12 @@ func (e *Executor) restoreEntry(key string, config Config, now time.Time) error 
 		default:
 			discardAfter(gossip.ChannelExpiry, key, planKey)
 		}
+	case strings.HasPrefix(key, state.StandingPrefix):
+		var record grant.StandingRecord
+		if err := state.DecodeValue(config.State, key, &record); err != nil {
+			return err
+		}
+		e.issuer.RestoreStandingGrant(record, config.PredecessorStoppedAt, now)
 	case strings.HasPrefix(key, state.GrantPrefix):
 		var record grant.Record
 		if err := state.DecodeValue(config.State, key, &record); err != nil {

@@ -229,6 +229,16 @@ func (f *Fleet) ListTimes(sweep measurement.SweepID, now time.Time) (wallTimes, 
 	return wallTimes, clusterTimes
 }
 
+// GetPresencePeriod returns the latest control.StandingStatus.PresencePeriod of the probers of sweep.
+func (f *Fleet) GetPresencePeriod(sweep measurement.SweepID) (period int64) {
+	for _, p := range f.Probers {
+		if p.Heartbeat.Sweep == sweep {
+			period = max(period, p.Heartbeat.Standing.PresencePeriod)
+		}
+	}
+	return period
+}
+
 // ListProbers returns the state of every known prober.
 func (f *Fleet) ListProbers(now time.Time) []status.Prober {
 	probers := []status.Prober{}

@@ -155,6 +155,14 @@ func (p *Placement) ListSenders(peer measurement.PeerIndex) []*Prober {
 	return senders
 }
 
+// FindSteadySender returns the prober that is the first sender of peer while none is briefly silent, or nil.
+func (p *Placement) FindSteadySender(peer measurement.PeerIndex) *Prober {
+	if len(p.senders[peer]) == 0 {
+		return nil
+	}
+	return slices.MinFunc(p.senders[peer], func(a, b *Prober) int { return p.compareSenders(peer, a, b, a.speed+1, b.speed+1) })
+}
+
 // CountWitnessCredits returns 1 if the second sender of peer is fast enough to inject its
 // releases, which takes a credit, and otherwise 0.
 func (p *Placement) CountWitnessCredits(peer measurement.PeerIndex) int {
@@ -354,6 +362,10 @@ func (p *Placement) updateAvailability(peer measurement.PeerIndex, connectDeadli
 // sortSenders puts the owner before the witness, and that before a prober from which the
 // peer is moving, unless their health or their round trips differ, or one connection is flapping.
 func (p *Placement) sortSenders(peer measurement.PeerIndex) {
+	slices.SortStableFunc(p.senders[peer], func(a, b *Prober) int { return p.compareSenders(peer, a, b, a.preference, b.preference) })
+}
+
+func (p *Placement) compareSenders(peer measurement.PeerIndex, a, b *Prober, preferenceA, preferenceB float64) int {
 	getSlot := func(prober *Prober) int {
 		for slot, index := range p.placements[peer] {
 			if index != shard.None && p.fleet.Probers[index] == prober {
@@ -362,10 +374,8 @@ func (p *Placement) sortSenders(peer measurement.PeerIndex) {
 		}
 		return len(p.placements[peer])
 	}
-	slices.SortStableFunc(p.senders[peer], func(a, b *Prober) int {
-		if min(a.preference, b.preference) > 1 && a.isFlapping(peer) != b.isFlapping(peer) {
-			return a.losses[peer].count - b.losses[peer].count
-		}
-		return cmp.Or(cmp.Compare(b.preference, a.preference), cmp.Compare(a.SlowPeers[peer], b.SlowPeers[peer]), getSlot(a)-getSlot(b))
-	})
+	if min(preferenceA, preferenceB) > 1 && a.isFlapping(peer) != b.isFlapping(peer) {
+		return a.losses[peer].count - b.losses[peer].count
+	}
+	return cmp.Or(cmp.Compare(preferenceB, preferenceA), cmp.Compare(a.SlowPeers[peer], b.SlowPeers[peer]), getSlot(a)-getSlot(b))
 }

@@ -1,6 +1,7 @@
 package grant
 
 import (
+	"gossipmap/internal/control"
 	"gossipmap/internal/leader/fleet"
 	"gossipmap/internal/measurement"
 )
@@ -12,4 +13,11 @@ func (i *Issuer) GetOwnerAllowance(peer measurement.PeerIndex, placement *fleet.
 		return i.Ledger.Limit
 	}
 	return i.Ledger.Limit - placement.CountWitnessCredits(peer)
+}
+
+// AddOwnerExchange reports whether it has granted payload to the first sender of peer. The witness keeps a credit for a release.
+func (g *Group) AddOwnerExchange(peer measurement.PeerIndex, payload *control.Payload, placement *fleet.Placement) bool {
+	senders := placement.ListSenders(peer)
+	write := control.Write{Peer: peer, Allowance: max(len(payload.Messages), g.issuer.GetOwnerAllowance(peer, placement))}
+	return len(senders) > 0 && g.AddExchange(senders[0], write, payload) != nil
 }

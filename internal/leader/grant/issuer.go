@@ -90,6 +90,8 @@ type Issuer struct {
 
 	// grants is ordered by ID. unsent holds those of this step.
 	grants, unsent []*Grant
+	// standing is ordered by ID.
+	standing []*Standing
 	// stalledCredits holds the credits that stalled writes keep after their lease, by peer.
 	stalledCredits map[measurement.PeerIndex]int
 	// failures holds the writes that have failed since the last answered one of their kind. Those
@@ -146,6 +148,7 @@ func (g *Grant) EndWrite(peer measurement.PeerIndex, result Result) {
 // Update finds the stalled writes, and ends those that can no longer arrive.
 func (i *Issuer) Update(now time.Time) {
 	i.stalledCredits = map[measurement.PeerIndex]int{}
+	i.updateStandingGrants(now)
 	i.grants = slices.DeleteFunc(i.grants, func(g *Grant) bool {
 		holder := i.Fleet.FindProber(g.Prober, g.Incarnation)
 		g.IsStalled = holder == nil || !holder.IsHeardWithin(timing.TakeoverTimeout, now) || now.Sub(g.leaseEnd) > timing.GrantTimeout
@@ -205,9 +208,9 @@ func (i *Issuer) GetCommonCapacity(placement *fleet.Placement) int {
 	return capacities[min(usefulIndex, placement.GetToleratedCount())]
 }
 
-// IsSettled reports whether every open write is stalled.
+// IsSettled reports whether every open write is stalled, and every standing grant of this sweep has ended.
 func (i *Issuer) IsSettled() bool {
-	return !slices.ContainsFunc(i.grants, func(g *Grant) bool { return !g.IsStalled })
+	return len(i.ListStandingGrants()) == 0 && !slices.ContainsFunc(i.grants, func(g *Grant) bool { return !g.IsStalled })
 }
 
 // RepeatGrants queues the open grants of a prober with a new session.

@@ -29,6 +29,8 @@ const (
 	maxSurveyFactor = 3
 	// The test is repeated if it misses the moment at which peers accept the channel by over maxPollGap, as after an outage.
 	maxPollGap = 10 * time.Second
+	// Until then it gets a further channel after every backupExpiryCount expiries, so that a repetition need not wait for a new one.
+	backupExpiryCount = 2
 )
 
 // ignoreResult holds the best bounds of the tests so far.
@@ -39,14 +41,20 @@ type ignoreResult struct {
 	IsPrecise bool
 }
 
-// ignoreRecord is the saved part of an ignoreTest.
-type ignoreRecord struct {
-	// Channel was released at the cluster time ReleasedAt. Peers is nil until it has spread.
-	Channel    uint64
+// ignoredChannel is a channel that nobody renews.
+type ignoredChannel struct {
+	// ID was released at the cluster time ReleasedAt. Peers is nil until it has spread.
+	ID         uint64
 	ReleasedAt time.Time
 	// Peers had relayed it by RelayedUntil, and have not accepted it again.
 	Peers        *bitset.BitSet
 	RelayedUntil channel.Time
+}
+
+// ignoreRecord is the saved part of an ignoreTest.
+type ignoreRecord struct {
+	// Channels is ordered by age. The running test has the first.
+	Channels []*ignoredChannel
 	// RejectedAges holds a lower bound of the latest age at which each polled peer ignored the channel.
 	RejectedAges map[measurement.PeerIndex]time.Duration
 	// EndAges holds those of the sampled peers that have accepted it since.
@@ -56,7 +64,7 @@ type ignoreRecord struct {
 	SurveyAge, AcceptedAge time.Duration
 	// LateCount counts the sampled peers that accepted it over maxPollGap after their last rejection.
 	LateCount int
-	// Result is nil until the first test has ended. It outlasts the other fields.
+	// Result is nil until the first test has ended. It outlasts the fields of the running test.
 	Result *ignoreResult
 }
 
@@ -71,19 +79,21 @@ type ignoreTest struct {
 }
 
 // needsChannel reports whether the test must get a channel.
-func (t *ignoreTest) needsChannel() bool {
-	return t.record.Channel == 0 && (t.record.Result == nil || !t.record.Result.IsPrecise)
+func (t *ignoreTest) needsChannel(now time.Time) bool {
+	channels, result := t.record.Channels, t.record.Result
+	return (result == nil || !result.IsPrecise) &&
+		(len(channels) == 0 || t.pool.Anchor.Convert(now).Sub(channels[len(channels)-1].ReleasedAt) > backupExpiryCount*t.pool.GetLongestExpiry())
 }
 
-// setChannel takes a channel whose first sequence is being released.
-func (t *ignoreTest) setChannel(id uint64, now time.Time) {
-	t.record = ignoreRecord{Channel: id, ReleasedAt: t.pool.Anchor.Convert(now), RejectedAges: map[measurement.PeerIndex]time.Duration{}, Result: t.record.Result}
+// addChannel takes a channel whose first sequence is being released.
+func (t *ignoreTest) addChannel(id uint64, now time.Time) {
+	t.record.Channels = append(t.record.Channels, &ignoredChannel{ID: id, ReleasedAt: t.pool.Anchor.Convert(now)})
 	t.saveRecord(now)
 }
 
-// restart discards the channel.
-func (t *ignoreTest) restart(now time.Time) {
-	t.record = ignoreRecord{Result: t.record.Result}
+// restart discards the running test, and the oldest channelCount channels.
+func (t *ignoreTest) restart(channelCount int, now time.Time) {
+	t.record = ignoreRecord{Channels: t.record.Channels[channelCount:], Result: t.record.Result}
 	t.saveRecord(now)
 }
 
@@ -115,31 +125,30 @@ func (t *ignoreTest) getUsualAge() time.Duration {
 // step takes the released batches that can still cause a message, and polls the peers that are due.
 func (t *ignoreTest) step(relays []channel.Relay, now time.Time) {
 	p, r := t.pool, &t.record
+	r.Channels = slices.DeleteFunc(r.Channels, func(tested *ignoredChannel) bool { return tested.Peers == nil && !t.recordSpread(tested, relays, now) })
 	switch {
-	case r.Channel == 0:
-	case r.Peers == nil:
-		t.recordSpread(relays, now)
-	case p.Expiry.Longest == 0 || p.ReadClock(now) < r.RelayedUntil+p.GetLifetime(): // a poll would renew the channel
+	case len(r.Channels) == 0 || r.Channels[0].Peers == nil:
+	case p.Expiry.Longest == 0 || p.ReadClock(now) < r.Channels[0].RelayedUntil+p.GetLifetime(): // a poll would renew the channel
 	case now.After(t.nextStepAt) && p.Placement.IsStable(now):
 		t.nextStepAt = now.Add(timing.MaintenanceInterval)
 		t.advanceTest(now)
 	}
 }
 
-func (t *ignoreTest) recordSpread(relays []channel.Relay, now time.Time) {
-	index := slices.IndexFunc(relays, func(relay channel.Relay) bool { return relay.Slot.Channel == t.record.Channel })
-	if index < 0 {
-		t.restart(now)
-	} else if relay := relays[index]; !relay.SpreadEndedAt.IsZero() {
-		t.record.Peers, t.record.RelayedUntil = relay.Echoed.Clone(), t.pool.ReadClock(relay.SpreadEndedAt)+t.pool.EchoUncertainty
+// recordSpread reports whether tested is among relays.
+func (t *ignoreTest) recordSpread(tested *ignoredChannel, relays []channel.Relay, now time.Time) bool {
+	index := slices.IndexFunc(relays, func(relay channel.Relay) bool { return relay.Slot.Channel == tested.ID })
+	if index >= 0 && !relays[index].SpreadEndedAt.IsZero() {
+		tested.Peers, tested.RelayedUntil = relays[index].Echoed.Clone(), t.pool.ReadClock(relays[index].SpreadEndedAt)+t.pool.EchoUncertainty
 		t.saveRecord(now)
 	}
+	return index >= 0
 }
 
 func (t *ignoreTest) advanceTest(now time.Time) {
-	p, r := t.pool, &t.record
-	remaining := channel.ListIndexes(r.Peers.Intersection(&p.Placement.Available).Intersection(p.Tested).Difference(&p.NonExpiring))
-	age := p.Anchor.Convert(now).Sub(r.ReleasedAt)
+	p, r, tested := t.pool, &t.record, t.record.Channels[0]
+	remaining := channel.ListIndexes(tested.Peers.Intersection(&p.Placement.Available).Intersection(p.Tested).Difference(&p.NonExpiring))
+	age := p.Anchor.Convert(now).Sub(tested.ReleasedAt)
 	if r.SurveyAge == 0 {
 		if remaining = remaining[:min(len(remaining), max(0, ignoreSampleSize-len(r.EndAges)))]; len(r.EndAges) > len(remaining) {
 			r.SurveyAge = age
@@ -150,7 +159,7 @@ func (t *ignoreTest) advanceTest(now time.Time) {
 		return
 	}
 	if len(remaining)+len(r.EndAges) == 0 && p.Placement.Available.Any() { // all of its peers have left
-		t.restart(now)
+		t.restart(1, now)
 	} else if !p.AreCreditsNeeded {
 		t.pollPeers(remaining, now)
 	}
@@ -169,16 +178,19 @@ func (t *ignoreTest) completeTest(now time.Time) {
 	if earlier := r.Result; earlier != nil && !result.IsPrecise {
 		result.AcceptedAge, result.Duration = min(result.AcceptedAge, earlier.AcceptedAge), max(result.Duration, earlier.Duration)
 	}
-	r.Result = result
-	t.restart(now)
+	if r.Result = result; result.IsPrecise {
+		t.restart(len(r.Channels), now)
+	} else {
+		t.restart(1, now)
+	}
 }
 
 func (t *ignoreTest) pollPeers(peers []measurement.PeerIndex, now time.Time) {
-	p, id := t.pool, t.record.Channel
-	probe := []gossip.Message{{Channel: id, Sequence: channel.FirstRenewalSequence, Rank: 1}}
+	p, tested := t.pool, t.record.Channels[0]
+	probe := []gossip.Message{{Channel: tested.ID, Sequence: measurement.FirstRenewalSequence, Rank: 1}}
 	payload, interval := &control.Payload{Messages: probe, Query: probe}, max(ignorePollInterval, ignoreCreditInverse*time.Second/time.Duration(p.Issuer.Ledger.Limit))
 	group := p.Issuer.NewGroup(0, func(result grant.Result) {
-		if t.record.Channel == id {
+		if slices.Contains(t.record.Channels, tested) {
 			t.recordAnswer(result, now)
 		}
 	}, now)
@@ -187,22 +199,25 @@ func (t *ignoreTest) pollPeers(peers []measurement.PeerIndex, now time.Time) {
 	}
 	maps.DeleteFunc(t.polls, func(_ measurement.PeerIndex, dueAt time.Time) bool { return !now.Before(dueAt) })
 	for _, peer := range peers {
-		if _, isWaiting := t.polls[peer]; !isWaiting && p.GrantExchange(group, peer, payload) {
+		if _, isWaiting := t.polls[peer]; !isWaiting && group.AddOwnerExchange(peer, payload, p.Placement) {
 			t.polls[peer] = now.Add(interval)
 		}
 	}
 }
 
 func (t *ignoreTest) recordAnswer(result grant.Result, grantedAt time.Time) {
-	p, r := t.pool, &t.record
-	if result.Status != grant.Answered || !r.Peers.Test(uint(result.Peer)) {
+	p, r, tested := t.pool, &t.record, t.record.Channels[0]
+	if result.Status != grant.Answered || !tested.Peers.Test(uint(result.Peer)) {
 		return
 	}
 	rejectedAge, hasRejected := r.RejectedAges[result.Peer]
 	if result.Answer.Held == 0 {
-		r.RejectedAges[result.Peer] = max(rejectedAge, p.ReadClock(grantedAt)-r.RelayedUntil)
+		if r.RejectedAges == nil {
+			r.RejectedAges = map[measurement.PeerIndex]time.Duration{}
+		}
+		r.RejectedAges[result.Peer] = max(rejectedAge, p.ReadClock(grantedAt)-tested.RelayedUntil)
 	} else {
-		age := p.Anchor.Convert(result.EstimatedAt).Sub(r.ReleasedAt)
+		age := p.Anchor.Convert(result.EstimatedAt).Sub(tested.ReleasedAt)
 		if hasRejected || r.SurveyAge == 0 {
 			r.AcceptedAge = max(r.AcceptedAge, age)
 		}
@@ -211,7 +226,7 @@ func (t *ignoreTest) recordAnswer(result grant.Result, grantedAt time.Time) {
 				r.LateCount++
 			}
 		}
-		r.Peers.Clear(uint(result.Peer))
+		tested.Peers.Clear(uint(result.Peer))
 		delete(r.RejectedAges, result.Peer)
 	}
 	p.Issuer.Changes[state.IgnoreKey] = r

@@ -108,15 +108,16 @@ func (s *Set) Start(saved map[string][]byte, areUsable bool) error {
 }
 
 // HasTimes implements channel.ClockUser.
-func (s *Set) HasTimes() bool { return len(s.record.Pairs) > 0 || s.ignore.record.Channel != 0 }
+func (s *Set) HasTimes() bool { return len(s.record.Pairs) > 0 || len(s.ignore.record.Channels) > 0 }
 
-// CorrectTimes implements channel.ClockUser. The ages that only schedule a seed, or bound the ignore duration from below, gain the outage.
-func (s *Set) CorrectTimes(shortestOutage, clockLag time.Duration, now time.Time) {
+// CorrectTimes implements channel.ClockUser.
+func (s *Set) CorrectTimes(clockLag time.Duration, now time.Time) {
 	for _, r := range s.record.Pairs {
-		r.FilledUntil, r.FilledAt = r.FilledUntil-shortestOutage, r.FilledAt.Add(-clockLag)
+		r.FilledAt = r.FilledAt.Add(-clockLag)
 	}
-	test := &s.ignore.record
-	test.RelayedUntil, test.ReleasedAt = test.RelayedUntil-shortestOutage, test.ReleasedAt.Add(-clockLag)
+	for _, tested := range s.ignore.record.Channels {
+		tested.ReleasedAt = tested.ReleasedAt.Add(-clockLag)
+	}
 	s.saveRecord(now)
 	s.ignore.saveRecord(now)
 }
@@ -126,7 +127,7 @@ func (s *Set) DiscardTimes(now time.Time) {
 	for _, r := range slices.Clone(s.record.Pairs) {
 		s.discardPair(r, now)
 	}
-	s.ignore.restart(now)
+	s.ignore.restart(len(s.ignore.record.Channels), now)
 }
 
 func (s *Set) saveRecord(now time.Time) {
@@ -183,6 +184,12 @@ func (s *Set) Step(relays []channel.Relay, now time.Time) {
 		}
 	}
 	s.ignore.step(relays, now)
+	for _, r := range s.record.Pairs { // a repeated test shortens the wait, unless a batch has stated the earlier bound
+		if r.State >= pairSeeding && r.State < pairUsed && !r.HasControlRelease && r.IgnoreDuration < s.ignore.estimateDuration() {
+			r.IgnoreDuration = s.ignore.estimateDuration()
+			s.saveRecord(now)
+		}
+	}
 }
 
 func (s *Set) isUseful(r *pair, now time.Time) bool {

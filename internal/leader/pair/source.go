@@ -34,7 +34,7 @@ func (s *Set) TakeTurn(turn source.Turn, now time.Time) bool {
 		return !s.record.HasFilled || queue[index].Kind == source.KindFill
 	}
 	frame := s.buildSeeds(turn.ReleaseAt)
-	if frame == nil && s.ignore.needsChannel() { // it must be older than the fills
+	if frame == nil && s.ignore.needsChannel(now) { // the first must be older than the fills
 		s.QueueSeed(now)
 		return true
 	}
@@ -221,8 +221,8 @@ func (s *Set) addSpareChannel(id uint64, now time.Time) {
 
 // RecordGossip takes every release in a sweep with pairs, before RecordRelease.
 func (s *Set) RecordGossip(entry *source.Entry, now time.Time) {
-	if entry.Kind == source.KindSeed && s.ignore.needsChannel() {
-		s.ignore.setChannel(entry.Slot.Channel, now)
+	if entry.Kind == source.KindSeed && s.ignore.needsChannel(now) {
+		s.ignore.addChannel(entry.Slot.Channel, now)
 	} else if entry.Kind == source.KindSeed {
 		s.addSpareChannel(entry.Slot.Channel, now)
 	}

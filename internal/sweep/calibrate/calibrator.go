@@ -155,6 +155,9 @@ func New(config Config, host Host, now time.Time) *Calibrator {
 	c.config.Events = nil
 	if c.state.IsRestored = c.state.IsRestored || config.IsRestored; c.state.IsRestored {
 		c.presence.occupiedUntil = config.PredecessorStoppedAt.Sub(config.Sweep.StartedAt) + grantCooldown
+		if config.Sweep.ReusesChannels() { // probers of the backup's cluster can hold standing grants
+			c.presence.occupiedUntil += timing.StandingDuration
+		}
 		c.saveState()
 	}
 	c.presence.hasPassed = (c.state.Generation > 0 || c.events.latest.Ready) && !c.IsNetworkOccupied()

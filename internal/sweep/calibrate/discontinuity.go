@@ -1,6 +1,10 @@
 package calibrate
 
-import "time"
+import (
+	"time"
+
+	"gossipmap/internal/measurement"
+)
 
 // ClockDiscontinuity states that the caller's cluster time may not continue that of the saved state and
 // events, because each was anchored to wall clocks. A difference between the two is then no duration.
@@ -22,8 +26,8 @@ func (s State) applyDiscontinuity(discontinuity *ClockDiscontinuity, now time.Ti
 			*at = at.Add(discontinuity.MaxShift)
 		}
 	}
-	if s.PresencePeriod > getPresencePeriod(now)+1 {
-		s.PresencePeriod += int64(min(0, discontinuity.MaxShift) / presencePeriod)
+	if s.PresencePeriod > measurement.GetPresencePeriod(now)+1 {
+		s.PresencePeriod += int64(min(0, discontinuity.MaxShift) / measurement.PresencePeriod)
 	}
 	s.ContinuousSince, s.FramesAbsentAt = elapsed, elapsed-maxExpiry
 	s.Truncation.TestedBudget = 0 // frames of unknown age test no later sweep

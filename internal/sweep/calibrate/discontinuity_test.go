@@ -28,7 +28,7 @@ func TestBackwardClockStepDoesNotDisableThePresenceTest(t *testing.T) {
 	now := time.Unix(10_000, 0)
 	c := New(Config{
 		Sweep: measurement.Sweep{ID: 2, StartedAt: now}, Roster: &measurement.Roster{}, Discontinuity: &ClockDiscontinuity{MaxShift: -time.Hour},
-		State: State{Sweep: 1, PresencePeriod: getPresencePeriod(now.Add(time.Hour - time.Minute))},
+		State: State{Sweep: 1, PresencePeriod: measurement.GetPresencePeriod(now.Add(time.Hour - time.Minute))},
 	}, &mockPeer{}, now)
-	require.Equal(t, getPresencePeriod(now.Add(-time.Minute)), c.state.PresencePeriod)
+	require.Equal(t, measurement.GetPresencePeriod(now.Add(-time.Minute)), c.state.PresencePeriod)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"gossipmap/gossip"
+	"gossipmap/internal/measurement"
 	"gossipmap/internal/timing"
 )
 
@@ -16,8 +17,6 @@ import (
 
 const (
 	presencePeerCount = 32
-	// Each presencePeriod of cluster time has its own message.
-	presencePeriod = 5 * time.Second
 	// requiredVacancyCount consecutive answers without that message end the wait.
 	requiredVacancyCount = 2
 	// maxPresenceWait ends the wait for those answers.
@@ -25,7 +24,7 @@ const (
 	// A cluster sends marked messages for coveredPeriodCount periods from the start of its latest
 	// stored one. For occupiedPeriodCount periods, their drops count toward a ban.
 	coveredPeriodCount  = 2
-	occupiedPeriodCount = coveredPeriodCount + int64(floodCooldown/presencePeriod)
+	occupiedPeriodCount = coveredPeriodCount + int64(floodCooldown/measurement.PresencePeriod)
 )
 
 type presenceTest struct {
@@ -44,11 +43,6 @@ type presenceTest struct {
 	reconnectDeadline time.Duration
 	// occupiedSince, unless 0, is when the test found another cluster's message. It cannot pass before occupiedUntil.
 	occupiedSince, occupiedUntil time.Duration
-}
-
-// newPresenceMessage returns a message that stays staged, on a channel of the unused cluster id 0.
-func newPresenceMessage(period int64) gossip.Message {
-	return gossip.Message{Channel: uint64(uint32(period)), Sequence: firstSequence, Rank: baseRank}
 }
 
 // selectPresenceEntries returns the first block of the first roster that has an available entry. With fixed
@@ -72,11 +66,22 @@ func (c *Calibrator) RepeatPresenceTest() {
 	c.presence.hasPassed, c.presence.vacancyCount, c.presence.firstQueryAt = false, 0, 0
 }
 
-func getPresencePeriod(at time.Time) int64 { return at.UnixNano() / int64(presencePeriod) }
+// ListPresencePeers returns the peers that get the presence messages.
+func (c *Calibrator) ListPresencePeers() (peers []measurement.PeerIndex) {
+	for _, e := range c.selectPresenceEntries() {
+		peers = append(peers, e.Peer)
+	}
+	return peers
+}
+
+// RecordPresence takes the period of a presence message that a prober of this sweep has sent under a standing grant.
+func (c *Calibrator) RecordPresence(period int64) {
+	c.state.PresencePeriod = max(c.state.PresencePeriod, period)
+}
 
 // ExpirePresence repeats the presence test unless it, or a presence message of this cluster, is recent at now.
 func (c *Calibrator) ExpirePresence(now time.Time) {
-	if !c.config.Sweep.Settings.Receipts && getPresencePeriod(now) >= max(c.state.PresencePeriod, c.presence.testedPeriod)+coveredPeriodCount {
+	if !c.config.Sweep.Settings.Receipts && measurement.GetPresencePeriod(now) >= max(c.state.PresencePeriod, c.presence.testedPeriod)+coveredPeriodCount {
 		c.RepeatPresenceTest()
 	}
 }
@@ -93,7 +98,7 @@ func (c *Calibrator) stepPresence() {
 		c.presence.hasPassed = !c.IsNetworkOccupied()
 		return
 	}
-	test, period, availableCount := &c.presence, getPresencePeriod(c.getTime()), 0
+	test, period, availableCount := &c.presence, measurement.GetPresencePeriod(c.getTime()), 0
 	for index, e := range c.selectPresenceEntries() {
 		if !c.host.IsAvailable(e.Peer) {
 			continue
@@ -105,7 +110,7 @@ func (c *Calibrator) stepPresence() {
 		case !c.canSend(e):
 		case !test.hasPassed:
 			c.queryPresence(e, period)
-		case test.storedPeriods[index] != period && canStore && c.sendExchange(e, []gossip.Message{newPresenceMessage(period)}, nil, func(Answer) {}):
+		case test.storedPeriods[index] != period && canStore && c.sendExchange(e, []gossip.Message{measurement.NewPresenceMessage(period)}, nil, func(Answer) {}):
 			test.storedPeriods[index], c.state.PresencePeriod = period, period
 		}
 	}
@@ -129,12 +134,12 @@ func (c *Calibrator) stepPresence() {
 func (c *Calibrator) queryPresence(e *entry, period int64) {
 	query := []gossip.Message{{Sequence: firstSequence + 1, Rank: baseRank}}
 	for queried := period + 1; queried > max(period-occupiedPeriodCount, c.state.PresencePeriod); queried-- {
-		query = append(query, newPresenceMessage(queried))
+		query = append(query, measurement.NewPresenceMessage(queried))
 	}
 	c.presence.firstQueryAt = cmp.Or(c.presence.firstQueryAt, c.now)
 	c.sendExchange(e, nil, query, func(answer Answer) {
-		if answer.Held != 0 && !answer.isHeld(0) {
-			c.recordForeignPresence(period + 1 - int64(bits.TrailingZeros64(answer.Held>>1)))
+		if latest := period + 1 - int64(bits.TrailingZeros64(answer.Held>>1)); answer.Held != 0 && !answer.isHeld(0) && latest > c.state.PresencePeriod {
+			c.recordForeignPresence(latest)
 		} else if answer.IsAnswered && c.presence.firstQueryAt > 0 { // otherwise the test has started again
 			c.presence.vacancyCount++
 		}
@@ -142,9 +147,9 @@ func (c *Calibrator) queryPresence(e *entry, period int64) {
 }
 
 func (c *Calibrator) recordForeignPresence(period int64) {
-	test, storedAt := &c.presence, time.Unix(0, period*int64(presencePeriod)).Sub(c.config.Sweep.StartedAt)
+	test, storedAt := &c.presence, time.Unix(0, period*int64(measurement.PresencePeriod)).Sub(c.config.Sweep.StartedAt)
 	test.occupiedSince = cmp.Or(test.occupiedSince, c.now)
-	test.occupiedUntil = max(test.occupiedUntil, storedAt+time.Duration(occupiedPeriodCount)*presencePeriod)
+	test.occupiedUntil = max(test.occupiedUntil, storedAt+time.Duration(occupiedPeriodCount)*measurement.PresencePeriod)
 	if c.RepeatPresenceTest(); storedAt-test.occupiedSince > maxBackoffTime {
 		c.refuseSweep(RefusalForeignTraffic, "peers have held the presence messages of another cluster for %s", maxBackoffTime)
 	}
