@@ -1,4 +1,4 @@
-# map-33: a peer that remains reachable only under its alias loses its links (partly fixed)
+# map-33: a peer that remains reachable only under its alias loses its links (fixed)
 
 **Found by** a model-run tester of the maps, on real processes.
 
@@ -18,9 +18,9 @@ The estimate is the density of the probed pairs, or the candidates that a baseli
 **Rerun.** On real processes the tester's case has 56 of 70 links and is `degraded`, with and without reused channels. Its control has all 70 and is `good`.
 The new reason is in none of 32 simulated maps of `peer-churn`, `crawled-directory`, `living` and `mixed-clients` at 120 peers.
 
-**Why the links stay undecided.** Two repairs were considered, and neither was built. Testing the alias as a new entry gives it no baseline and no membership of the exclusive channels, so none of its links could be published.
-Dialing the mapped entry under the alias's id needs a change of the control protocol, and a new identity test before the first message, because that id may by then belong to another peer and its budget.
-The next sweep maps the peer under its remaining id.
+**Fix of the links.** While a peer with aliases is unreachable, its probers dial its listed ids in turn. It keeps its index, its credits and its channels.
+An earlier guess was that this needs a change of the control protocol and a new identity test. But an assignment already carries its entry, and an alias's id is no likelier to have passed to another peer than the first id, which is dialed again without a test.
+Testing the alias as a new entry would give it no membership of the exclusive channels.
 
 **Tests.** In `internal/sweep`: `TestLinksOfPeerWithListedAliasCountTowardTheGrade`, `TestLinksThatWereNeverCandidatesCountTowardTheGrade` and
-`TestGradeUsesTheBaselineDegreeOfAnUnreachablePeer`. `TestKnownBugPeerThatRemainsUnderItsAliasLosesItsLinks` is expected to fail.
+`TestGradeUsesTheBaselineDegreeOfAnUnreachablePeer`. In `lab/calibrationtest`: `TestPeerThatRemainsUnderItsAliasKeepsItsLinks`.

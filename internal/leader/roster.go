@@ -25,8 +25,8 @@ type directoryPoller struct {
 	unapplied *gossip.Directory
 	omissions gossip.DirectoryOmissions
 	history   directory.History
-	// lateOptOutCount is the part of omissions.OptOutCount that the roster already has, and that stays in the map.
-	lateOptOutCount int
+	// lateOptOuts holds the part of omissions.OptOutCount that the roster already has, and that stays in the map.
+	lateOptOuts []measurement.PeerIndex
 	// historyMutex guards history.Addresses.
 	historyMutex sync.Mutex
 	// finalBaseline replaces the baseline of history. It is nil until the map is about to be built.
@@ -72,7 +72,7 @@ func (r *sweepRun) pollDirectory(now time.Time) {
 	var change measurement.RosterChange
 	var readError error
 	var listing *gossip.Directory
-	var lateOptOutCount int
+	var lateOptOuts []measurement.PeerIndex
 	r.startJob(nil, JobNetwork, func(ctx context.Context) error { // isBusy keeps the roster and unapplied from changing
 		if listing, readError = d.read(ctx); listing != nil {
 			entries := slices.Concat(listing.Peers, listing.OptedOut)
@@ -83,7 +83,7 @@ func (r *sweepRun) pollDirectory(now time.Time) {
 			if listing, err = d.removeOptedOut(ctx, r.runtime.Store, *listing); err != nil {
 				return err
 			}
-			lateOptOutCount = countRemovedPeers(r.roster.Peers, entries, listing.Peers)
+			lateOptOuts = listRemovedPeers(r.roster.Peers, entries, listing.Peers)
 			listing.Peers = directory.PinPeerKeys(listing.Peers, r.roster.Peers, r.config.Capabilities.GetPeerKey)
 			d.unapplied = listing
 		}
@@ -97,8 +97,8 @@ func (r *sweepRun) pollDirectory(now time.Time) {
 		if r.state != sweepMeasuring {
 			return
 		}
-		if listing != nil && (!listing.Omissions.Equal(d.omissions) || lateOptOutCount != d.lateOptOutCount) {
-			d.omissions, d.lateOptOutCount = listing.Omissions, lateOptOutCount
+		if listing != nil && (!listing.Omissions.Equal(d.omissions) || !slices.Equal(lateOptOuts, d.lateOptOuts)) {
+			d.omissions, d.lateOptOuts = listing.Omissions, lateOptOuts
 			r.runtime.Logger.Warn("parts of the directory are left out", "omissions", d.omissions)
 		}
 		if refusal := cmp.Or(r.checkSameNetwork(listing, len(change.Joined)), r.checkRosterChange(change, readError, now)); refusal != nil {
@@ -109,8 +109,8 @@ func (r *sweepRun) pollDirectory(now time.Time) {
 	})
 }
 
-// countRemovedPeers counts the peers whose ids are in entries, and not in keptEntries.
-func countRemovedPeers(peers, entries, keptEntries []gossip.DirectoryEntry) (count int) {
+// listRemovedPeers returns the peers whose ids are in entries, and not in keptEntries.
+func listRemovedPeers(peers, entries, keptEntries []gossip.DirectoryEntry) (removed []measurement.PeerIndex) {
 	isRemoved := map[string]bool{}
 	for _, entry := range entries {
 		isRemoved[entry.ID] = true
@@ -118,12 +118,12 @@ func countRemovedPeers(peers, entries, keptEntries []gossip.DirectoryEntry) (cou
 	for _, entry := range keptEntries {
 		delete(isRemoved, entry.ID)
 	}
-	for _, peer := range peers {
+	for index, peer := range peers {
 		if isRemoved[peer.ID] {
-			count++
+			removed = append(removed, measurement.PeerIndex(index))
 		}
 	}
-	return count
+	return removed
 }
 
 func (r *sweepRun) checkRosterChange(change measurement.RosterChange, readError error, now time.Time) *measurement.RefusalError {
@@ -150,6 +150,7 @@ func (r *sweepRun) checkRosterChange(change measurement.RosterChange, readError 
 
 func (r *sweepRun) saveRosterChange(change measurement.RosterChange, now time.Time) {
 	r.executor.SetUnlistedPeers(change.Left)
+	r.executor.GetPlacement().DialAliases(r.roster.Listed, r.directory.lateOptOuts, now)
 	// A peer that is still connected still relays, also on exclusive channels, so it keeps its roles.
 	unlistedCount := len(change.Left)
 	change.Left = slices.DeleteFunc(change.Left, func(peer measurement.PeerIndex) bool { return !r.executor.GetPlacement().IsLost(peer, now) })
@@ -172,7 +173,7 @@ func (r *sweepRun) saveRosterChange(change measurement.RosterChange, now time.Ti
 func (r *sweepRun) findChangedSummary() *measurement.DirectorySummary {
 	d := &r.directory
 	summary := measurement.DirectorySummary{
-		SkippedCount: d.omissions.SkippedCount, OptOutCount: max(0, d.omissions.OptOutCount-d.lateOptOutCount),
+		SkippedCount: d.omissions.SkippedCount, OptOutCount: max(0, d.omissions.OptOutCount-len(d.lateOptOuts)),
 		BaselinePeerCount: *cmp.Or(d.finalBaseline, new(d.history.GetBaseline(&r.record))),
 	}
 	if r.roster.Summary != nil && *r.roster.Summary == summary {

@@ -90,7 +90,7 @@ func (p *Prober) applyAssignment(assignment control.Assignment) {
 	if assignment.IsDeferred {
 		class = dialDeferred
 	}
-	if peer != nil && !peer.entry.HasSameAddresses(assignment.Entry) {
+	if peer != nil && (peer.entry.ID != assignment.Entry.ID || !peer.entry.HasSameAddresses(assignment.Entry)) {
 		peer.replaceEntry(assignment.Entry)
 	}
 	if peer == nil {

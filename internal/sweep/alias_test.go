@@ -8,7 +8,6 @@ import (
 
 	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/platform/knownbug"
 	"gossipmap/internal/sweep/sweeptest"
 	"gossipmap/snapshot"
 )
@@ -35,10 +34,4 @@ func TestLinksOfPeerWithListedAliasCountTowardTheGrade(t *testing.T) {
 	t.Parallel()
 	require.Equal(t, snapshot.GradeGood, buildMapWithLostID(t, false).Quality.Grade)
 	require.Contains(t, buildMapWithLostID(t, true).Quality.Weakens, snapshot.ResultConnectivity)
-}
-
-func TestKnownBugPeerThatRemainsUnderItsAliasLosesItsLinks(t *testing.T) {
-	t.Parallel()
-	linkCount := len(buildMapWithLostID(t, true).Links)
-	knownbug.RequireSymptom(t, "map-33", linkCount < 70, "the map has %d of 70 stable links", linkCount)
 }

@@ -84,3 +84,35 @@ func TestPeerThatChangesItsIDRaisesNoAlarmAndIsMappedOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestPeerThatRemainsUnderItsAliasKeepsItsLinks(t *testing.T) {
+	for _, staysListed := range []bool{false, true} {
+		t.Run(fmt.Sprint("listed=", staysListed), func(t *testing.T) {
+			var cluster *simulator.Cluster
+			var roster measurement.Roster
+			var lostID string
+			options := simulator.Options{
+				HandleCluster: func(started *simulator.Cluster) { cluster = started },
+				HandleEvent: func(event measurement.Event, _ *simulator.Sweep) {
+					if event.Roster != nil {
+						roster.Apply(*event.Roster)
+					}
+					for index := 0; event.Calibration != nil && lostID == "" && index < len(event.Calibration.Peers); index++ {
+						if peer := event.Calibration.Peers[index].AliasOf; peer != nil {
+							lostID = roster.Peers[*peer].ID
+							cluster.BlockPeerID(lostID)
+						}
+					}
+				},
+				EditDirectory: func(directory gossip.Directory) gossip.Directory {
+					directory.Peers = slices.DeleteFunc(slices.Clone(directory.Peers), func(entry gossip.DirectoryEntry) bool { return entry.ID == lostID && !staysListed })
+					return directory
+				},
+			}
+			sweep := runSmallNetwork(t, options, "network.directory.alias_fraction=0.1").Sweeps[0]
+			require.NotEmpty(t, lostID)
+			requireMapConditions(t, sweep)
+			require.Equal(t, sweep.Score.Recall.Stable.Total, sweep.Score.Recall.Stable.Count)
+		})
+	}
+}

@@ -53,7 +53,7 @@ func (e *Executor) ApplyCalibration(calibration *measurement.Calibration) {
 		r.setBump(tested.Peer, 0)
 		r.tested.Clear(uint(tested.Peer))
 		e.issuer.Ledger.AddAlias(tested.Peer, *tested.AliasOf)
-		e.placement.ExcludePeer(tested.Peer)
+		e.placement.AddAlias(tested.Peer, *tested.AliasOf)
 	}
 }
 

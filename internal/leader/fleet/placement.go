@@ -24,7 +24,7 @@ const (
 // Placement tracks which probers reach each peer of one sweep. Its work is proportional
 // to the connections that change.
 type Placement struct {
-	// Roster does not list the peers that ExcludePeer has named.
+	// Roster does not list the aliases.
 	Roster measurement.Roster
 	// Available holds the peers that a prober can reach.
 	Available bitset.BitSet
@@ -49,6 +49,7 @@ type Placement struct {
 	lostAt map[measurement.PeerIndex]time.Time
 	// readdressed holds the peers whose probers lack their new addresses.
 	readdressed   bitset.BitSet
+	aliased       map[measurement.PeerIndex]*aliasedPeer
 	substitutions map[measurement.PeerIndex]*substitution
 	// nextSearchAt is when updateSubstitutes runs next. substituteDeadline extends connectDeadline for the substitutes' dials.
 	nextSearchAt, substituteDeadline time.Time
@@ -66,7 +67,7 @@ type Placement struct {
 func (f *Fleet) NewPlacement(sweep measurement.SweepID, changes []measurement.RosterChange, now time.Time) *Placement {
 	p := &Placement{
 		fleet: f, sweep: sweep, lostAt: map[measurement.PeerIndex]time.Time{}, substitutions: map[measurement.PeerIndex]*substitution{},
-		connectDeadline: now.Add(timing.ReconnectTimeout), proberFailureAt: now,
+		connectDeadline: now.Add(timing.ReconnectTimeout), proberFailureAt: now, aliased: map[measurement.PeerIndex]*aliasedPeer{},
 	}
 	for _, change := range changes {
 		p.ApplyRosterChange(change)
@@ -96,11 +97,6 @@ func (p *Placement) ApplyRosterChange(change measurement.RosterChange) {
 		p.readdressed.Set(uint(peer))
 	}
 	p.hasRosterChanged = true
-}
-
-// ExcludePeer closes the connections to peer for the rest of the sweep.
-func (p *Placement) ExcludePeer(peer measurement.PeerIndex) {
-	p.excluded, p.Roster.Listed[peer], p.hasRosterChanged = append(p.excluded, peer), false, true
 }
 
 // DisconnectPeer makes peer unavailable to this leader, and closes its connections. It stays listed.
@@ -261,7 +257,7 @@ func (p *Placement) sendShard(prober *Prober, peers *bitset.BitSet) {
 
 // buildAssignment defers the dial unless prober is the owner of peer.
 func (p *Placement) buildAssignment(prober *Prober, peer measurement.PeerIndex) control.Assignment {
-	assignment := control.Assignment{Peer: peer, Entry: p.Roster.Peers[peer], IsDeferred: p.fleet.Probers[p.placements[peer][0]] != prober}
+	assignment := control.Assignment{Peer: peer, Entry: p.getDialedEntry(peer), IsDeferred: p.fleet.Probers[p.placements[peer][0]] != prober}
 	assignment.Entry.Attributes, assignment.Entry.AlternateDescriptions = nil, nil
 	return assignment
 }
