@@ -24,6 +24,7 @@ type sentFrame struct {
 	request      request
 	messageCount int
 	freeAt       time.Duration
+	isStanding   bool
 }
 
 // getSlotIndex adds a slot if peer has none.
@@ -42,6 +43,11 @@ func (s *peerSlot) countCreditsInUse(now time.Duration) (count int) {
 		count += frame.messageCount
 	}
 	return count
+}
+
+// hasStandingFrame reports whether a frame of a standing grant held credits at the latest countCreditsInUse.
+func (s *peerSlot) hasStandingFrame() bool {
+	return slices.ContainsFunc(s.frames, func(frame sentFrame) bool { return frame.isStanding })
 }
 
 // returnCredits frees the credits of the unanswered frame of sent at freeAt.

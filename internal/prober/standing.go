@@ -128,7 +128,7 @@ func (s *standingPeer) sendDueRequest(peer *peerConnection) {
 	}
 	s.isPending, s.sentAt, s.messageCount, s.sentRenewalCount = true, now, len(messages), number
 	if len(messages) > 0 {
-		slot.frames = append(slot.frames, sentFrame{s, len(messages), getLatestArrival(now) + timing.CreditReturn})
+		slot.frames = append(slot.frames, sentFrame{request: s, messageCount: len(messages), freeAt: getLatestArrival(now) + timing.CreditReturn, isStanding: true})
 		p.Statistics.MessageCount += len(messages)
 		p.standing.openCount, p.standing.lastSentAt = p.standing.openCount+1, now
 	}

@@ -89,3 +89,15 @@ func TestStandingGrantSendsNothingWithoutItsLease(t *testing.T) {
 		})
 	}
 }
+
+func TestWriteWaitsForTheCreditsOfAStandingGrant(t *testing.T) {
+	s := startStandingGrant(t, 0)
+	times := s.runWithoutLeader(timing.StandingDelay+time.Second/2, false)
+	require.Len(t, times, standingAllowance)
+	s.requests = nil
+	s.sendGrant(s.newGrant(control.Write{Layers: 1, FrameSize: 1, Allowance: 9}))
+	s.advanceTime(times[0] + gossip.FloodWindow - s.now)
+	require.Empty(t, s.requests)
+	s.advanceTime(timing.MaintenanceInterval)
+	require.Len(t, s.requests, 1)
+}

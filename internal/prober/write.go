@@ -72,6 +72,9 @@ func (w *write) trySend() bool {
 		return true
 	}
 	freeCount := w.Allowance - slot.countCreditsInUse(now)
+	if slot.hasStandingFrame() { // the leader reserves only the higher of the two allowances
+		freeCount = 0
+	}
 	if w.batch != nil && freeCount > 0 { // shorter writes could otherwise take each credit that returns
 		count = min(count, freeCount)
 	}
@@ -86,7 +89,7 @@ func (w *write) trySend() bool {
 	if w.unsentCount -= count; w.unsentCount == 0 {
 		query = w.buildQuery()
 	}
-	slot.frames = append(slot.frames, sentFrame{w, count, w.grant.Deadline + timing.StalledWriteLifetime + timing.CreditReturn})
+	slot.frames = append(slot.frames, sentFrame{request: w, messageCount: count, freeAt: w.grant.Deadline + timing.StalledWriteLifetime + timing.CreditReturn})
 	p.Statistics.MessageCount += count
 	if w.batch != nil {
 		w.batch.recordWrite(w, peer.stream)

@@ -22,7 +22,7 @@ type Reservation struct {
 	MessageCount, FrameSize, Allowance int
 	// LeaseEnd is a time after which the prober sends no frame of the write.
 	LeaseEnd time.Time
-	// IsStanding is true for a standing grant, which sends nothing while its holder has a leader.
+	// IsStanding is true for a standing grant, whose MessageCount is its allowance.
 	IsStanding bool
 	// freeAt is zero until the write is confirmed.
 	freeAt time.Time
@@ -51,7 +51,8 @@ func (r *Reservation) countInUse(now time.Time) int {
 
 // Ledger holds the credits of every peer. One credit is one marked message from any
 // prober. A prober holds as many as its writes have messages, or as the highest allowance
-// of those writes, whichever is less.
+// of those writes, whichever is less. Its standing grants count only if they allow more,
+// because it sends no frame of a write while one of a standing grant holds credits.
 type Ledger struct {
 	Limit int
 	// IsBlocked, unless nil, reports whether a peer must get no message.
@@ -68,16 +69,6 @@ func (l *Ledger) GetAllowance(peer measurement.PeerIndex, holder uint64, now tim
 	return l.countFreeCredits(peer, holder, holder != 0, now)
 }
 
-// CountStandingCredits returns the most credits of peer that the standing grant of a prober other than holder has.
-func (l *Ledger) CountStandingCredits(peer measurement.PeerIndex, holder uint64, now time.Time) (count int) {
-	for index := 0; int(peer) < len(l.accounts) && index < len(l.accounts[peer]); index++ {
-		if r := l.accounts[peer][index]; r.IsStanding && r.Holder != holder {
-			count = max(count, r.countInUse(now))
-		}
-	}
-	return count
-}
-
 func (l *Ledger) countFreeCredits(peer measurement.PeerIndex, holder uint64, countsStanding bool, now time.Time) int {
 	if int(peer) >= len(l.accounts) {
 		l.accounts = append(l.accounts, make([][]*Reservation, int(peer)+1-len(l.accounts))...)
@@ -86,29 +77,44 @@ func (l *Ledger) countFreeCredits(peer measurement.PeerIndex, holder uint64, cou
 	l.accounts[peer] = account
 	allowance := l.Limit
 	for index, r := range account {
-		if r.Holder != holder && !slices.ContainsFunc(account[:index], func(other *Reservation) bool { return other.Holder == r.Holder }) {
-			messageCount, highestAllowance := l.sumReservations(peer, r.Holder, countsStanding, now)
-			allowance -= min(messageCount, highestAllowance)
+		if r.Holder == holder || slices.ContainsFunc(account[:index], func(other *Reservation) bool { return other.Holder == r.Holder }) {
+			continue
 		}
+		messageCount, highestAllowance, standingCount := l.sumReservations(peer, r.Holder, now)
+		if !countsStanding {
+			standingCount = 0
+		}
+		allowance -= max(min(messageCount, highestAllowance), standingCount)
 	}
 	return allowance
 }
 
-func (l *Ledger) sumReservations(peer measurement.PeerIndex, holder uint64, countsStanding bool, now time.Time) (messageCount, highestAllowance int) {
+func (l *Ledger) sumReservations(peer measurement.PeerIndex, holder uint64, now time.Time) (messageCount, highestAllowance, standingCount int) {
 	for _, r := range l.accounts[peer] {
-		if r.Holder == holder && (countsStanding || !r.IsStanding) {
+		switch {
+		case r.Holder != holder:
+		case r.IsStanding:
+			standingCount = max(standingCount, r.countInUse(now))
+		default:
 			messageCount, highestAllowance = messageCount+r.countInUse(now), max(highestAllowance, r.Allowance)
 		}
 	}
-	return messageCount, highestAllowance
+	return messageCount, highestAllowance, standingCount
+}
+
+// HasForeignStandingGrant reports whether a prober other than holder has a standing grant for peer.
+func (l *Ledger) HasForeignStandingGrant(peer measurement.PeerIndex, holder uint64) bool {
+	return int(peer) < len(l.accounts) && slices.ContainsFunc(l.accounts[peer], func(r *Reservation) bool { return r.IsStanding && r.Holder != holder })
 }
 
 // Reserve lowers r.Allowance to what peer has room for. It adds r, and returns true,
 // unless the write would then need more than one flood window.
 func (l *Ledger) Reserve(peer measurement.PeerIndex, r *Reservation, now time.Time) bool {
 	allowance := l.countFreeCredits(peer, r.Holder, true, now)
-	messageCount, highestAllowance := l.sumReservations(peer, r.Holder, true, now)
-	messageCount += r.MessageCount
+	messageCount, highestAllowance, _ := l.sumReservations(peer, r.Holder, now)
+	if !r.IsStanding {
+		messageCount += r.MessageCount
+	}
 	r.Allowance = min(r.Allowance, allowance) // not only messageCount: a later write can be sent first
 	if r.Allowance < r.MessageCount || min(messageCount, highestAllowance) > allowance || l.IsBlocked != nil && l.IsBlocked(peer) {
 		return false

@@ -116,11 +116,9 @@ func (s stager) stagePeer(b *batch, group, farGroup *grant.Group, peer measureme
 	}
 	missing, capacity := b.getAllLayers()&^progress.delivered, s.issuer.GetCapacity(peer)
 	count := min(missing.Count(), capacity)
-	if progress.openWriteCount > 0 && len(senders) > 0 { // the stalled write keeps more credits until its lease ends
+	// A stalled write keeps more credits until its lease ends, and a standing grant until it is replaced or fenced.
+	if len(senders) > 0 && (progress.openWriteCount > 0 || s.issuer.Ledger.HasForeignStandingGrant(peer, senders[0].Incarnation)) {
 		count = min(count, s.issuer.Ledger.GetAllowance(peer, senders[0].Incarnation, now))
-	}
-	if len(senders) > 0 { // so does the standing grant of another prober, until that is replaced or fenced
-		count = min(count, s.guard.Limit-s.issuer.Ledger.CountStandingCredits(peer, senders[0].Incarnation, now))
 	}
 	if count > 0 {
 		write := control.Write{Peer: peer, Layers: b.selectLayers(peer, missing, count), Allowance: max(count, s.issuer.GetOwnerAllowance(peer, s.placement))}

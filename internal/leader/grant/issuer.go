@@ -148,7 +148,7 @@ func (g *Grant) EndWrite(peer measurement.PeerIndex, result Result) {
 // Update finds the stalled writes, and ends those that can no longer arrive.
 func (i *Issuer) Update(now time.Time) {
 	i.stalledCredits = map[measurement.PeerIndex]int{}
-	i.updateStandingGrants(now)
+	stalledCounts := map[holding]int{}
 	i.grants = slices.DeleteFunc(i.grants, func(g *Grant) bool {
 		holder := i.Fleet.FindProber(g.Prober, g.Incarnation)
 		g.IsStalled = holder == nil || !holder.IsHeardWithin(timing.TakeoverTimeout, now) || now.Sub(g.leaseEnd) > timing.GrantTimeout
@@ -158,6 +158,7 @@ func (i *Issuer) Update(now time.Time) {
 			case now.Sub(g.leaseEnd) > timing.StalledWriteLifetime || write.FrameSize == 0:
 				g.EndWrite(write.Peer, Result{Status: Failed, LatestAt: now})
 			default:
+				stalledCounts[holding{write.Peer, g.Incarnation}] += write.FrameSize
 				if i.stalledCredits[write.Peer] += write.FrameSize; !open.hasStalled {
 					open.hasStalled = true
 					g.handler(Result{Write: write, Grant: g, Status: Stalled, LatestAt: now})
@@ -171,6 +172,8 @@ func (i *Issuer) Update(now time.Time) {
 		}
 		return g.open.count == 0
 	})
+	i.updateStandingGrants(now)
+	i.addStalledStandingGrants(stalledCounts, now)
 }
 
 // saveOpenWrites keeps a successor from reserving all credits of an old grant anew.

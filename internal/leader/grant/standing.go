@@ -160,17 +160,11 @@ func (i *Issuer) findResponsiveHolder(g *Standing, now time.Time) *fleet.Prober 
 func (i *Issuer) updateStandingGrants(now time.Time) {
 	i.standing = slices.DeleteFunc(i.standing, func(g *Standing) bool { return g.hasEnded })
 	for _, g := range i.standing {
-		holder := i.findResponsiveHolder(g, now)
-		if holder != nil {
+		if holder := i.findResponsiveHolder(g, now); holder != nil {
 			g.applyHeartbeat(holder, now)
 		}
-		if g.endAt.After(now) && !now.Before(g.notBefore) {
-			g.MayHaveRenewed = true
-		}
 		if g.endAt.After(now) {
-			for index := 0; g.MayHaveRenewed && holder == nil && g.reservations != nil && index < len(g.Peers); index++ {
-				i.stalledCredits[g.Peers[index]] += g.Allowance
-			}
+			g.MayHaveRenewed = g.MayHaveRenewed || !now.Before(g.notBefore)
 			continue
 		}
 		// The holder may have used the grant unnoticed if it ends by its deadline, as during a pause of the leader.
@@ -179,6 +173,26 @@ func (i *Issuer) updateStandingGrants(now time.Time) {
 			g.reservations[index].Confirm(g.endAt)
 		}
 		i.Changes[state.MakeKey(state.StandingPrefix, g.ID)] = nil
+	}
+}
+
+// holding names the credits of one peer that one prober holds.
+type holding struct {
+	peer   measurement.PeerIndex
+	holder uint64
+}
+
+// addStalledStandingGrants adds to i.stalledCredits the credits of silent probers that may be renewing, beyond those of their stalled writes in counts.
+func (i *Issuer) addStalledStandingGrants(counts map[holding]int, now time.Time) {
+	for _, g := range i.standing {
+		if !g.MayHaveRenewed || g.reservations == nil || i.findResponsiveHolder(g, now) != nil {
+			continue
+		}
+		for _, peer := range g.Peers {
+			if key := (holding{peer, g.Incarnation}); counts[key] < g.Allowance {
+				i.stalledCredits[peer], counts[key] = i.stalledCredits[peer]+g.Allowance-counts[key], g.Allowance
+			}
+		}
 	}
 }
 

@@ -177,6 +177,9 @@ func (s *Set) Step(relays []channel.Relay, now time.Time) {
 	s.removeProbedControlChannels(now)
 	for _, r := range slices.Clone(s.record.Pairs) {
 		if !s.isUseful(r, now) {
+			if r.State != pairUsed {
+				s.Logger.Warn("discarding an unused channel pair", "pair", r.getID(), "has_control_channel", p.FindChannel(r.ControlChannel) != nil)
+			}
 			s.discardPair(r, now)
 		} else if filled := p.FindChannel(r.FilledChannel); r.State == pairSeeding && !filled.IsRelaying {
 			r.State, r.SeededUntil = pairSeeded, filled.RelayedUntil+p.EchoUncertainty+p.HitReserve
