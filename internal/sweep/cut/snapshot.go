@@ -77,7 +77,7 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 
 // findOpenPairs also returns the number of pairs among measured, with links, that the rounds nearest to the instant have passed.
 func (e *Engine) findOpenPairs(measured pairs.Set, links []pair) (open *draft.OpenPairs, candidateCount int) {
-	open = &draft.OpenPairs{Partners: make([][]measurement.PeerIndex, len(e.roster.Peers)), Listed: slices.Clone(measured)}
+	var undecided []pair
 	peers := slices.Collect(measured.All())
 	candidateCount = len(links)
 	for index, a := range peers {
@@ -86,14 +86,18 @@ func (e *Engine) findOpenPairs(measured pairs.Set, links []pair) (open *draft.Op
 			if len(links) > 0 && links[0] == ends {
 				links = links[1:]
 			} else if !e.isAbsent(ends) {
-				open.Partners[a], open.Partners[b] = append(open.Partners[a], b), append(open.Partners[b], a)
+				undecided = append(undecided, ends)
 				if e.before.getVerdict(ends) == passed && e.after.getVerdict(ends) == passed {
 					candidateCount++
 				}
 			}
 		}
 	}
-	return open, candidateCount
+	return &draft.OpenPairs{Listed: slices.Clone(measured), VisitPairs: func(visit func(a, b measurement.PeerIndex)) {
+		for _, ends := range undecided {
+			visit(ends[0], ends[1])
+		}
+	}}, candidateCount
 }
 
 func (e *Engine) buildLink(ends pair, peers []snapshot.Peer, estimator *delayEstimator) snapshot.Link {

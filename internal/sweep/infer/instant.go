@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sort"
 
-	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/parallel"
 	"gossipmap/internal/sweep/pairs"
 )
 
@@ -20,15 +20,16 @@ func (s *State) splitAtInstant(layers []*layer) (before, after []*layer) {
 	return layers[:beforeCount], layers[firstAfter:]
 }
 
-// SelectUndecidedAtInstant returns the members of within that have neither a candidate link with peer,
-// nor a confirmed absence on each side of the instant.
-func (s *State) SelectUndecidedAtInstant(peer measurement.PeerIndex, within pairs.Set) pairs.Set {
+// FindUndecidedAtInstant returns the pairs of members of within that have neither a candidate link, nor a
+// confirmed absence on each side of the instant.
+func (s *State) FindUndecidedAtInstant(within pairs.Set) TiledPairs {
 	before, after := s.splitAtInstant(s.getConfirmedLayers())
-	undecided, withoutSecond := slices.Clone(within), slices.Clone(within)
-	s.subtractDecided(before, peer, undecided)
-	s.subtractDecided(after, peer, withoutSecond)
-	undecided.AddAll(withoutSecond)
-	return undecided
+	tiles := make(TiledPairs, (len(within)+tileWordCount-1)/tileWordCount)
+	parallel.ProcessIndexes(len(tiles), func(index int) {
+		index = len(tiles) - 1 - index // the last tiles are the longest
+		tiles[index] = s.findUndecidedInTile(within, index, before, after)
+	})
+	return tiles
 }
 
 // HasPassNearInstant reports whether a refuted pair has an exclusive pass that no confirmed absence separates from the instant.
