@@ -85,7 +85,7 @@ func (s *State) isIntermittentWithExclusivePass(history *History) bool {
 		if passes.isReopened {
 			changeCount++
 		}
-		hasPass = hasPass || slices.ContainsFunc(passes.trials, func(pass trial) bool {
+		hasPass = hasPass || passes.hasExclusiveTrial && slices.ContainsFunc(passes.trials, func(pass trial) bool {
 			return pass.layer.batch.isExclusive() && pass.isSoleHolder && s.isProof(&pass, nil) && !s.hasAdjacentCarrier(&pass, absenceRule{})
 		})
 	}

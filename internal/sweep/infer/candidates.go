@@ -87,9 +87,7 @@ func (s *State) isProbablyDirect(held *marker, index int) bool {
 
 // HasExclusiveTrial reports whether one end has taken the other's marker in an exclusive batch
 // since the latest absence verdict. That guides planning, and need not be a proof.
-func (h *History) HasExclusiveTrial() bool {
-	return slices.ContainsFunc(h.current.trials, func(tested trial) bool { return tested.layer.batch.isExclusive() })
-}
+func (h *History) HasExclusiveTrial() bool { return h.current.hasExclusiveTrial }
 
 // HasExpectedPass reports whether AppendExpectedProofs would return a proof of link if no peer had
 // been unaccounted for. With exclusiveOnly, that proof must be exclusive.

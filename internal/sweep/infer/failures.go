@@ -31,7 +31,7 @@ func (s *State) isIntermittent(history *History, filter passFilter) bool {
 }
 
 func (r *run) hasExclusivePass() bool {
-	return slices.ContainsFunc(r.trials, func(tested trial) bool { return tested.isDirect && tested.layer.batch.isExclusive() })
+	return r.hasExclusiveTrial && slices.ContainsFunc(r.trials, func(tested trial) bool { return tested.isDirect && tested.layer.batch.isExclusive() })
 }
 
 // hasUnexplainedPass reports whether a hidden relay may have carried a pass that no

@@ -46,6 +46,8 @@ type run struct {
 	trials []trial
 	// isReopened is true if an absence verdict precedes the run.
 	isReopened bool
+	// hasExclusiveTrial spares a survey of all pairs the cache misses of reading trials.
+	hasExclusiveTrial bool
 	// startNumber is the number of the first batch in which the link behind the run may have existed.
 	startNumber int32
 }
@@ -56,6 +58,10 @@ type failedRun struct {
 	refutedBy *batch
 	// isResumed is true if the pair had another trial within ClosedAbsenceCount verdicts.
 	isResumed bool
+}
+
+func (r *run) appendTrial(added trial) {
+	r.trials, r.hasExclusiveTrial = append(r.trials, added), r.hasExclusiveTrial || added.layer.batch.isExclusive()
 }
 
 func (r *run) getFirstBatch() *batch { return r.trials[0].layer.batch }
@@ -112,7 +118,7 @@ func (h *History) addTrial(added trial, hasVerdict bool, startNumber int) {
 	if len(h.failedRuns) >= maxFailedRunCount && (!added.layer.batch.isExclusive() || h.failedRuns[len(h.failedRuns)-1].hasExclusivePass()) {
 		if added.layer.batch.isExclusive() {
 			h.excess = cmp.Or(h.excess, &run{isReopened: true, startNumber: int32(startNumber)})
-			h.excess.trials = append(h.excess.trials, added)
+			h.excess.appendTrial(added)
 		}
 		return
 	}
@@ -122,7 +128,8 @@ func (h *History) addTrial(added trial, hasVerdict bool, startNumber int) {
 			h.failedRuns[0].isResumed = h.absenceCount < ClosedAbsenceCount
 		}
 	}
-	h.absenceCount, h.current.trials = 0, append(h.current.trials, added)
+	h.absenceCount = 0
+	h.current.appendTrial(added)
 }
 
 // addAbsence ends the current run with a verdict of the given batch.
