@@ -70,6 +70,7 @@ func (s *State) invalidateDependents(peers pairs.Set) {
 
 func (r *run) discardAbsences() {
 	for index := range r.trials {
-		r.trials[index].recheck, r.trials[index].absentHolderCount = nil, 0
+		tested := &r.trials[index]
+		tested.recheck, tested.absentHolderCount, tested.areHoldersAbsent = nil, 0, false
 	}
 }
