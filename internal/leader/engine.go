@@ -93,8 +93,11 @@ func (r *sweepRun) saveEvent(event measurement.Event, handleSaved func(now time.
 		r.startEngineJob(kind, func(context.Context) error {
 			r.engine.Apply(event)
 			return nil
-		}, func(time.Time) {
+		}, func(appliedAt time.Time) {
 			r.nextPlanAt = time.Time{}
+			if event.Result != nil {
+				r.runtime.Logger.Info("batch inferred", "batch", event.Result.Batch.ID, "inference_ms", appliedAt.Sub(now).Milliseconds())
+			}
 			r.runtime.HandleEvent(event)
 		})
 	})
