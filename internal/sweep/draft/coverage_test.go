@@ -11,21 +11,27 @@ import (
 	"gossipmap/internal/sweep/pairs"
 )
 
+// drawOpenPairs returns the listed peers, and the partners of peers with very different numbers of open pairs.
+func drawOpenPairs(peerCount int, random *rand.Rand) (listed pairs.Set, partners [][]measurement.PeerIndex) {
+	listed, partners = pairs.NewFullSet(peerCount), make([][]measurement.PeerIndex, peerCount)
+	chances := make([]float64, peerCount)
+	for a := range measurement.PeerIndex(peerCount) {
+		if chances[a] = []float64{0, 0, 0, 0, 0.05, 0.2, 0.3, 1}[random.IntN(8)]; random.IntN(20) == 0 {
+			listed.Remove(a)
+		}
+		for b := range a {
+			if random.Float64() < max(chances[a], chances[b]) {
+				partners[a], partners[b] = append(partners[a], b), append(partners[b], a)
+			}
+		}
+	}
+	return listed, partners
+}
+
 func TestListedPeersMatchAFullListOfPartners(t *testing.T) {
 	const peerCount = 400
 	for seed := range uint64(20) {
-		random, listed := rand.New(rand.NewPCG(seed, 0)), pairs.NewFullSet(peerCount)
-		chances, partners := make([]float64, peerCount), make([][]measurement.PeerIndex, peerCount)
-		for a := range measurement.PeerIndex(peerCount) {
-			if chances[a] = []float64{0, 0, 0, 0, 0.05, 0.2, 0.3, 1}[random.IntN(8)]; random.IntN(20) == 0 {
-				listed.Remove(a)
-			}
-			for b := range a {
-				if random.Float64() < max(chances[a], chances[b]) {
-					partners[a], partners[b] = append(partners[a], b), append(partners[b], a)
-				}
-			}
-		}
+		listed, partners := drawOpenPairs(peerCount, rand.New(rand.NewPCG(seed, 0)))
 		open := OpenPairs{Listed: slices.Clone(listed), VisitPairs: func(visit func(a, b measurement.PeerIndex)) {
 			for a := range measurement.PeerIndex(peerCount) {
 				for _, b := range partners[a] {
