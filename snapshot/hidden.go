@@ -16,6 +16,53 @@ type HiddenLink struct {
 	Evidence []Evidence `json:"evidence"`
 }
 
+// InferenceStatus states whether a sweep has searched for hidden peers, or why not.
+type InferenceStatus string
+
+// The statuses of an Inference. Only a map with InferenceDone can have hidden peers.
+const (
+	InferenceDone InferenceStatus = "inferred"
+	// InferenceNoRelay: no hidden peer relayed a marker during discovery.
+	InferenceNoRelay InferenceStatus = "no-relay"
+	// InferenceNoTime: the proofs left no idle time before the instant.
+	InferenceNoTime InferenceStatus = "no-time"
+	// InferenceOff: the operator has turned it off.
+	InferenceOff InferenceStatus = "off"
+	// InferenceOptOut: the opt-out list had an entry, and the operator has not turned it on.
+	InferenceOptOut InferenceStatus = "opt-out"
+	// InferenceUnsupported: the sweep had no channel pairs, or its peers announce messages.
+	InferenceUnsupported InferenceStatus = "unsupported"
+)
+
+// Inference summarizes Snapshot.HiddenPeers.
+type Inference struct {
+	Status    InferenceStatus `json:"status"`
+	PeerCount int             `json:"peer_count"`
+	LinkCount int             `json:"link_count"`
+	// EstimatedPrecision estimates the share of those links that are true. It is 0 without a link.
+	EstimatedPrecision float64 `json:"estimated_precision"`
+	// WithheldLinkCount counts the links with two passes that would lower it too far.
+	WithheldLinkCount int `json:"withheld_link_count"`
+	BatchCount        int `json:"batch_count"`
+}
+
+// CountHiddenLinks returns the number of the links of peers.
+func CountHiddenLinks(peers []HiddenPeer) (count int) {
+	for _, hidden := range peers {
+		count += len(hidden.Links)
+	}
+	return count
+}
+
+// SetHiddenPeers also updates Coverage.HiddenPeerInference, which must not be nil.
+func (s *Snapshot) SetHiddenPeers(peers []HiddenPeer) {
+	inference := s.Coverage.HiddenPeerInference
+	s.HiddenPeers, inference.PeerCount, inference.LinkCount = peers, len(peers), CountHiddenLinks(peers)
+	if len(peers) == 0 {
+		s.HiddenPeers, inference.EstimatedPrecision = nil, 0
+	}
+}
+
 // validateHiddenPeers adds the hidden peers to indexes, and their links to linked.
 func (s *Snapshot) validateHiddenPeers(indexes map[string]int32, linked map[[2]int32]struct{}) error {
 	for i, hidden := range s.HiddenPeers {

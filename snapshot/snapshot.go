@@ -77,6 +77,8 @@ type Coverage struct {
 	// number of ids that the opt-out list removed. Neither kind is in Snapshot.Peers.
 	SkippedEntryCount int `json:"skipped_entry_count,omitempty"`
 	OptOutCount       int `json:"opt_out_count,omitempty"`
+	// HiddenPeerInference is nil in maps of earlier releases, which have no hidden peers.
+	HiddenPeerInference *Inference `json:"hidden_peer_inference,omitempty"`
 }
 
 // CountBounds is a 95% interval.
@@ -192,6 +194,8 @@ const (
 	ProofRecheckedStar ProofKind = "rechecked-star"
 	// ProofCut is the receipt of a delayed peer's version at an origin. docs/cut-layers.md defines it.
 	ProofCut ProofKind = "cut"
+	// ProofInferred is the kind of the evidence of a HiddenLink, and of no other.
+	ProofInferred ProofKind = "inferred"
 )
 
 // Evidence is one proof of a link.

@@ -201,7 +201,7 @@ func (f *simulateFlags) writeOutput(result *simulator.Result) error {
 
 func printSimulatedBatch(writer io.Writer, seed uint64, result *measurement.Result, sweep *simulator.Sweep) {
 	progress := sweep.Progress
-	fmt.Fprintf(writer, "%7.1f s  batch=%d layers=%d origins=%d unconfirmed=%d stage=%s waiting_for=%q fraction=%.2f undecided=%d candidates=%d proved_once=%d proved_twice=%d seed=%d\n",
+	fmt.Fprintf(writer, "%7.1f s  batch=%d layers=%d origins=%d unconfirmed=%d stage=%s waiting_for=%q fraction=%.2f undecided=%d candidates=%d proved_once=%d proved_twice=%d inferred_links=%d seed=%d\n",
 		sweep.DurationSeconds, result.Batch.ID, len(result.Batch.Layers), len(result.Batch.Origins), len(result.Batch.Unconfirmed),
-		progress.Stage, progress.WaitingFor, progress.Fraction, progress.UndecidedPairs, progress.CandidateLinks, progress.ProvedOnce, progress.ProvedTwice, seed)
+		progress.Stage, progress.WaitingFor, progress.Fraction, progress.UndecidedPairs, progress.CandidateLinks, progress.ProvedOnce, progress.ProvedTwice, progress.InferredLinks, seed)
 }

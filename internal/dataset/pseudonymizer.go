@@ -168,8 +168,9 @@ func (p *pseudonymizer) convertLinks(links []snapshot.Link) []snapshot.Link {
 	return links
 }
 
+// convertHiddenPeer derives the ID from the map too, because equal IDs in two maps are not the same peer.
 func (p *pseudonymizer) convertHiddenPeer(hidden snapshot.HiddenPeer) snapshot.HiddenPeer {
-	hidden.ID, hidden.Links = p.Key.GetPeerPseudonym(hidden.ID), slices.Clone(hidden.Links)
+	hidden.ID, hidden.Links = p.Key.derivePseudonym("hidden", fmt.Sprint(p.original.Number, " ", hidden.ID)), slices.Clone(hidden.Links)
 	for index := range hidden.Links {
 		link := &hidden.Links[index]
 		link.Peer, link.Evidence = p.Key.GetPeerPseudonym(link.Peer), p.convertEvidence(link.Evidence)

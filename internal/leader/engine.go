@@ -140,7 +140,7 @@ func (r *sweepRun) planBatch(startedAt time.Time) {
 		return request.SetPlan(plan)
 	}, func(now time.Time) {
 		if !hasWork {
-			if slices.Equal(demand.Uses, r.view.channels.Uses) { // otherwise another channel may suit the engine
+			if slices.Equal(demand.Uses, r.view.channels.Uses) && demand.NeedsOpen == r.view.channels.NeedsOpen { // otherwise another channel may suit the engine
 				r.nextPlanAt = startedAt.Add(timing.ReplanInterval)
 			}
 			return
@@ -149,7 +149,7 @@ func (r *sweepRun) planBatch(startedAt time.Time) {
 			r.refuseSweep(refusal, now)
 			return
 		}
-		r.runtime.Logger.Info("batch planned", "batch", request.Batch, "layer_count", len(plan.Layers), "exclusive", request.IsExclusive, "pair", request.PairUse,
+		r.runtime.Logger.Info("batch planned", "batch", request.Batch, "layer_count", len(plan.Layers), "exclusive", request.IsExclusive, "pair", request.PairUse, "hidden", plan.MapsHiddenPeers,
 			"unavailable_count", len(request.Unavailable), "planning_ms", now.Sub(startedAt).Milliseconds())
 	})
 }

@@ -27,6 +27,8 @@ type directoryPoller struct {
 	history   directory.History
 	// lateOptOuts holds the part of omissions.OptOutCount that the roster already has, and that stays in the map.
 	lateOptOuts []measurement.PeerIndex
+	// hasOptOuts is true if the opt-out list had an entry at the latest reading.
+	hasOptOuts bool
 	// historyMutex guards history.Addresses.
 	historyMutex sync.Mutex
 	// finalBaseline replaces the baseline of history. It is nil until the map is about to be built.
@@ -96,6 +98,9 @@ func (r *sweepRun) pollDirectory(now time.Time) {
 		d.isBusy, d.nextPollAt = false, now.Add(timing.DirectoryPollInterval)
 		if r.state != sweepMeasuring {
 			return
+		}
+		if listing != nil {
+			d.hasOptOuts = listing.IsOptedOut != nil
 		}
 		if listing != nil && (!listing.Omissions.Equal(d.omissions) || !slices.Equal(lateOptOuts, d.lateOptOuts)) {
 			d.omissions, d.lateOptOuts = listing.Omissions, lateOptOuts
@@ -174,7 +179,7 @@ func (r *sweepRun) findChangedSummary() *measurement.DirectorySummary {
 	d := &r.directory
 	summary := measurement.DirectorySummary{
 		SkippedCount: d.omissions.SkippedCount, OptOutCount: max(0, d.omissions.OptOutCount-len(d.lateOptOuts)),
-		BaselinePeerCount: *cmp.Or(d.finalBaseline, new(d.history.GetBaseline(&r.record))),
+		BaselinePeerCount: *cmp.Or(d.finalBaseline, new(d.history.GetBaseline(&r.record))), HasOptOuts: d.hasOptOuts,
 	}
 	if r.roster.Summary != nil && *r.roster.Summary == summary {
 		return nil

@@ -39,6 +39,8 @@ type DirectorySummary struct {
 	SkippedCount, OptOutCount int
 	// BaselinePeerCount is the number of mapped peers in the latest map that was not degraded for missing peers, or 0.
 	BaselinePeerCount int
+	// HasOptOuts is true if the opt-out list has an entry, even one that matches no listed peer.
+	HasOptOuts bool `cbor:",omitempty" json:",omitempty"`
 }
 
 // IsEmpty reports whether c changes nothing.

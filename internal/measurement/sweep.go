@@ -64,7 +64,21 @@ type Settings struct {
 	MinReceiptLayers int `json:"min_receipt_layers,omitempty"`
 	// MaxLinkStall is the longest stall of a link that the spacing of batches covers in a sweep with Receipts.
 	MaxLinkStall time.Duration `json:"max_link_stall_ns,omitempty"`
+	// HiddenPeers selects whether the sweep maps hidden peers. Earlier releases have "", which counts as HiddenPeersOff.
+	HiddenPeers HiddenPeerMode `json:"hidden_peers,omitempty"`
+	// HiddenPeerTime prolongs the wait until their discovery has lasted that long, or has ended.
+	HiddenPeerTime time.Duration `json:"hidden_peer_time_ns,omitempty"`
 }
+
+// HiddenPeerMode is a value of Settings.HiddenPeers.
+type HiddenPeerMode string
+
+// A peer that has opted out is a hidden peer, whose links the map would reveal. So HiddenPeersAuto is off while the opt-out list has an entry.
+const (
+	HiddenPeersAuto HiddenPeerMode = "auto"
+	HiddenPeersOn   HiddenPeerMode = "on"
+	HiddenPeersOff  HiddenPeerMode = "off"
+)
 
 // Provenance states what measured which network.
 type Provenance struct {
@@ -151,4 +165,8 @@ type Progress struct {
 	ProvedOnce       int              `json:"proved_once"`
 	ProvedTwice      int              `json:"proved_twice"`
 	Directory        *DirectoryStatus `json:"directory,omitempty"`
+	// HiddenPeerBatches counts the results that map hidden peers. InferredLinks counts the links that
+	// they have established or, after the instant, confirmed.
+	HiddenPeerBatches int `json:"hidden_peer_batches,omitempty"`
+	InferredLinks     int `json:"inferred_links,omitempty"`
 }

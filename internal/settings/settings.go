@@ -42,6 +42,8 @@ func (b *binder) defineAll(s *measurement.Settings, capabilities protocol.Capabi
 	defineNumber(b, f.DurationVar, &s.MaxWindow, "max-window", 6*time.Hour, 1, math.MaxInt64, "refuse a sweep that takes longer")
 	defineNumber(b, f.DurationVar, &s.AlarmRetention, "alarm-retention", 30*24*time.Hour, 0, math.MaxInt64,
 		"how long sweeps reuse channels after one has found a peer that keeps them")
+	defineNumber(b, f.DurationVar, &s.HiddenPeerTime, "hidden-peer-time", 0, 0, min(time.Hour, s.MaxWindow/2),
+		"prolong the sweep until it has searched this long for hidden peers, or finds no more (default: only its idle time)")
 	if capabilities.Receipts {
 		defineNumber(b, f.IntVar, &s.MinReceiptLayers, "min-receipt-layers", receipt.DefaultLayerCount, 0, receipt.DefaultLayerCount,
 			"receipt layers that every link must pass; values below 16 count as 16, and values below the default admit slow hidden paths more often")
@@ -58,6 +60,8 @@ func (b *binder) defineAll(s *measurement.Settings, capabilities protocol.Capabi
 	f.BoolVar(&s.ReusedChannels, "reused-channels", s.ExclusiveChannels,
 		"with exclusive channels, also exclude hidden relays that keep channels; false saves about 12 minutes, and assumes that hidden peers expire channels")
 	f.BoolVar(&s.StrictProofs, "strict-proofs", false, "accept no rechecked star as a link's proof")
+	f.StringVar((*string)(&s.HiddenPeers), "hidden-peers", string(measurement.HiddenPeersAuto),
+		"infer the peers that accept no prober: on, off, or auto, which is off while the opt-out list has an entry")
 	f.StringVar(&s.Planner, "planner", "", "planning strategy (default: adaptive)")
 	f.StringVar(&s.RelayModel, "relay-model", capabilities.RelayModel, "how peers relay, for delay estimates (default: immediately)")
 	s.Receipts, s.CutLayers = capabilities.Receipts, capabilities.CutLayers

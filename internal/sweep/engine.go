@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -46,7 +45,10 @@ type Engine struct {
 	sequencer *sequencer
 	planner   layerPlanner
 	tasks     taskList
-	random    *rand.Rand
+	// timingTask is in tasks. hiddenTask gets only the slots that they and the stage leave.
+	timingTask timingTask
+	hiddenTask hiddenTask
+	random     *rand.Rand
 	// inFlight holds the planned batches without a result, oldest first.
 	inFlight      []plannedBatch
 	remeasurement repetition
@@ -57,10 +59,10 @@ type Engine struct {
 	eventError error
 }
 
-// ValidateSettings returns an error if settings names an unknown planner or relay model.
+// ValidateSettings returns an error if settings names an unknown planner, relay model or mode of hidden peers.
 func ValidateSettings(settings measurement.Settings) error {
 	_, err := plan.New(settings.Planner, 0)
-	return errors.Join(err, delay.ValidateRelayModel(settings.RelayModel))
+	return errors.Join(err, delay.ValidateRelayModel(settings.RelayModel), validateHiddenPeerMode(settings.HiddenPeers))
 }
 
 // New returns the engine of a sweep. The links of previous, which may be nil, guide
@@ -79,9 +81,9 @@ func New(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (*E
 		estimator: delay.NewEstimator(record.Settings),
 		receipts:  receipt.NewTracker(record.Settings),
 		planner:   layerPlanner{Planner: planner, budget: record.Settings.Budget},
-		tasks:     newTasks(record.Settings),
 		random:    rand.New(rand.NewPCG(seed, uint64(record.ID))),
 	}
+	e.tasks = taskList{&e.timingTask, &repetitionTask{}}
 	e.sequencer = &sequencer{Engine: e, surveyor: surveyor{previous: previous}}
 	if record.Settings.ExclusiveChannels {
 		e.sequencer.channelWait = gossip.ChannelExpiry
@@ -97,6 +99,10 @@ func New(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (*E
 func (e *Engine) Apply(event measurement.Event) {
 	if event.Stage != nil {
 		e.sequencer.applySavedStage(event.Stage.Stage)
+		return
+	}
+	if event.Result != nil && e.state.ValidateResult(event.Result) == nil && event.Result.Batch.MapsHiddenPeers {
+		e.applyHiddenResult(event.Result)
 		return
 	}
 	e.proved = nil
@@ -123,7 +129,7 @@ func (e *Engine) Apply(event measurement.Event) {
 		e.estimator.AddInstant(*event.Instant)
 		e.remeasurement = repetition{}
 	case event.Result != nil:
-		e.inFlight = slices.DeleteFunc(e.inFlight, func(planned plannedBatch) bool { return planned.id <= event.Result.Batch.ID })
+		e.removeBatchesUpTo(event.Result.Batch.ID)
 		e.receipts.AddResult(event.Result)
 		e.planner.suspects.recordOutcomes(&e.state)
 	}
@@ -134,6 +140,21 @@ func (e *Engine) Apply(event measurement.Event) {
 	for _, t := range e.tasks {
 		t.applyEvent(e, event)
 	}
+	e.hiddenTask.applyEvent(e, event)
+}
+
+// applyHiddenResult takes a valid result that maps hidden peers. The state gets it without its layers, because
+// each hit would be a false candidate. It still carries horizons, and shows which peers respond.
+func (e *Engine) applyHiddenResult(result *measurement.Result) {
+	e.hiddenTask.addResult(e, result)
+	batch := *result.Batch
+	batch.Plan = measurement.Plan{}
+	e.eventError = cmp.Or(e.eventError, e.state.Apply(measurement.Event{Result: &measurement.Result{Batch: &batch, Observations: result.Observations}}))
+	e.removeBatchesUpTo(batch.ID)
+	if e.proved, e.work = nil, nil; e.pairs != nil {
+		e.pairs.AddResult(&batch)
+		e.pairs.isOfferDeclined = false
+	}
 }
 
 // GetReady makes the transitions that are due. Its Stage is valid once the first roster has been applied.
@@ -141,6 +162,7 @@ func (e *Engine) GetReady() Ready {
 	ready := Ready{Stage: e.sequencer.updateStage(), Progress: e.describeProgress()}
 	if ready.Channels.PrefersExclusive = e.prefersExclusiveBatches(); e.pairs != nil {
 		addPairDemand(e.sequencer, &ready.Channels)
+		ready.Channels.NeedsOpen = ready.Channels.NeedsOpen || e.hiddenTask.needsOpenSlot(e)
 	}
 	return ready
 }

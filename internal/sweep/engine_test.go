@@ -29,7 +29,9 @@ func TestStaticNetworkIsMappedExactly(t *testing.T) {
 		result.Coverage.ExpectedFalseLinks, result.Coverage.AbsenceHorizonMs = 0, 0
 		bounds := result.Coverage.HiddenRelayBounds
 		assert.Zero(t, bounds.Lower)
-		assert.Equal(t, snapshot.Coverage{HiddenRelayBounds: bounds, AbsentPairCount: int64(peerCount*(peerCount-1)/2 - 3*peerCount)}, result.Coverage)
+		assert.Equal(t, snapshot.Coverage{
+			HiddenRelayBounds: bounds, AbsentPairCount: int64(peerCount*(peerCount-1)/2 - 3*peerCount), HiddenPeerInference: &snapshot.Inference{Status: snapshot.InferenceOff},
+		}, result.Coverage)
 		for _, peer := range result.Peers {
 			assert.Equal(t, snapshot.StatusMeasured, peer.Status)
 		}

@@ -23,7 +23,7 @@ type plannedBatch struct {
 // never evidence, so they may be incomplete or repeated. An unknown id is ignored.
 func (e *Engine) AddEarlyHits(id measurement.BatchID, hits []measurement.Probe) {
 	for index := range e.inFlight {
-		if planned := &e.inFlight[index]; planned.id == id {
+		if planned := &e.inFlight[index]; planned.id == id && !planned.plan.MapsHiddenPeers {
 			planned.earlyHits = append(planned.earlyHits, hits...)
 		}
 	}
@@ -35,6 +35,11 @@ func (e *Engine) AbandonBatch(id measurement.BatchID) {
 	if e.pairs != nil && e.pairs.AbandonBatch(id) {
 		e.work, e.sequencer.needsFullSurvey = nil, true
 	}
+}
+
+// removeBatchesUpTo takes the ID of a result. Results are in order.
+func (e *Engine) removeBatchesUpTo(id measurement.BatchID) {
+	e.inFlight = slices.DeleteFunc(e.inFlight, func(planned plannedBatch) bool { return planned.id <= id })
 }
 
 // markBatchesBeforeInstant assumes that all batches in flight but the latest have been released.

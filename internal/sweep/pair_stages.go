@@ -178,7 +178,9 @@ func estimateRefreshTime(s *sequencer) time.Duration {
 	return time.Duration(refreshPassFactor*float64(estimatePairPassTime(s))) + resultDelay + lateScreeningTime
 }
 
-func getRefreshDelay(s *sequencer) time.Duration { return getControlDelay(s) - estimateRefreshTime(s) }
+func getRefreshDelay(s *sequencer) time.Duration {
+	return max(getControlDelay(s)-estimateRefreshTime(s), s.hiddenTask.getTimeLeft(s.Engine))
+}
 
 // isPairDiscoveryOver leaves the last pairs to the batches of the screening, which decide them too.
 func isPairDiscoveryOver(s *sequencer) bool {
@@ -241,6 +243,7 @@ func enterPairWait(s *sequencer) {
 	s.pairs.isRefreshed, s.pairs.hasControlBatch, s.pairs.peerCount = false, false, 0
 	s.pairs.controlTimes = nil
 	s.pairs.ResetAttempts()
+	s.hiddenTask.detectRelay(s.Engine)
 }
 
 func listPairWaitDemand(s *sequencer) demand {

@@ -51,6 +51,7 @@ func (e *Engine) describeProgress() measurement.Progress {
 		progress.Phase, progress.RemainingSeconds, s.fraction = PhasePublish, 0, publishFraction
 	}
 	progress.Fraction = s.fraction
+	e.hiddenTask.describeProgress(&progress)
 	return progress
 }
 

@@ -54,6 +54,7 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 		Peers:    draft.BuildPeers(e.state.GetRoster(), e.state.GetCalibration),
 	}
 	result.Links = e.buildLinks(proved.links, result.Peers)
+	e.hiddenTask.addHiddenPeers(e, result)
 	e.describeCoverage(result, proved.links)
 	result.Quality = e.gradeSnapshot(result, proved)
 	if len(uncertain) > 0 {

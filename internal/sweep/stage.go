@@ -173,6 +173,8 @@ func (s *sequencer) chooseStageAfterFinish() measurement.Stage {
 		return measurement.StageProve
 	case needsChurnSample(s):
 		return measurement.StageSample
+	case !s.hiddenTask.isFinished(s.Engine):
+		return s.stage
 	default:
 		return measurement.StagePublish
 	}

@@ -44,10 +44,6 @@ type task interface {
 // taskList holds the tasks of a sweep in order of priority.
 type taskList []task
 
-func newTasks(measurement.Settings) taskList {
-	return taskList{&timingTask{}, &repetitionTask{}}
-}
-
 func (l taskList) planBatch(e *Engine, slot batchSlot) (measurement.Plan, bool) {
 	for _, t := range l {
 		if planned, isPlanned := t.planBatch(e, slot); isPlanned {

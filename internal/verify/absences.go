@@ -32,9 +32,11 @@ func (v *Verifier) applyHorizons(result *measurement.Result) {
 	}
 }
 
-func (v *Verifier) findBatch(id measurement.BatchID) *batch {
-	if index, found := slices.BinarySearchFunc(v.batches, id, func(b *batch, id measurement.BatchID) int { return cmp.Compare(b.id, id) }); found {
-		return v.batches[index]
+func (v *Verifier) findBatch(id measurement.BatchID) *batch { return searchBatches(v.batches, id) }
+
+func searchBatches(batches []*batch, id measurement.BatchID) *batch {
+	if index, found := slices.BinarySearchFunc(batches, id, func(b *batch, id measurement.BatchID) int { return cmp.Compare(b.id, id) }); found {
+		return batches[index]
 	}
 	return nil
 }

@@ -17,6 +17,11 @@ func (v *Verifier) Approve(draft *snapshot.Snapshot) error {
 	if err != nil {
 		return wrapMismatch(err)
 	}
+	v.withholdHiddenLinks(claimed)
+	err = v.checkHiddenPeers(claimed)
+	if err != nil {
+		return wrapMismatch(err)
+	}
 	rejections := v.checkLinks(claimed)
 	firstRejection := cmp.Or(rejections...)
 	if firstRejection == nil {

@@ -111,6 +111,16 @@ type layerReader struct {
 	required, replaceable, unconfirmed pairs.Set
 }
 
+// newBatch returns a batch whose layers are nil.
+func newBatch(result *measurement.Result) *batch {
+	record := result.Batch
+	b := &batch{id: record.ID, releasedAt: record.ReleasedAt, checkedAt: record.CheckedAt, observations: record.Observations, layers: make([]*layer, len(record.Layers))}
+	for _, observation := range result.Observations {
+		b.probers = append(b.probers, observation.Prober)
+	}
+	return b
+}
+
 func (v *Verifier) readBatch(result *measurement.Result) *batch {
 	record := result.Batch
 	reader := layerReader{
@@ -122,13 +132,8 @@ func (v *Verifier) readBatch(result *measurement.Result) *batch {
 	v.recordResponses(record, reader.responses)
 	pair := v.channels.recordPairUse(record)
 	members := v.findMembers(record, reader.responses)
-	b := &batch{
-		id: record.ID, number: len(v.batches), releasedAt: record.ReleasedAt, checkedAt: record.CheckedAt, isExclusive: members != nil,
-		observations: record.Observations, layers: make([]*layer, len(record.Layers)), hasAbsences: v.settings.AbsenceHorizon <= 0,
-	}
-	for _, observation := range result.Observations {
-		b.probers = append(b.probers, observation.Prober)
-	}
+	b := newBatch(result)
+	b.number, b.isExclusive, b.hasAbsences = len(v.batches), members != nil, v.settings.AbsenceHorizon <= 0
 	if b.filledPeers, b.needsFill = v.findFilledPeers(record); b.needsFill {
 		b.fillID = v.channels.fills[record.Channel.Slot.Channel].id
 	}
@@ -178,12 +183,17 @@ func (r *layerReader) readLayer(index int) *layer {
 		}
 	}
 	r.readStagedHits(l, index, sources)
+	l.sortHolders(markers)
+	return l
+}
+
+// sortHolders orders l.holders and fills l.markers. markers is indexed by peer.
+func (l *layer) sortHolders(markers []peerIndex) {
 	slices.SortFunc(l.holders, func(a, b peerIndex) int { return int(cmp.Or(markers[a]-markers[b], a-b)) })
 	l.holders, l.markers = slices.Clone(l.holders), make([]peerIndex, len(l.holders))
 	for position, holder := range l.holders {
 		l.markers[position] = markers[holder]
 	}
-	return l
 }
 
 // The values that readHits returns for a peer without exactly one marker.

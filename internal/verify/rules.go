@@ -54,6 +54,8 @@ type rules struct {
 	usesPairs bool
 	// hasCutLayers allows a sweep with cut layers.
 	hasCutLayers bool
+	// infersHiddenPeers keeps the batches that map hidden peers out of the proofs, as the evidence of inferred links.
+	infersHiddenPeers bool
 	// checkRelayPasses, unless nil, requires the probes that no single non-expiring relay can have carried.
 	checkRelayPasses func(*proofChecker, claimedLink) error
 }
@@ -73,7 +75,7 @@ var ruleChanges = [RulesVersion + 1]func(*rules){
 	7: func(r *rules) {
 		r.usesPairs, r.observesFills, r.keepsBaselines, r.checkRelayPasses = true, false, false, nil
 	},
-	8: func(r *rules) { r.hasCutLayers = true },
+	8: func(r *rules) { r.hasCutLayers, r.infersHiddenPeers = true, true },
 }
 
 // getRules requires that version is at most RulesVersion.

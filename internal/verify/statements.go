@@ -16,6 +16,7 @@ import (
 // claims are the statements of a snapshot, by peer index.
 type claims struct {
 	*snapshot.Snapshot
+	indexes map[string]peerIndex
 	// links holds Links, then UncertainLinks.
 	links []claimedLink
 	// linked and undecided hold the ascending partners of each peer.
@@ -33,7 +34,7 @@ func indexClaims(published *snapshot.Snapshot) *claims {
 	for index, peer := range published.Peers {
 		indexes[peer.ID] = peerIndex(index)
 	}
-	c := &claims{Snapshot: published, linked: make([][]peerIndex, len(indexes)), undecided: make([][]peerIndex, len(indexes))}
+	c := &claims{Snapshot: published, indexes: indexes, linked: make([][]peerIndex, len(indexes)), undecided: make([][]peerIndex, len(indexes))}
 	for _, links := range [][]snapshot.Link{published.Links, published.UncertainLinks} {
 		for index := range links {
 			c.links = append(c.links, claimedLink{&links[index], indexes[links[index].A], indexes[links[index].B]})
@@ -94,7 +95,7 @@ func (v *Verifier) checkSettings(published *snapshot.Snapshot) error {
 }
 
 func (v *Verifier) checkWindow(window snapshot.Window) error {
-	for _, b := range v.batches {
+	for _, b := range slices.Concat(v.batches, v.hiddenBatches) {
 		if releasedAt, checkedAt := snapshot.NewTime(b.releasedAt), snapshot.NewTime(b.checkedAt); !slices.IsSorted([]snapshot.Time{window.Start, releasedAt, checkedAt, window.End}) {
 			return fmt.Errorf("batch %d: its release at %s and its check at %s are not in order within the window %+v", b.id, releasedAt, checkedAt, window)
 		}

@@ -15,6 +15,7 @@
 //	proof.go       a marker had no other path than the link
 //	pair.go        no single non-expiring relay can have carried a link
 //	receipts.go    a link passed the receipt test, if the sweep has one
+//	hidden.go      a hidden peer's link has two independent passes through unmapped peers
 //	statements.go  absences, peers, statuses and the window
 //
 // cut.go replaces the rules of links and absences in a sweep with cut layers.
@@ -57,6 +58,8 @@ type Verifier struct {
 	// batches holds the results in order. An index of it is a batch number.
 	batches   []*batch
 	baselines []baseline
+	// hiddenBatches holds the results that map hidden peers, which are not in batches.
+	hiddenBatches []*batch
 	// controlBatches holds those since the latest alarm.
 	controlBatches []controlBatch
 	receipts       receiptChecker
@@ -97,7 +100,7 @@ func CheckSnapshot(published *snapshot.Snapshot, events iter.Seq2[measurement.Ev
 	}
 	claimed, err := v.checkStatements(published)
 	if err == nil {
-		err = cmp.Or(v.checkLinks(claimed)...)
+		err = cmp.Or(append(v.checkLinks(claimed), v.checkHiddenPeers(claimed))...)
 	}
 	return wrapMismatch(err)
 }
@@ -155,6 +158,9 @@ func (v *Verifier) applyResult(result *measurement.Result) error {
 			return fmt.Errorf("batch %d: %w", result.Batch.ID, err)
 		}
 		return nil
+	}
+	if result.Batch.MapsHiddenPeers && v.rules.infersHiddenPeers {
+		return v.applyHiddenBatch(result)
 	}
 	if result.Batch.IsControl {
 		return v.applyControlBatch(result)

@@ -41,6 +41,9 @@ func (b *Bar) Update(sweep status.Sweep) {
 	if p := sweep.Progress; p != nil {
 		phase, b.fraction = p.Phase, min(max(p.Fraction, 0), 1)
 		details = fmt.Sprintf("%s: %d links proved once, %d twice, %d pairs undecided", FormatTimeLeft(p), p.ProvedOnce, p.ProvedTwice, p.UndecidedPairs)
+		if p.HiddenPeerBatches > 0 {
+			details += fmt.Sprintf(", %d links of hidden peers inferred", p.InferredLinks)
+		}
 	}
 	elapsed := max(time.Since(sweep.StartedAt), 0).Round(time.Second)
 	line := fmt.Sprintf("%3.0f%% %s %s%s", 100*b.fraction, elapsed, phase, details)

@@ -22,7 +22,9 @@ func (f *fixture) addRelay(id, neighbors string, up, down snapshot.Time) {
 func (f *fixture) addInferredPeer(id, neighbors string, upperMs float64) {
 	hidden := snapshot.HiddenPeer{ID: id}
 	for neighbor := range strings.SplitSeq(neighbors, "") {
-		hidden.Links = append(hidden.Links, snapshot.HiddenLink{Peer: neighbor, Delay: snapshot.Delay{Upper: upperMs}})
+		passes := []snapshot.Evidence{*f.first, *f.second}
+		passes[0].Source, passes[1].Source, passes[0].Kind, passes[1].Kind = "s", "t", snapshot.ProofInferred, snapshot.ProofInferred
+		hidden.Links = append(hidden.Links, snapshot.HiddenLink{Peer: neighbor, Delay: snapshot.Delay{Upper: upperMs}, Evidence: passes})
 	}
 	f.published.HiddenPeers = append(f.published.HiddenPeers, hidden)
 }
@@ -43,6 +45,23 @@ func TestOnlyTheBestMatchOfAHiddenPeerEarnsItsLinks(t *testing.T) {
 		[]Ratio{hidden.Matched, hidden.Precision, hidden.Recall, hidden.MutualPrecision, hidden.Delay.Coverage, report.Recall.AtInstant})
 	assert.Len(t, report.ListMissedTargets(), 3)
 	assert.Empty(t, report.ListBrokenPromises())
+}
+
+func TestInferredLinkNeedsTwoIndependentPasses(t *testing.T) {
+	for expected, modify := range map[string]func(second *snapshot.Evidence){
+		"same source":   func(second *snapshot.Evidence) { second.Source = "s" },
+		"no third peer": func(second *snapshot.Evidence) { second.Source = "a" },
+		"kind inferred": func(second *snapshot.Evidence) { second.Kind = snapshot.ProofStrict },
+		"same prober":   func(second *snapshot.Evidence) { second.Prober = "p0" },
+		"each side":     func(second *snapshot.Evidence) { second.ReleasedAt = 120 },
+	} {
+		f := newFixture()
+		f.addInferredPeer("1", "abc", 20)
+		modify(&f.published.HiddenPeers[0].Links[0].Evidence[1])
+		violations := f.buildReport().InvalidEvidence
+		require.Equal(t, 1, violations.Count, expected)
+		assert.Contains(t, violations.Examples[0], expected)
+	}
 }
 
 func TestFalseLinkCauseFollowsThePathsDuringItsProofs(t *testing.T) {

@@ -143,7 +143,7 @@ func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time
 	r.startSpreading(b, release, now)
 	r.scheduleMarkers(b)
 	if !r.sweep.Settings.Receipts { // a receipt test needs the planned origins
-		origins = r.chooseOrigins(b, now)
+		origins = r.chooseOrigins(b, origins, now)
 	}
 	group := r.newReleaseGroup(b, now)
 	group.NotBefore = r.delayRelease(b, now)
@@ -213,7 +213,7 @@ func (r *releaser) startSpreading(b *batch, release *budget.Release, now time.Ti
 	r.guard.Releases, r.extensionCount = append(r.guard.Releases, release), 0
 }
 
-func (r *releaser) chooseOrigins(b *batch, now time.Time) []measurement.PeerIndex {
+func (r *releaser) chooseOrigins(b *batch, planned []measurement.PeerIndex, now time.Time) []measurement.PeerIndex {
 	switch {
 	case b.hasFewOrigins():
 		return nil
@@ -221,6 +221,8 @@ func (r *releaser) chooseOrigins(b *batch, now time.Time) []measurement.PeerInde
 		return b.waiting
 	case b.Kind.IsAtomic():
 		return r.chooseAtomicOrigins(b, now)
+	case b.Batch.MapsHiddenPeers:
+		return planned
 	}
 	return r.origins.Select(&b.Batch, false, b.waiting)
 }

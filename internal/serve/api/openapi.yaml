@@ -605,6 +605,8 @@ components:
         receipts: {type: boolean, description: Each link has passed the peer protocol's receipt test.}
         min_receipt_layers: {type: integer}
         max_link_stall_ns: {type: integer, format: int64}
+        hidden_peers: {type: string, enum: [auto, "on", "off"]}
+        hidden_peer_time_ns: {type: integer, format: int64}
     Provenance:
       type: object
       properties:
@@ -664,6 +666,8 @@ components:
         candidate_links: {type: integer}
         proved_once: {type: integer}
         proved_twice: {type: integer}
+        hidden_peer_batches: {type: integer}
+        inferred_links: {type: integer, description: 'The links of hidden peers that are established or, after the instant, confirmed.'}
     DiskForecast:
       type: object
       description: The disk of the answering coordinator, or in the cluster's status that of the leader.
@@ -730,6 +734,16 @@ components:
         absence_horizon_ms: {type: number, description: The link delay up to which every absence holds.}
         skipped_entry_count: {type: integer, description: Invalid directory entries.}
         opt_out_count: {type: integer, description: IDs that the opt-out list removed.}
+        hidden_peer_inference:
+          type: object
+          description: A summary of hidden_peers. Maps of earlier releases have none.
+          properties:
+            status: {type: string, enum: [inferred, no-relay, no-time, "off", opt-out, unsupported]}
+            peer_count: {type: integer}
+            link_count: {type: integer}
+            estimated_precision: {type: number}
+            withheld_link_count: {type: integer}
+            batch_count: {type: integer}
     CountBounds:
       type: object
       description: A 95% interval. upper is null if the sweep could not tell. Maps of earlier releases have no interval.

@@ -43,7 +43,9 @@ type Mapper struct {
 	progress progress
 	// instant is zero during discovery. Afterwards the stars are fixed, and results only confirm their links.
 	instant time.Time
-	planner planner
+	// fixedBatchCount is the number of results at the latest FixStars.
+	fixedBatchCount int
+	planner         planner
 }
 
 // NewMapper returns a Mapper without data. The seed affects only planning.
@@ -71,7 +73,7 @@ func (m *Mapper) AddResult(result *measurement.Result) {
 // places another instant, the confirmations so far become evidence before it.
 func (m *Mapper) SetInstant(instant time.Time) {
 	m.instant = instant
-	m.stars.fixStars(&m.table)
+	m.FixStars()
 	m.progress.startConfirmation(m.stars.countLinks((*link).needsConfirmation))
 }
 
@@ -85,4 +87,20 @@ func (m *Mapper) NeedsBatches() bool {
 	default:
 		return !m.progress.isConfirmationFinished()
 	}
+}
+
+// FixStars does the slow part of SetInstant in advance. A further result voids that.
+func (m *Mapper) FixStars() {
+	if m.fixedBatchCount != m.table.getBatchCount() {
+		m.fixedBatchCount = m.table.getBatchCount()
+		m.stars.fixStars(&m.table)
+	}
+}
+
+// CountLinks returns the number of established links or, after the instant, of confirmed ones.
+func (m *Mapper) CountLinks() int {
+	if m.instant.IsZero() {
+		return m.stars.countLinks((*link).isEstablished)
+	}
+	return m.stars.countLinks((*link).isConfirmed)
 }

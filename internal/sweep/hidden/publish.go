@@ -8,9 +8,6 @@ import (
 	"gossipmap/snapshot"
 )
 
-// ProofInferred is the kind of the evidence of a hidden peer's link.
-const ProofInferred snapshot.ProofKind = "inferred"
-
 // Map holds the hidden peers at the instant.
 type Map struct {
 	Peers []snapshot.HiddenPeer
@@ -77,11 +74,11 @@ func (t *table) buildEvidence(l *link, ids []string) []snapshot.Evidence {
 		marker := &t.probes[pass]
 		batch := &t.batches[marker.batch]
 		observation, releasedAt := &batch.observations[sightings[index].observationIndex], snapshot.NewTime(batch.releasedAt)
-		observedAt := snapshot.NewTime(observation.epochTime.Add(sightings[index].at.Duration()))
+		observedAt := releasedAt + snapshot.Time(observation.epochTime.Sub(batch.releasedAt).Microseconds()) + snapshot.Time(sightings[index].at)
 		evidence[index] = snapshot.Evidence{
 			ObservationID: observation.id, BatchID: batch.id, Prober: observation.prober, ReleasedAt: releasedAt,
 			ObservedAt: min(max(observedAt, releasedAt), snapshot.NewTime(batch.checkedAt)),
-			Layer:      t.rows[l.peer][marker.batch].getFirstLayer(), Source: ids[marker.source], Kind: ProofInferred,
+			Layer:      t.rows[l.peer][marker.batch].getFirstLayer(), Source: ids[marker.source], Kind: snapshot.ProofInferred,
 		}
 	}
 	return evidence

@@ -44,6 +44,7 @@ function createProgressCard(sweep, budget) {
     ["Candidate links", progress.candidate_links],
     ["Proved once", progress.proved_once],
     ["Proved twice", progress.proved_twice],
+    ...(progress.hidden_peer_batches ? [["Inferred links", progress.inferred_links ?? 0]] : []),
   ];
   return createCard(describeProgress(sweep),
     createNote(getDefinition(progress.phase)),

@@ -1,0 +1,206 @@
+package sweep
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/clock"
+	"gossipmap/internal/sweep/delay"
+	"gossipmap/internal/sweep/hidden"
+	"gossipmap/snapshot"
+)
+
+// This file schedules the batches that map hidden peers. journal/hidden-peers.md has the measurements behind its constants.
+const (
+	// A batch needs minHiddenIdleTime, for its marker window and the backlog that it leaves.
+	minHiddenIdleTime = 4 * time.Second
+	// Discovery leaves the gossip of reservedPassCount passes to the refresh, the screening and further fills.
+	reservedPassCount = 3
+	// After the batches on channel pairs, the confirmation gets one part in confirmationTimeInverse of the sweep's duration.
+	confirmationTimeInverse = 40
+	// It also gets one part in extraTimeInverse of Settings.HiddenPeerTime.
+	extraTimeInverse = 4
+)
+
+// hiddenTask maps hidden peers in the open batches that a sweep with channel pairs does not need.
+// It discovers them during the wait, and confirms their links after the instant.
+type hiddenTask struct {
+	// worker is nil until the task has had a slot or a result.
+	worker *hidden.Worker
+	graph  knownGraph
+	// startedAt is the release of the first batch or, before that, the start of the wait. batchCount counts the results.
+	startedAt  time.Time
+	batchCount int
+	// hasRelay is true if the estimated number of hidden relays was positive at the start of the wait.
+	hasRelay bool
+	// hasOptOuts is true if the opt-out list has had an entry during the sweep.
+	hasOptOuts bool
+	// isSlotFree is true if the latest slot was of no use to the stage and the other tasks, and isWaitFree if
+	// no slot of the wait will be.
+	isSlotFree, isWaitFree bool
+	areStarsFixed          bool
+	// deadline ends the confirmation. It is zero until the batches on channel pairs are over.
+	deadline time.Time
+}
+
+func validateHiddenPeerMode(mode measurement.HiddenPeerMode) error {
+	if mode != "" && mode != measurement.HiddenPeersAuto && mode != measurement.HiddenPeersOn && mode != measurement.HiddenPeersOff {
+		return fmt.Errorf("hidden_peers is %q, expected auto, on or off", mode)
+	}
+	return nil
+}
+
+func (t *hiddenTask) getStatus(e *Engine) snapshot.InferenceStatus {
+	switch mode := e.record.Settings.HiddenPeers; {
+	case mode == "" || mode == measurement.HiddenPeersOff:
+		return snapshot.InferenceOff
+	case e.pairs == nil || e.record.Settings.Receipts || e.record.Settings.RelayModel == delay.RelayPushOrAnnounce:
+		return snapshot.InferenceUnsupported
+	case t.hasOptOuts && mode != measurement.HiddenPeersOn:
+		return snapshot.InferenceOptOut
+	case t.batchCount == 0 && !t.hasRelay:
+		return snapshot.InferenceNoRelay
+	default:
+		return snapshot.InferenceDone
+	}
+}
+
+// detectRelay takes time for every link.
+func (t *hiddenTask) detectRelay(e *Engine) {
+	t.hasRelay = e.state.EstimateRelayCount(e.selectMappedPeers()) > 0
+}
+
+func (t *hiddenTask) getWorker(e *Engine) *hidden.Worker {
+	if t.worker == nil {
+		t.worker = hidden.NewWorker(e.random.Uint64())
+	}
+	return t.worker
+}
+
+// addResult takes a valid result of one of the task's batches.
+func (t *hiddenTask) addResult(e *Engine, result *measurement.Result) {
+	if t.batchCount++; t.batchCount == 1 {
+		t.startedAt = result.Batch.ReleasedAt
+		t.graph.estimateDelays(e)
+	}
+	t.getWorker(e).AddResult(t.graph.buildView(e), result)
+}
+
+// applyEvent follows every other valid event.
+func (t *hiddenTask) applyEvent(e *Engine, event measurement.Event) {
+	switch {
+	case event.Roster != nil && event.Roster.Summary != nil:
+		t.hasOptOuts = t.hasOptOuts || event.Roster.Summary.HasOptOuts
+	case event.Instant != nil && t.worker != nil:
+		t.deadline, t.isSlotFree, t.isWaitFree = time.Time{}, false, false
+		t.worker.SetInstant(t.graph.buildView(e), *event.Instant)
+	case event.Result != nil:
+		t.graph.discardNeighbors()
+		if use, _ := event.Result.Batch.GetPairUse(); use.IsControl && t.worker != nil && !t.areStarsFixed {
+			t.areStarsFixed = true
+			t.worker.FixStars(t.graph.buildView(e)) // otherwise that would delay the first confirmation
+		}
+	}
+}
+
+func (t *hiddenTask) hasWork(e *Engine) bool {
+	return t.getStatus(e) == snapshot.InferenceDone && (t.worker == nil || t.worker.NeedsBatches())
+}
+
+// needsBatch reports whether the task would use a free slot now. It is fast.
+func (t *hiddenTask) needsBatch(e *Engine) bool {
+	if !t.hasWork(e) {
+		return false
+	}
+	switch s := e.sequencer; s.stage {
+	case measurement.StageWait:
+		supply := e.pairs.GetSupply()
+		return !e.state.HasInstant() && supply != nil && getRefreshDelay(s) > minHiddenIdleTime &&
+			supply.GossipLeft > reservedPassCount*estimatePassBatchCount(s)*s.planner.budget
+	case measurement.StageProve, measurement.StageFinish:
+		return t.batchCount > 0 && (t.deadline.IsZero() || getSlotTime(e).Before(t.deadline))
+	default:
+		return false
+	}
+}
+
+// needsOpenSlot reports whether the next batch on a channel of no pair is the task's.
+func (t *hiddenTask) needsOpenSlot(e *Engine) bool { return t.isSlotFree && t.needsBatch(e) }
+
+// recordFreeSlot asks for an open slot. The other tasks use only the exclusive slots of a wait.
+func (t *hiddenTask) recordFreeSlot(e *Engine, slot batchSlot) {
+	t.isSlotFree, t.isWaitFree = true, !e.hasInstant() && (slot.IsExclusive || e.tasks.isIdle(e))
+	if e.hasInstant() && !hasPairWork(e.sequencer) {
+		t.setDeadline(e)
+	}
+}
+
+// setDeadline keeps an earlier one.
+func (t *hiddenTask) setDeadline(e *Engine) {
+	if t.deadline.IsZero() {
+		now := getSlotTime(e)
+		t.deadline = now.Add(now.Sub(e.record.StartedAt)/confirmationTimeInverse + e.record.Settings.HiddenPeerTime/extraTimeInverse)
+	}
+}
+
+// getSlotTime returns the release time of the latest slot that was offered, or the time of a later event.
+func getSlotTime(e *Engine) time.Time {
+	if supply := e.pairs.GetSupply(); supply != nil {
+		return clock.GetLater(e.state.GetTime(), supply.At)
+	}
+	return e.state.GetTime()
+}
+
+// planBatch is offered the slots that needsOpenSlot has asked for. After the instant, the proofs get the next offer.
+func (t *hiddenTask) planBatch(e *Engine, slot batchSlot) (measurement.Plan, bool) {
+	planned, isUseful := t.getWorker(e).PlanBatch(t.graph.buildView(e), slot.Constraints, e.selectDecidedPeers(slot.usable), e.state.GetPeerCount())
+	planned.MapsHiddenPeers, t.isSlotFree = isUseful, t.isWaitFree
+	return planned, isUseful
+}
+
+// getTimeLeft returns the time for which Settings.HiddenPeerTime keeps the sweep in its wait.
+func (t *hiddenTask) getTimeLeft(e *Engine) time.Duration {
+	if e.state.HasInstant() || !t.hasWork(e) {
+		return 0
+	}
+	if t.startedAt.IsZero() {
+		t.startedAt = getSlotTime(e)
+	}
+	return t.startedAt.Add(e.record.Settings.HiddenPeerTime).Sub(getSlotTime(e))
+}
+
+// isFinished is task.isFinished. It awaits the results of the batches in flight.
+func (t *hiddenTask) isFinished(e *Engine) bool {
+	if t.batchCount == 0 || e.pairs == nil {
+		return true
+	}
+	t.setDeadline(e)
+	return !t.needsBatch(e) && !slices.ContainsFunc(e.inFlight, func(planned plannedBatch) bool { return planned.plan.MapsHiddenPeers })
+}
+
+// addHiddenPeers requires that result has its peers and its estimate of hidden relays.
+func (t *hiddenTask) addHiddenPeers(e *Engine, result *snapshot.Snapshot) {
+	t.hasRelay = result.Coverage.EstimatedHiddenRelays > 0
+	inference := &snapshot.Inference{Status: t.getStatus(e), BatchCount: t.batchCount}
+	if inference.Status == snapshot.InferenceDone && t.batchCount == 0 {
+		inference.Status = snapshot.InferenceNoTime
+	}
+	if result.Coverage.HiddenPeerInference = inference; inference.Status != snapshot.InferenceDone {
+		return
+	}
+	ids := make([]string, len(result.Peers))
+	for index, peer := range result.Peers {
+		ids[index] = peer.ID
+	}
+	built := t.worker.BuildMap(t.graph.buildView(e), ids)
+	inference.EstimatedPrecision, inference.WithheldLinkCount = built.Precision, built.WithheldLinkCount
+	result.SetHiddenPeers(built.Peers)
+}
+
+func (t *hiddenTask) describeProgress(progress *measurement.Progress) {
+	if t.worker != nil {
+		progress.HiddenPeerBatches, progress.InferredLinks = t.batchCount, t.worker.CountLinks()
+	}
+}
