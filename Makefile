@@ -13,7 +13,7 @@ demo: build
 	bin/gossiplab demo --output out/demo
 
 # These packages run in virtual time, so a lack of CPU cannot fail their tests.
-SIMULATED_PACKAGES := /internal/(sweep|verify|lab/(simulator|audittest|budgettest|calibrationtest|findings|hiddentest|relaytest))
+SIMULATED_PACKAGES := /internal/(sweep|verify|lab/(simulator|audittest|budgettest|calibrationtest|findings|hiddentest|inferredtest|relaytest))
 
 # With few cores, the unit tests wait for the simulations, because they would delay the clusters' processes.
 TEST_JOB_COUNT ?= $(shell [ "$$(nproc)" -ge 8 ] && echo 3 || echo 2)

@@ -1,6 +1,9 @@
 package snapshot
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // HiddenPeer is a peer that no prober reached, inferred from what it relayed. The mapper chooses its ID.
 type HiddenPeer struct {
@@ -46,12 +49,47 @@ type Inference struct {
 	BatchCount        int `json:"batch_count"`
 }
 
+// Describe returns a sentence about i, which may be nil.
+func (i *Inference) Describe() string {
+	switch {
+	case i == nil:
+		return "none: an earlier release made this map"
+	case i.Status != InferenceDone:
+		return "none: " + cmp.Or(map[InferenceStatus]string{
+			InferenceNoRelay:     "no hidden peer showed",
+			InferenceNoTime:      "the sweep had no idle time; --hidden-peer-time gives it some",
+			InferenceOff:         "turned off with --hidden-peers",
+			InferenceOptOut:      "turned off, because the opt-out list is not empty",
+			InferenceUnsupported: "that needs channel pairs, and peers that relay at once",
+		}[i.Status], string(i.Status))
+	case i.LinkCount == 0:
+		return fmt.Sprintf("none after %d batches (%d links withheld)", i.BatchCount, i.WithheldLinkCount)
+	}
+	return fmt.Sprintf("%d with %d links, not proved (estimated precision %.1f%%; %d links withheld)", i.PeerCount, i.LinkCount, 100*i.EstimatedPrecision, i.WithheldLinkCount)
+}
+
 // CountHiddenLinks returns the number of the links of peers.
 func CountHiddenLinks(peers []HiddenPeer) (count int) {
 	for _, hidden := range peers {
 		count += len(hidden.Links)
 	}
 	return count
+}
+
+// ListInferredLinks returns the links of s.HiddenPeers, with the hidden peer as Link.A. They share their evidence with s.
+func (s *Snapshot) ListInferredLinks() []Link {
+	links := make([]Link, 0, CountHiddenLinks(s.HiddenPeers))
+	for _, hidden := range s.HiddenPeers {
+		for _, link := range hidden.Links {
+			links = append(links, Link{A: hidden.ID, B: link.Peer, Delay: link.Delay, Evidence: link.Evidence})
+		}
+	}
+	return links
+}
+
+// GetPeer describes h as a peer, for the results that list both kinds.
+func (h HiddenPeer) GetPeer() Peer {
+	return Peer{ID: h.ID, Status: StatusInferred, UndecidedByDefault: true}
 }
 
 // SetHiddenPeers also updates Coverage.HiddenPeerInference, which must not be nil.

@@ -149,6 +149,8 @@ const (
 	StatusPartial PeerStatus = "partial"
 	// StatusUnknown: none of its pairs is decided.
 	StatusUnknown PeerStatus = "unknown"
+	// StatusInferred marks a HiddenPeer in a query or an export. No element of Snapshot.Peers has it.
+	StatusInferred PeerStatus = "inferred"
 )
 
 // Peer is a peer that the directory listed during the window.

@@ -86,6 +86,7 @@ func formatBasis(t *table, b finding.Basis) {
 		t.addRow("directory", fmt.Sprintf("%d invalid entries skipped, %d opted out", b.SkippedEntryCount, b.OptOutCount))
 	}
 	t.addRow("hidden peers", b.HiddenRelayBounds.FormatEstimate(b.EstimatedHiddenRelays))
+	t.addRow("inferred peers", b.HiddenPeerInference.Describe())
 	t.addRow("links", fmt.Sprintf("%d (%d pairs undecided, %d of them uncertain links)", b.LinkCount, b.UndecidedPairCount, b.UncertainLinkCount))
 	if len(b.Bounds) > 0 {
 		t.addRow("scope", "findings are about the mapped peers and links; the network can have more of both")

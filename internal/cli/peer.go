@@ -14,7 +14,7 @@ import (
 
 func newPeerCommand() *cobra.Command {
 	var reference string
-	command := newClientCommand("peer ID", "Show a peer's status and neighbors", cobra.ExactArgs(1), func(ctx context.Context, call *invocation) error {
+	command := newClientCommand("peer ID", "Show the status and neighbors of a peer or a hidden peer", cobra.ExactArgs(1), func(ctx context.Context, call *invocation) error {
 		id := call.arguments[0]
 		neighborhood, err := runQuery(ctx, call, reference,
 			func(number uint64) (query.Neighborhood, error) { return call.client.GetNeighborhood(ctx, number, id) },
@@ -36,16 +36,26 @@ func formatNeighborhood(t *table, n query.Neighborhood) {
 	formatQuality(t, n.Quality)
 	formatAssumption(t, n.Assumption)
 	t.addRow("hidden peers", n.HiddenRelayBounds.FormatEstimate(n.EstimatedHiddenRelays))
-	t.addRow("scope", fmt.Sprintf("the degree is at least %d: links to hidden or unmeasured peers are not listed", len(n.Neighbors)))
+	t.addRow("inferred peers", n.HiddenPeerInference.Describe())
+	t.addRow("scope", fmt.Sprintf("the degree is at least %d: links to hidden or unmeasured peers are not proved", len(n.Neighbors)))
 	for _, alias := range n.Peer.Aliases {
 		t.addRow("alias", alias)
 	}
 	for _, name := range slices.Sorted(maps.Keys(n.Peer.Attributes)) {
 		t.addRow("attribute", name+"="+n.Peer.Attributes[name])
 	}
+	if n.Peer.Status != snapshot.StatusInferred {
+		formatNeighbors(t, "NEIGHBOR", n.Neighbors)
+	}
+	if len(n.InferredNeighbors) > 0 {
+		formatNeighbors(t, "INFERRED NEIGHBOR", n.InferredNeighbors)
+	}
+}
+
+func formatNeighbors(t *table, heading string, neighbors []query.Neighbor) {
 	t.addRow()
-	t.addRow("NEIGHBOR", "REGION", "DELAY (95% INTERVAL)")
-	for _, neighbor := range n.Neighbors {
+	t.addRow(heading, "REGION", "DELAY (95% INTERVAL)")
+	for _, neighbor := range neighbors {
 		t.addRow(neighbor.ID, neighbor.Region, formatDelay(neighbor.Delay))
 	}
 }

@@ -93,7 +93,7 @@ func newSnapshotDownloadCommand() *cobra.Command {
 	command := newClientCommand("download [NUMBER|latest|FILE]", "Save a snapshot, or convert a JSON file, in any format", cobra.MaximumNArgs(1), run)
 	command.Aliases = []string{"export"}
 	command.Flags().StringVar(&format, "format", "", "json, csv, graphml or parquet (default: the extension of --output, or json)")
-	command.Flags().StringVar(&tableName, "table", "", "rows of a csv or parquet file: links (default), peers, evidence or undecided")
+	command.Flags().StringVar(&tableName, "table", "", "rows of a csv or parquet file: links (default), peers, evidence, undecided, inferred-links, inferred-evidence or all-links, which also adds the hidden peers to graphml")
 	attributes.addFlags(command)
 	addOutputFlag(command, &path, "snapshot-NUMBER[-TABLE].FORMAT")
 	return command

@@ -30,6 +30,7 @@ type Options struct {
 // tableDirectories has the directory of each Parquet table.
 var tableDirectories = map[export.Table]string{
 	export.TableLinks: "links", export.TablePeers: "peers", export.TableEvidence: "proofs", export.TableUndecided: "undecided",
+	export.TableInferredLinks: "inferred-links",
 }
 
 func getArchivePath(number uint64) string { return fmt.Sprintf("evidence/%d.tar.zst", number) }

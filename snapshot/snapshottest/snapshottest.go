@@ -86,3 +86,17 @@ func WithholdLinks(s *snapshot.Snapshot, linkCount int) {
 	}
 	s.Links = s.Links[linkCount:]
 }
+
+// AddHiddenPeer adds an inferred peer that is linked to the given peers of s.
+func AddHiddenPeer(s *snapshot.Snapshot, id string, neighborIDs ...string) {
+	hidden := snapshot.HiddenPeer{ID: id}
+	for _, neighborID := range neighborIDs {
+		link := New(nil, [2]string{id, neighborID}).Links[0]
+		for index := range link.Evidence {
+			link.Evidence[index].Kind, link.Evidence[index].Source = snapshot.ProofInferred, s.Peers[index].ID
+		}
+		hidden.Links = append(hidden.Links, snapshot.HiddenLink{Peer: neighborID, Delay: link.Delay, Evidence: link.Evidence})
+	}
+	s.Coverage.HiddenPeerInference = &snapshot.Inference{Status: snapshot.InferenceDone, EstimatedPrecision: 0.996}
+	s.SetHiddenPeers(append(s.HiddenPeers, hidden))
+}

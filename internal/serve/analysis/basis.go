@@ -15,8 +15,8 @@ func newBasis(index *query.Index, g *graph) finding.Basis {
 		MappedPeerCount: source.CountMappedPeers(), UndecidedPairCount: index.ListUndecided().PairCount, UncertainLinkCount: len(source.UncertainLinks),
 		SkippedEntryCount: source.Coverage.SkippedEntryCount, OptOutCount: source.Coverage.OptOutCount,
 		EstimatedHiddenRelays: source.Coverage.EstimatedHiddenRelays, HiddenRelayBounds: source.Coverage.HiddenRelayBounds,
-		Assumption: source.GetAssumption(),
-		Quality:    source.Quality, Provenance: source.Provenance, Withdrawal: index.Withdrawal,
+		Assumption: source.GetAssumption(), HiddenPeerInference: source.Coverage.HiddenPeerInference,
+		Quality: source.Quality, Provenance: source.Provenance, Withdrawal: index.Withdrawal,
 	}
 	for _, peer := range source.Peers {
 		if peer.AliasOf != "" {

@@ -261,7 +261,7 @@ paths:
         - name: table
           in: query
           description: The rows of a csv or parquet file. The default is links.
-          schema: {type: string, enum: [links, peers, evidence, undecided]}
+          schema: {type: string, enum: [links, peers, evidence, undecided, inferred-links, inferred-evidence, all-links]}
         - name: compression
           in: query
           description: With zstd the file is a Zstandard stream, and its checksums and ranges refer to the compressed bytes.
@@ -734,16 +734,17 @@ components:
         absence_horizon_ms: {type: number, description: The link delay up to which every absence holds.}
         skipped_entry_count: {type: integer, description: Invalid directory entries.}
         opt_out_count: {type: integer, description: IDs that the opt-out list removed.}
-        hidden_peer_inference:
-          type: object
-          description: A summary of hidden_peers. Maps of earlier releases have none.
-          properties:
-            status: {type: string, enum: [inferred, no-relay, no-time, "off", opt-out, unsupported]}
-            peer_count: {type: integer}
-            link_count: {type: integer}
-            estimated_precision: {type: number}
-            withheld_link_count: {type: integer}
-            batch_count: {type: integer}
+        hidden_peer_inference: {$ref: "#/components/schemas/Inference"}
+    Inference:
+      type: object
+      description: A summary of hidden_peers. Maps of earlier releases have none.
+      properties:
+        status: {type: string, enum: [inferred, no-relay, no-time, "off", opt-out, unsupported]}
+        peer_count: {type: integer}
+        link_count: {type: integer}
+        estimated_precision: {type: number}
+        withheld_link_count: {type: integer}
+        batch_count: {type: integer}
     CountBounds:
       type: object
       description: A 95% interval. upper is null if the sweep could not tell. Maps of earlier releases have no interval.
@@ -809,7 +810,7 @@ components:
       properties:
         id: {type: string}
         region: {type: string}
-        status: {type: string, enum: [measured, partial, unknown]}
+        status: {type: string, enum: [measured, partial, unknown, inferred], description: Only a query of a hidden peer has inferred.}
         undecided_by_default: {type: boolean, description: Every unlinked pair of this peer is undecided.}
         rules:
           type: object
@@ -866,9 +867,15 @@ components:
         neighbors:
           description: The proved links. Those to hidden or unmeasured peers are missing, whatever the peer's status.
           type: array
-          items:
-            type: object
-            properties: {id: {type: string}, region: {type: string}, delay_ms: {$ref: "#/components/schemas/Delay"}}
+          items: {$ref: "#/components/schemas/Neighbor"}
+        inferred_neighbors:
+          description: The links in hidden_peers, which are not proved. A hidden peer has only these, and the status inferred.
+          type: array
+          items: {$ref: "#/components/schemas/Neighbor"}
+        hidden_peer_inference: {$ref: "#/components/schemas/Inference"}
+    Neighbor:
+      type: object
+      properties: {id: {type: string}, region: {type: string}, delay_ms: {$ref: "#/components/schemas/Delay"}}
     Pair:
       type: object
       properties:
@@ -952,6 +959,7 @@ components:
         partial_peer_count: {type: integer}
         undecided_pair_count: {type: integer, format: int64}
         estimated_hidden_relays: {type: number}
+        hidden_peer_inference: {$ref: "#/components/schemas/Inference"}
         hidden_relay_bounds: {$ref: "#/components/schemas/CountBounds"}
         quality: {$ref: "#/components/schemas/Quality"}
         provenance: {$ref: "#/components/schemas/Provenance"}

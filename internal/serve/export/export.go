@@ -44,9 +44,13 @@ const (
 	TablePeers     Table = "peers"
 	TableEvidence  Table = "evidence"
 	TableUndecided Table = "undecided"
+	// Only these tables have the links of hidden peers. TableAllLinks has them after the proved links.
+	TableInferredLinks    Table = "inferred-links"
+	TableInferredEvidence Table = "inferred-evidence"
+	TableAllLinks         Table = "all-links"
 )
 
-// Options select one file. Table is empty for JSON and GraphML.
+// Options select one file. Table is empty for JSON. For GraphML it is empty, or TableAllLinks to add the hidden peers.
 type Options struct {
 	Format Format
 	Table  Table
@@ -57,13 +61,13 @@ func ParseOptions(format, table string) (Options, error) {
 	options := Options{Format: cmp.Or(Format(format), FormatJSON)}
 	switch options.Format {
 	case FormatJSON, FormatGraphML:
-		if table != "" {
+		if options.Table = Table(table); table != "" && options != (Options{FormatGraphML, TableAllLinks}) {
 			return options, fmt.Errorf("%w: table %q requires format csv or parquet, not %s", ErrInvalidOptions, table, options.Format)
 		}
 	case FormatCSV, FormatParquet:
 		options.Table = cmp.Or(Table(table), TableLinks)
-		if !slices.Contains([]Table{TableLinks, TablePeers, TableEvidence, TableUndecided}, options.Table) {
-			return options, fmt.Errorf("%w: table %q is not links, peers, evidence or undecided", ErrInvalidOptions, table)
+		if !slices.Contains([]Table{TableLinks, TablePeers, TableEvidence, TableUndecided, TableInferredLinks, TableInferredEvidence, TableAllLinks}, options.Table) {
+			return options, fmt.Errorf("%w: table %q is not links, peers, evidence, undecided, inferred-links, inferred-evidence or all-links", ErrInvalidOptions, table)
 		}
 	default:
 		return options, fmt.Errorf("%w: format %q is not json, csv, graphml or parquet", ErrInvalidOptions, format)

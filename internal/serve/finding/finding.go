@@ -58,6 +58,8 @@ type Basis struct {
 	Withdrawal            snapshot.Withdrawal   `json:"withdrawal,omitzero"`
 	// Assumption is the result of Snapshot.GetAssumption.
 	Assumption string `json:"assumption,omitempty"`
+	// HiddenPeerInference summarizes the hidden peers of the map, which are not in the graph.
+	HiddenPeerInference *snapshot.Inference `json:"hidden_peer_inference,omitempty"`
 }
 
 // Bound relates the true value of a quantity to the one computed on an incomplete map.

@@ -28,8 +28,8 @@ const (
 	StateUnlisted State = "unlisted"
 )
 
-// Neighborhood is a peer and its proved links. Whatever the peer's status, the list lacks
-// its links to hidden and unmeasured peers.
+// Neighborhood is a peer and its links. Whatever the peer's status, Neighbors has only its proved links, and so
+// lacks those to hidden and unmeasured peers. A hidden peer has snapshot.StatusInferred, and only InferredNeighbors.
 type Neighborhood struct {
 	Snapshot uint64           `json:"snapshot"`
 	Instant  snapshot.Time    `json:"instant"`
@@ -41,6 +41,9 @@ type Neighborhood struct {
 	Neighbors             []Neighbor            `json:"neighbors"`
 	Withdrawal            snapshot.Withdrawal   `json:"withdrawal,omitzero"`
 	Assumption            string                `json:"assumption,omitempty"`
+	// InferredNeighbors holds the other ends of its links in Snapshot.HiddenPeers, which HiddenPeerInference summarizes.
+	InferredNeighbors   []Neighbor          `json:"inferred_neighbors,omitempty"`
+	HiddenPeerInference *snapshot.Inference `json:"hidden_peer_inference,omitempty"`
 }
 
 // Neighbor is the other end of a link.
@@ -92,6 +95,8 @@ type Index struct {
 	peerIndexes   map[string]int32
 	linkIndexes   map[pairKey]int32
 	incidentLinks [][]int32
+	// hiddenIndexes holds indexes of Snapshot.HiddenPeers.
+	hiddenIndexes map[string]int
 	// undecided holds each listed undecided pair, with its uncertain link or nil.
 	undecided map[pairKey]*snapshot.Link
 }
@@ -115,6 +120,10 @@ func NewIndex(s *snapshot.Snapshot) *Index {
 		}
 	}
 	x.indexUnlistedAliases()
+	x.hiddenIndexes = make(map[string]int, len(s.HiddenPeers))
+	for i, hidden := range s.HiddenPeers {
+		x.hiddenIndexes[hidden.ID] = i
+	}
 	for i, link := range s.Links {
 		key := newPairKey(x.peerIndexes[link.A], x.peerIndexes[link.B])
 		x.linkIndexes[key] = int32(i)
@@ -151,18 +160,36 @@ func (x *Index) WithWithdrawal(withdrawal snapshot.Withdrawal) *Index {
 
 func (x *Index) findPeer(id string) (int32, error) {
 	index, exists := x.peerIndexes[id]
+	if _, isHidden := x.hiddenIndexes[id]; isHidden {
+		return 0, fmt.Errorf("%w %q in snapshot %d: it is an inferred hidden peer, which has no proved link", ErrUnknownPeer, id, x.Snapshot.Number)
+	}
 	if !exists {
 		return 0, fmt.Errorf("%w %q in snapshot %d", ErrUnknownPeer, id, x.Snapshot.Number)
 	}
 	return index, nil
 }
 
-// GetNeighborhood returns the peer with the given ID and its neighbors.
+// GetNeighborhood returns the peer or the hidden peer with the given ID, and its neighbors.
 func (x *Index) GetNeighborhood(id string) (Neighborhood, error) {
-	index, err := x.findPeer(id)
-	if err != nil {
-		return Neighborhood{}, err
+	source := x.Snapshot
+	result := Neighborhood{
+		Snapshot: source.Number, Instant: source.Window.Instant, Quality: source.Quality,
+		EstimatedHiddenRelays: source.Coverage.EstimatedHiddenRelays, HiddenRelayBounds: source.Coverage.HiddenRelayBounds,
+		Neighbors: []Neighbor{}, Withdrawal: x.Withdrawal, Assumption: source.GetAssumption(), HiddenPeerInference: source.Coverage.HiddenPeerInference,
 	}
+	index, err := x.findPeer(id)
+	if hiddenIndex, isHidden := x.hiddenIndexes[id]; isHidden {
+		result.Peer = source.HiddenPeers[hiddenIndex].GetPeer()
+	} else if err != nil {
+		return Neighborhood{}, err
+	} else {
+		result.Peer, result.Neighbors = x.Peers[index], x.listNeighbors(index)
+	}
+	result.InferredNeighbors = x.listInferredNeighbors(result.Peer.ID)
+	return result, nil
+}
+
+func (x *Index) listNeighbors(index int32) []Neighbor {
 	neighbors := make([]Neighbor, 0, len(x.incidentLinks[index]))
 	for _, linkIndex := range x.incidentLinks[index] {
 		link := &x.Snapshot.Links[linkIndex]
@@ -170,14 +197,32 @@ func (x *Index) GetNeighborhood(id string) (Neighborhood, error) {
 		if x.peerIndexes[other] == index {
 			other = link.B
 		}
-		neighbors = append(neighbors, Neighbor{ID: other, Region: x.Peers[x.peerIndexes[other]].Region, Delay: link.Delay})
+		neighbors = append(neighbors, x.newNeighbor(other, link.Delay))
 	}
-	source := x.Snapshot
-	return Neighborhood{
-		Snapshot: source.Number, Instant: source.Window.Instant, Quality: source.Quality,
-		EstimatedHiddenRelays: source.Coverage.EstimatedHiddenRelays, HiddenRelayBounds: source.Coverage.HiddenRelayBounds,
-		Peer: x.Peers[index], Neighbors: neighbors, Withdrawal: x.Withdrawal, Assumption: source.GetAssumption(),
-	}, nil
+	return neighbors
+}
+
+// listInferredNeighbors reads every inferred link.
+func (x *Index) listInferredNeighbors(id string) (neighbors []Neighbor) {
+	for _, hidden := range x.Snapshot.HiddenPeers {
+		for _, link := range hidden.Links {
+			if hidden.ID == id {
+				neighbors = append(neighbors, x.newNeighbor(link.Peer, link.Delay))
+			} else if link.Peer == id {
+				neighbors = append(neighbors, x.newNeighbor(hidden.ID, link.Delay))
+			}
+		}
+	}
+	return neighbors
+}
+
+// newNeighbor gives a hidden peer no region.
+func (x *Index) newNeighbor(id string, delay snapshot.Delay) Neighbor {
+	neighbor := Neighbor{ID: id, Delay: delay}
+	if index, isListed := x.peerIndexes[id]; isListed {
+		neighbor.Region = x.Peers[index].Region
+	}
+	return neighbor
 }
 
 // GetPair returns the state of the peers with IDs a and b, in either order.

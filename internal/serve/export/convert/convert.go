@@ -21,7 +21,13 @@ func Write(w io.Writer, s *snapshot.Snapshot, withdrawal snapshot.Withdrawal, op
 	case options.Format == export.FormatJSON:
 		return snapshot.WriteDocument(w, s)
 	case options.Format == export.FormatGraphML:
-		return writeGraphML(w, s, common)
+		return writeGraphML(w, s, common, options.Table == export.TableAllLinks)
+	case options.Table == export.TableInferredLinks:
+		return writeTable(w, options.Format, withdrawal, labelledLinkRow{}, iterateLabelledRows(s, nil, common))
+	case options.Table == export.TableAllLinks:
+		return writeTable(w, options.Format, withdrawal, labelledLinkRow{}, iterateLabelledRows(s, s.Links, common))
+	case options.Table == export.TableInferredEvidence:
+		return writeTable(w, options.Format, withdrawal, evidenceRow{}, iterateEvidenceRows(s.ListInferredLinks(), common))
 	case options.Table == export.TablePeers:
 		peers := listDistinctPeers(s)
 		extend := newAttributeExtender[peerRow](peers)
@@ -29,7 +35,7 @@ func Write(w io.Writer, s *snapshot.Snapshot, withdrawal snapshot.Withdrawal, op
 			return extend(peerRow{peer.ID, newPeerColumns(peer), common, newAliasColumn(peer)}, peer.Attributes)
 		}))
 	case options.Table == export.TableEvidence:
-		return writeTable(w, options.Format, withdrawal, evidenceRow{}, iterateEvidenceRows(s, common))
+		return writeTable(w, options.Format, withdrawal, evidenceRow{}, iterateEvidenceRows(s.Links, common))
 	case options.Table == export.TableUndecided:
 		return writeTable(w, options.Format, withdrawal, undecidedRow{}, iterateUndecidedRows(s, common))
 	default:

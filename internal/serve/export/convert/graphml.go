@@ -20,11 +20,16 @@ type graphmlWriter struct {
 	err    error
 }
 
-func writeGraphML(w io.Writer, s *snapshot.Snapshot, common snapshotColumns) error {
+func writeGraphML(w io.Writer, s *snapshot.Snapshot, common snapshotColumns, addsHiddenPeers bool) error {
 	var header bytes.Buffer
-	peers := listDistinctPeers(s)
+	peers, inferred := listDistinctPeers(s), []snapshot.Link(nil)
+	newEdge := func(link snapshot.Link, _ labelColumns) any { return newLinkColumns(link) }
+	if addsHiddenPeers {
+		peers, inferred = slices.AppendSeq(peers, mapRows(s.HiddenPeers, snapshot.HiddenPeer.GetPeer)), s.ListInferredLinks()
+		newEdge = func(link snapshot.Link, label labelColumns) any { return labelledEdgeRow{newLinkColumns(link), label} }
+	}
 	extend := newAttributeExtender[nodeRow](peers)
-	if err := formatGraphMLHeader(&header, common, extend(nodeRow{}, nil)); err != nil {
+	if err := formatGraphMLHeader(&header, common, extend(nodeRow{}, nil), newEdge(snapshot.Link{}, provedLabel)); err != nil {
 		return err
 	}
 	if _, err := header.WriteTo(w); err != nil {
@@ -34,20 +39,29 @@ func writeGraphML(w io.Writer, s *snapshot.Snapshot, common snapshotColumns) err
 	if err := writeBatches(w, slices.Chunk(peers, batchRowCount), formatNodes); err != nil {
 		return err
 	}
-	if err := writeBatches(w, slices.Chunk(s.Links, batchRowCount), formatGraphMLEdges); err != nil {
+	writeEdges := func(links []snapshot.Link, label labelColumns) error {
+		return writeBatches(w, slices.Chunk(links, batchRowCount), func(text *bytes.Buffer, batch []snapshot.Link) error {
+			return formatGraphMLEdges(text, batch, func(link snapshot.Link) any { return newEdge(link, label) })
+		})
+	}
+	err := writeEdges(s.Links, provedLabel)
+	if err == nil {
+		err = writeEdges(inferred, newInferredLabel(s))
+	}
+	if err != nil {
 		return err
 	}
-	_, err := io.WriteString(w, "\n</graph>\n</graphml>\n")
+	_, err = io.WriteString(w, "\n</graph>\n</graphml>\n")
 	return err
 }
 
-func formatGraphMLHeader(text *bytes.Buffer, common snapshotColumns, zeroNode any) error {
+func formatGraphMLHeader(text *bytes.Buffer, common snapshotColumns, zeroNode, zeroEdge any) error {
 	g := &graphmlWriter{output: text}
 	graphs := newTextFormatter(snapshotColumns{}, g.escapeText)
 	g.writeStrings(xml.Header, `<graphml xmlns="http://graphml.graphdrawing.org/xmlns">`, "\n")
 	g.writeKeys("graph", graphs.columns)
 	g.writeKeys("node", newTextFormatter(zeroNode, g.escapeText).columns)
-	g.writeKeys("edge", newTextFormatter(linkColumns{}, g.escapeText).columns)
+	g.writeKeys("edge", newTextFormatter(zeroEdge, g.escapeText).columns)
 	g.writeStrings(`<graph edgedefault="undirected">`)
 	g.writeData(graphs.columns, graphs.formatRow(common))
 	return g.err
@@ -64,12 +78,12 @@ func formatGraphMLNodes(text *bytes.Buffer, peers []snapshot.Peer, extend func(n
 	return g.err
 }
 
-func formatGraphMLEdges(text *bytes.Buffer, links []snapshot.Link) error {
+func formatGraphMLEdges(text *bytes.Buffer, links []snapshot.Link, newEdge func(snapshot.Link) any) error {
 	g := &graphmlWriter{output: text}
-	edges := newTextFormatter(linkColumns{}, g.escapeText)
+	edges := newTextFormatter(newEdge(snapshot.Link{}), g.escapeText)
 	for _, link := range links {
 		g.writeStrings("\n", `<edge source="`, g.escapeText(link.A), `" target="`, g.escapeText(link.B), `">`)
-		g.writeData(edges.columns, edges.formatRow(newLinkColumns(link)))
+		g.writeData(edges.columns, edges.formatRow(newEdge(link)))
 		g.writeStrings("</edge>")
 	}
 	return g.err

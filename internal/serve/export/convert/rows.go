@@ -179,9 +179,11 @@ func mapRows[Value, Row any](values []Value, convert func(Value) Row) iter.Seq[R
 }
 
 func iterateLinkRows(s *snapshot.Snapshot, common snapshotColumns) iter.Seq[linkRow] {
-	return mapRows(s.Links, func(link snapshot.Link) linkRow {
-		return linkRow{pairColumns{link.A, link.B}, newLinkColumns(link), common}
-	})
+	return mapRows(s.Links, func(link snapshot.Link) linkRow { return newLinkRow(link, common) })
+}
+
+func newLinkRow(link snapshot.Link, common snapshotColumns) linkRow {
+	return linkRow{pairColumns{link.A, link.B}, newLinkColumns(link), common}
 }
 
 // iterateUndecidedRows ends with the uncertain links that s.UndecidedPairs omits, because an end is undecided by default.
@@ -205,9 +207,9 @@ func iterateUndecidedRows(s *snapshot.Snapshot, common snapshotColumns) iter.Seq
 	return slices.Values(rows)
 }
 
-func iterateEvidenceRows(s *snapshot.Snapshot, common snapshotColumns) iter.Seq[evidenceRow] {
+func iterateEvidenceRows(links []snapshot.Link, common snapshotColumns) iter.Seq[evidenceRow] {
 	return func(yield func(evidenceRow) bool) {
-		for _, link := range s.Links {
+		for _, link := range links {
 			for _, proof := range link.Evidence {
 				row := evidenceRow{
 					pairColumns:      pairColumns{link.A, link.B},
