@@ -52,6 +52,8 @@ type Engine struct {
 	// inFlight holds the planned batches without a result, oldest first.
 	inFlight      []plannedBatch
 	remeasurement repetition
+	// lastProofBatch is the latest result that does not map hidden peers.
+	lastProofBatch measurement.BatchID
 	// work and proved describe the applied events, and are nil until they are needed.
 	work   *work
 	proved *provedMap
@@ -129,7 +131,8 @@ func (e *Engine) Apply(event measurement.Event) {
 		e.estimator.AddInstant(*event.Instant)
 		e.remeasurement = repetition{}
 	case event.Result != nil:
-		e.removeBatchesUpTo(event.Result.Batch.ID)
+		e.lastProofBatch = event.Result.Batch.ID
+		e.removeBatchesUpTo(e.lastProofBatch)
 		e.receipts.AddResult(event.Result)
 		e.planner.suspects.recordOutcomes(&e.state)
 	}
@@ -143,18 +146,22 @@ func (e *Engine) Apply(event measurement.Event) {
 	e.hiddenTask.applyEvent(e, event)
 }
 
-// applyHiddenResult takes a valid result that maps hidden peers. The state gets it without its layers, because
-// each hit would be a false candidate. It still carries horizons, and shows which peers respond.
+// applyHiddenResult takes a valid result that maps hidden peers. The state gets it without its layers, because each hit would
+// be a false candidate. It shows which peers respond during the wait, and can carry horizons. Without either it keeps the proved map valid.
 func (e *Engine) applyHiddenResult(result *measurement.Result) {
-	e.hiddenTask.addResult(e, result)
 	batch := *result.Batch
 	batch.Plan = measurement.Plan{}
-	e.eventError = cmp.Or(e.eventError, e.state.Apply(measurement.Event{Result: &measurement.Result{Batch: &batch, Observations: result.Observations}}))
+	if !e.state.HasInstant() || len(batch.HorizonBatches) > 0 && batch.HorizonBatches[0] <= e.lastProofBatch {
+		e.eventError = cmp.Or(e.eventError, e.state.Apply(measurement.Event{Result: &measurement.Result{Batch: &batch, Observations: result.Observations}}))
+		e.proved, e.work = nil, nil
+	}
+	e.hiddenTask.addResult(e, result)
 	e.removeBatchesUpTo(batch.ID)
-	if e.proved, e.work = nil, nil; e.pairs != nil {
+	if e.pairs != nil {
 		e.pairs.AddResult(&batch)
 		e.pairs.isOfferDeclined = false
 	}
+	e.sequencer.advanceStage()
 }
 
 // GetReady makes the transitions that are due. Its Stage is valid once the first roster has been applied.

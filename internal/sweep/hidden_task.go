@@ -171,13 +171,16 @@ func (t *hiddenTask) getTimeLeft(e *Engine) time.Duration {
 	return t.startedAt.Add(e.record.Settings.HiddenPeerTime).Sub(getSlotTime(e))
 }
 
-// isFinished is task.isFinished. It awaits the results of the batches in flight.
-func (t *hiddenTask) isFinished(e *Engine) bool {
-	if t.batchCount == 0 || e.pairs == nil {
-		return true
+// isPlanningOver is called once the proofs are complete. The estimation of the delays follows it, because that would hold up the plans for seconds.
+func (t *hiddenTask) isPlanningOver(e *Engine) bool {
+	if t.batchCount > 0 && e.pairs != nil {
+		t.setDeadline(e)
 	}
-	t.setDeadline(e)
-	return !t.needsBatch(e) && !slices.ContainsFunc(e.inFlight, func(planned plannedBatch) bool { return planned.plan.MapsHiddenPeers })
+	return !t.needsBatch(e)
+}
+
+func (e *Engine) hasHiddenBatchInFlight() bool {
+	return slices.ContainsFunc(e.inFlight, func(planned plannedBatch) bool { return planned.plan.MapsHiddenPeers })
 }
 
 // addHiddenPeers requires that result has its peers and its estimate of hidden relays.

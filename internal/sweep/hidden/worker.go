@@ -8,7 +8,7 @@ import (
 )
 
 // maxAwaitedCount is the number of queued calls for which one plan waits.
-const maxAwaitedCount = 4
+const maxAwaitedCount = 12
 
 // Worker runs the calls of a Mapper in order, in the background, so that they delay no proof and no replay.
 // It reveals only the calls that it has awaited, so its answers do not depend on the speed of the machine.
