@@ -22,6 +22,8 @@ const (
 // can be wrong by 100 ms, so the echoes of the origins, which all get the release at its start, align the clocks.
 type clockSet struct {
 	clocks map[clockKey]*proberClock
+	// fit corrects that alignment.
+	fit correctionFit
 	// connections holds the least round trip of each of a peer's connections.
 	connections [][]connection
 }
@@ -32,6 +34,8 @@ type clockKey struct {
 }
 
 type proberClock struct {
+	// index is the number of earlier clocks.
+	index int
 	// offset is the clock's reading less the time on a scale that all clocks share.
 	offset      float64
 	sampleCount int
@@ -64,27 +68,72 @@ type sighting struct {
 func toMilliseconds(duration time.Duration) float64 { return duration.Seconds() * 1000 }
 
 // readBatch returns the reading of each peer.
-func (c *clockSet) readBatch(result *measurement.Result) []reading {
+func (c *clockSet) readBatch(result *measurement.Result, view View) []reading {
 	peerCount := result.Batch.PeerCount
 	c.connections = extendSlice(c.connections, peerCount)
 	legs := make([][]float64, len(result.Observations))
 	for index, observation := range result.Observations {
 		legs[index] = c.measureLegs(observation)
 	}
-	starts, readings := c.alignClocks(result, legs), slices.Repeat([]reading{{relayedAt: never, hitAt: never}}, peerCount)
-	offsets := make([]float64, peerCount)
+	starts := c.alignClocks(result, legs)
+	c.fit.addBatch(c.compareClocks(result, starts, legs, view), len(c.clocks))
+	for index, observation := range result.Observations {
+		starts[index] += c.fit.corrections[c.getClock(observation).index]
+	}
+	readings := slices.Repeat([]reading{{relayedAt: never, hitAt: never}}, peerCount)
+	visitTimes(result, starts, legs, func(_ int, peer peerIndex, at float64) {
+		readings[peer].relayedAt = min(readings[peer].relayedAt, float32(at))
+	}, func(observationIndex int, hit measurement.Hit, at float64) {
+		readings[hit.Peer].addHit(hit, float32(at), observationIndex)
+	})
+	return readings
+}
+
+// visitTimes passes on each echo of the release and each hit, with the time at which its peer relayed it.
+func visitTimes(result *measurement.Result, starts []float64, legs [][]float64,
+	visitEcho func(observationIndex int, peer peerIndex, at float64), visitHit func(observationIndex int, hit measurement.Hit, at float64),
+) {
+	offsets := make([]float64, result.Batch.PeerCount)
 	for index, observation := range result.Observations {
 		for recordIndex, record := range observation.Peers {
-			offsets[record.Peer] = starts[index] + legs[index][recordIndex]
-			if r := &readings[record.Peer]; record.EchoAt != 0 {
-				r.relayedAt = min(r.relayedAt, float32(toMilliseconds(record.EchoAt.Duration())-offsets[record.Peer]))
+			if offsets[record.Peer] = starts[index] + legs[index][recordIndex]; record.EchoAt != 0 {
+				visitEcho(index, record.Peer, toMilliseconds(record.EchoAt.Duration())-offsets[record.Peer])
 			}
 		}
 		for _, hit := range observation.Hits {
-			readings[hit.Peer].addHit(hit, float32(toMilliseconds(hit.At.Duration())-offsets[hit.Peer]), index)
+			visitHit(index, hit, toMilliseconds(hit.At.Duration())-offsets[hit.Peer])
 		}
 	}
-	return readings
+}
+
+// compareClocks returns what the hits that two probers saw, and those over known links, show of the errors of starts.
+func (c *clockSet) compareClocks(result *measurement.Result, starts []float64, legs [][]float64, view View) []comparison {
+	peerCount, clockIndexes := result.Batch.PeerCount, make([]int, len(result.Observations))
+	for index, observation := range result.Observations {
+		clockIndexes[index] = c.getClock(observation).index
+	}
+	echoes, hits, sources := make([]relayTimes, peerCount), make([]relayTimes, peerCount), make([]peerIndex, peerCount)
+	visitTimes(result, starts, legs, func(index int, peer peerIndex, at float64) {
+		echoes[peer].addTime(clockTime{clockIndexes[index], at})
+	}, func(index int, hit measurement.Hit, at float64) {
+		if hits[hit.Peer].count == 0 || sources[hit.Peer] == hit.Source {
+			hits[hit.Peer].addTime(clockTime{clockIndexes[index], at})
+			sources[hit.Peer] = hit.Source
+		}
+	})
+	comparisons := compareSharedHits(hits)
+	for _, layer := range result.Batch.Layers {
+		for _, link := range layer.Targets {
+			start, delay := echoes[link.Source], view.EstimateDelay(link)
+			if layer.IsDeferred {
+				start = hits[link.Source]
+			}
+			if delay > 0 && sources[link.Sink] == link.Source {
+				comparisons = append(comparisons, compareTransit(start, hits[link.Sink], float64(delay))...)
+			}
+		}
+	}
+	return comparisons
 }
 
 func (r *reading) isHitBy(source peerIndex) bool { return r.hitAt != never && r.hitSource == source }
@@ -106,7 +155,7 @@ func (c *clockSet) getClock(observation *measurement.Observation) *proberClock {
 		c.clocks = map[clockKey]*proberClock{}
 	}
 	if c.clocks[key] == nil {
-		c.clocks[key] = &proberClock{}
+		c.clocks[key] = &proberClock{index: len(c.clocks)}
 	}
 	return c.clocks[key]
 }

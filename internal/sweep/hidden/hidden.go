@@ -58,7 +58,7 @@ func (m *Mapper) AddResult(result *measurement.Result) {
 	if m.table.getBatchCount() == MaxBatchCount {
 		return
 	}
-	m.table.addBatch(result, m.clocks.readBatch(result), m.view)
+	m.table.addBatch(result, m.clocks.readBatch(result, m.view), m.view)
 	m.stars.setPeerCount(len(m.table.rows))
 	if m.instant.IsZero() {
 		m.stars.update(&m.table)
