@@ -155,9 +155,22 @@ func getSlotTime(e *Engine) time.Time {
 
 // planBatch is offered the slots that needsOpenSlot has asked for. After the instant, the proofs get the next offer.
 func (t *hiddenTask) planBatch(e *Engine, slot batchSlot) (measurement.Plan, bool) {
-	planned, isUseful := t.getWorker(e).PlanBatch(t.graph.buildView(e), slot.Constraints, e.selectDecidedPeers(slot.usable), e.state.GetPeerCount())
+	constraints := limitLayers(slot.Constraints, max(1, e.planner.budget/2))
+	planned, isUseful := t.getWorker(e).PlanBatch(t.graph.buildView(e), constraints, e.selectDecidedPeers(slot.usable), e.state.GetPeerCount())
 	planned.MapsHiddenPeers, t.isSlotFree = isUseful, t.isWaitFree
 	return planned, isUseful
+}
+
+// limitLayers keeps a batch within one flood window: a source also needs credits for the release, its marker and renewals.
+// Each omitted layer allows one more sink role.
+func limitLayers(constraints measurement.Constraints, layerCount int) measurement.Constraints {
+	omittedCount := max(0, constraints.Shape.LayerCount-layerCount)
+	constraints.Shape.LayerCount -= omittedCount
+	constraints.SinkRoleLimits = slices.Clone(constraints.SinkRoleLimits)
+	for peer := range constraints.SinkRoleLimits {
+		constraints.SinkRoleLimits[peer] += uint8(omittedCount)
+	}
+	return constraints
 }
 
 // getTimeLeft returns the time for which Settings.HiddenPeerTime keeps the sweep in its wait.
