@@ -26,7 +26,10 @@ func reduceResult(result *measurement.Result) *measurement.Result {
 	for index := range batch.Layers {
 		batch.Layers[index].Targets = nil
 	}
-	reduced := &measurement.Result{Batch: &batch, Summary: &measurement.Summary{Responses: mergePeerRecords(result)}}
+	reduced := &measurement.Result{Batch: &batch, Summary: &measurement.Summary{}}
+	if !batch.MapsHiddenPeers {
+		reduced.Summary.Responses = mergePeerRecords(result)
+	}
 	for _, id := range batch.HorizonBatches {
 		reduced.Summary.Horizons = append(reduced.Summary.Horizons, mergeHorizonRecords(result, id))
 	}
