@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"gossipmap/internal/lab/truth"
 	"gossipmap/snapshot"
 )
+
+// minExactSampleCount inferred links show their precision. Among 50, one false link is 2%.
+const minExactSampleCount = 1000
 
 // HiddenAccuracy compares the map's hidden peers with the unreachable peers at the instant.
 type HiddenAccuracy struct {
@@ -30,12 +34,24 @@ func (h *HiddenAccuracy) listConditions() []Condition {
 	conditions := []Condition{{Name: "hidden links, recall", Measured: h.Recall.String(), Passed: true}}
 	if h.Matched.Total > 0 {
 		conditions = append(conditions,
-			requireMinRatio("hidden links, precision", h.Precision, 990),
+			requireMinRate("hidden links, precision", h.Precision, 990),
 			requireMinRatio("links between hidden peers, precision", h.MutualPrecision, 990),
-			requireMinRatio("hidden links, delay coverage", h.Delay.Coverage, 950),
+			requireMinRate("hidden links, delay coverage", h.Delay.Coverage, 950),
 			Condition{Name: "hidden peers that match one", Measured: fmt.Sprintf("%d of %d", h.Matched.Count, h.Matched.Total), Passed: true})
 	}
 	return conditions
+}
+
+// requireMinRate is requireMinRatio for a probability. In a sample below minExactSampleCount, it also
+// accepts one error more than three standard deviations above the permitted mean.
+func requireMinRate(name string, ratio Ratio, minPerMille int) Condition {
+	condition, meanErrorCount := requireMinRatio(name, ratio, minPerMille), float64(ratio.Total*(1000-minPerMille))/1000
+	if ratio.Total < minExactSampleCount {
+		maxErrorCount := 1 + int(meanErrorCount+3*math.Sqrt(meanErrorCount))
+		condition.Required += fmt.Sprintf(", or at most %d errors in so few", maxErrorCount)
+		condition.Passed = ratio.Total-ratio.Count <= maxErrorCount
+	}
+	return condition
 }
 
 // checkHiddenPeers sets r.Hidden, and adds the correct inferred links to r.Recall.AtInstant.

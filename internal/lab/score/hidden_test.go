@@ -84,3 +84,9 @@ func TestFalseLinkCauseFollowsThePathsDuringItsProofs(t *testing.T) {
 		assert.Equal(t, expected != CauseReopened, strings.Contains(causes[0].String(), "pool_size 256"), causes[0])
 	}
 }
+
+func TestOnlySmallSamplesMayMissTheirRate(t *testing.T) {
+	for ratio, expected := range map[Ratio]bool{{49, 50}: true, {46, 50}: false, {990, 1000}: true, {989, 1000}: false} {
+		assert.Equal(t, expected, requireMinRate("", ratio, 990).Passed, ratio)
+	}
+}
