@@ -83,8 +83,7 @@ func TestLinksNewerThanTheFillsArePublished(t *testing.T) {
 }
 
 func TestLinksOfPeersThatJoinDuringTheWaitArePublished(t *testing.T) {
-	// With hidden peers the control pass starts 15 s later. A member then leaves during it, which voids the proofs of two stable links.
-	result := runSmallNetwork(t, simulator.Options{MapperFlags: []string{"--hidden-peers=off"}}, defaultReuse, "network.peers=200", "network.links=1000",
+	result := runSmallNetwork(t, simulator.Options{}, defaultReuse, "network.peers=200", "network.links=1000",
 		"network.unreachable_fraction=0.15", "network.churn={links_per_hour: 0.05, peers_per_hour: 0.2}")
 	sweep := result.Sweeps[0]
 	requireMapConditions(t, sweep)
