@@ -101,27 +101,41 @@ the instant, without a flood drop. The machine was saturated: echoes lagged by 2
 That misses the target of 92%. The marker window was fixed at 1 s, which was a wrong guess: the timing batches of a sweep take 0.37 to 0.7 s for each layer. It now grows with the tolerance,
 up to 2.5 s. That change has not run on real processes, and the simulations above precede it. If lag still reaches the markers, use fewer sources.
 
-## Wiring
+## In the sweep
 
-In `internal/sweep`, as a task:
+Figures in this section are from `living` on real processes, on 12 cores, unless stated. [The time table](main-job-time.md) has the runs.
 
-1. Create `hidden.NewMapper(view, seed)`. `View.GetNeighbors` must hold the links with an exclusive proof, not the suspects of open batches. `EstimateDelay` should come from
-   timing batches: the errors of those delays widen every tolerance and bound. `IsWaveLagging` is `LagMonitor.IsWaveLagging`. All must follow from saved events.
-2. Give the plans a stored kind. Pass their results to `AddResult` and to nothing else: their hits would be false candidates in `infer`, and their `Targets` are the timing references. They are open batches, and count toward the cap on gossip.
-3. Offer `PlanBatch` the idle slots of the wait while `NeedsBatches`, once discovery is complete. Pass the slot's `Constraints`, the usable peers and the length of the roster.
-4. In `releaser.chooseOrigins`, keep `Plan.Origins` for that kind, and add no permanent origin. Nothing else in the executor changes.
-5. Call `SetInstant` for each instant event. Afterwards offer slots again until `NeedsBatches` is false, which is the task's `isFinished`. Run them after the last proof on a fill channel, or count their gossip.
-   Do not offer them during proofs that a single open batch would disturb.
-6. `BuildMap(ids)` returns `hidden_peers`, the estimated precision and the number of withheld links. It needs the snapshot's id of each roster index.
-7. Leave the task off with receipts or announcements, and while the opt-out list is not empty unless the operator turns it on.
+| Choice | Alternative | Why |
+|---|---|---|
+| The state gets such a result without its layers | Pass it to the mapper only | It carries the horizons of earlier batches, and shows which peers have vanished during the wait |
+| The engine declines an exclusive slot, and then asks for an open one | Predict whether the proofs need the slot | Only the planner knows. The second request costs about 50 ms. In the wait the answer is kept. |
+| One layer of leftovers waits while the previous exclusive batch is in flight | Only empty slots | Leftovers filled 19 of the 20 slots before the filled channels were ready (simulated, 1,500 peers). Five then went to the confirmation, against one. |
+| Five layers | Six | The sixth needed a second flood window: 1.9 s a batch against 1.4 s |
+| The mapper runs on a goroutine, and the engine sees only the calls that it has awaited | Decline slots while it is busy | That would make simulations depend on the machine. A plan awaits at most 12 calls, so a replay stalls no proof for long. |
+| The stars are fixed at the first control result | At the instant | That takes seconds, which the first confirmation would wait for |
+| The delays of the references come from the estimator, once | `plan.Timing` or `deferred.Tally` | Those rest on `EpochTime`. The estimator's are within 3.3 ms for 90% of the links, and take 5.5 s on three cores. |
+| Discovery starts if the estimated number of relays is positive | `IsRelayDetected` | That missed 6 hidden peers among 60 (simulated) |
+| The deadline of the confirmation starts after the last batch on a pair | At the stage `finish` | The end of `prove` counts batches, so it lasted as long as the confirmation interleaved with it: 904 s against 884 s (simulated, 1,500 peers) |
+| More time prolongs the wait past the seeds | Run before the fills | The known links come first. After its seed a pair needs no cap on gossip: a relay that then evicts the fill lacks the seed too, and relays nothing. |
 
-The verifier must check, for each link of a hidden peer:
+**The first run** had 54.9% recall. Discovery was not the cause: its candidates had 95.2% at 98.5%. Each confirmation discarded the proved map, and `finish` then estimated all delays again, for 6 to 9 s, before the next plan.
+So only five batches ran. The estimation now follows the last plan, and overlaps the last results.
 
-- two pieces of evidence of the kind `inferred`, the first from a batch that was checked before the instant, the second from one released after it, both inside the window;
-- different batches, different `source`s and different probers;
-- the batch is open and of that kind, `source` is a source of the layer, and the link's peer is a sink of it at no higher level, and not in `Unconfirmed`;
-- the cited observation is listed in the batch, and has that hit with `BeforeCheck`;
-- no neighbor of the sink in the map's `links` is the source, or echoed that marker in that layer.
+**Rejected: an instant before the control pass.** It would give the confirmation about 15 idle seconds. The first proofs would then be those of the screening, 400 s old, and the risk of reopened links about 20 times higher (reasoning).
 
-For each hidden peer: at least three links, and an id that is no peer's. For the map: an estimated precision of at least 99%. `source` need not be a published neighbor of the hidden peer.
-The verifier must keep these batches out of its own proofs and absences. It cannot check that the paths share one peer.
+**Left as it is.** The budget learns from the late hits of these batches. On 200 peers, chains of hidden peers raised the lateness from 412 to 547 ms, which halved the layers of the later proofs and cost 15 s (simulated).
+The paths are real, so that reserve stays. Over 24 seeds of two small networks, the recall of proved links was the same with hidden peers and without.
+
+## The noise was not lag
+
+The tolerance of the first run was 21 to 25 ms, against 6 ms that the timing batches suggest. The guess was lag, and the plan a longer marker window. But the references' errors did not depend on their position in the window,
+and their median for each prober ranged from -13 to +16 ms. The leader schedules a release by its own estimates of the probers' clocks, so aligning the clocks by the origins' echoes only copied those estimates. `hiddentest` does not model that.
+
+A least-squares fit now corrects each clock. Hits that two probers saw compare the clocks within a region, and the references connect the regions. Replayed on the same results:
+
+| Clocks | Tolerance | Median error | Half-width | Coverage |
+|---|---|---|---|---|
+| Origins' echoes | 21 ms | 3.4 ms | 14.7 ms | 96.3% |
+| With the fit | 8.6 ms | 1.0 ms | 6.4 ms | 99.8% |
+
+A tolerance of 1.9 times the deviations' 90% quantile, instead of 1.3, confirmed 1% more of the links on that replay. It was not adopted, because denser networks need a narrow one.

@@ -37,7 +37,11 @@ func formatNeighborhood(t *table, n query.Neighborhood) {
 	formatAssumption(t, n.Assumption)
 	t.addRow("hidden peers", n.HiddenRelayBounds.FormatEstimate(n.EstimatedHiddenRelays))
 	t.addRow("inferred peers", n.HiddenPeerInference.Describe())
-	t.addRow("scope", fmt.Sprintf("the degree is at least %d: links to hidden or unmeasured peers are not proved", len(n.Neighbors)))
+	if n.Peer.Status == snapshot.StatusInferred {
+		t.addRow("scope", "the peer and its links are inferred, and its id holds only for this map")
+	} else {
+		t.addRow("scope", fmt.Sprintf("the degree is at least %d: links to hidden or unmeasured peers are not proved", len(n.Neighbors)))
+	}
 	for _, alias := range n.Peer.Aliases {
 		t.addRow("alias", alias)
 	}
