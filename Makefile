@@ -54,13 +54,16 @@ check-geth: bin/golangci-lint
 	cd geth && ../bin/golangci-lint run
 	$(GO) -C geth test -timeout=40m -parallel=16 ./...
 
-## test-geth: map 100 go-ethereum nodes with 600 links, once for each of GETH_SEEDS
+## test-geth: map and score GETH_NODES listed go-ethereum nodes and a tenth as many hidden ones, once for each of GETH_SEEDS
+GETH_NODES ?= 100
 GETH_SEEDS ?= 1 2 3
+GETH_FLAGS ?=
 test-geth:
 	mkdir -p out/geth
 	for seed in $(GETH_SEEDS); do \
-		$(GO) -C geth test ./cmd/gossipmap-geth -v -count=1 -timeout=60m -run=TestSweepMapsNetwork \
-			-artifacts -outputdir="$(CURDIR)/out/geth" -scenario=testdata/full.yaml -seed=$$seed || exit; \
+		$(GO) -C geth test ./cmd/gossipmap-geth -v -count=1 -timeout=90m -run='^TestSweepMapsNetwork$$' -artifacts -outputdir="$(CURDIR)/out/geth" \
+			-seed=$$seed -listed-nodes=$(GETH_NODES) -hidden-nodes=$$(($(GETH_NODES) / 10)) -mean-degree=30 -transfers-per-second=1 \
+			-default-settings -drop-peers $(GETH_FLAGS) || exit; \
 	done
 
 ## clean: remove the programs and the demo's output

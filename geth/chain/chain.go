@@ -1,5 +1,5 @@
 // Package chain represents marked messages as transactions of a private Ethereum
-// chain: a channel is an account, a sequence a nonce, and a rank a price.
+// chain: a layer is an account, and a sequence a nonce.
 package chain
 
 import (
@@ -53,16 +53,4 @@ func Generate(secret []byte, accountCount int) (*Chain, error) {
 		c.Genesis.Alloc[address] = types.Account{Balance: big.NewInt(params.Ether)}
 	}
 	return c, nil
-}
-
-// listGenesisAccounts returns the accounts from 1 to the last consecutive one that the genesis funds.
-func (c *Chain) listGenesisAccounts() []Account {
-	var accounts []Account
-	for number := uint32(1); ; number++ {
-		state := c.Genesis.Alloc[c.Keyring.GetAddress(number)]
-		if state.Balance == nil || state.Balance.Sign() <= 0 {
-			return accounts
-		}
-		accounts = append(accounts, Account{Number: number, Nonce: state.Nonce})
-	}
 }

@@ -3,11 +3,14 @@ package chain_test
 import (
 	"fmt"
 	"math"
+	"math/big"
 	"math/rand/v2"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/geth/chain"
@@ -29,7 +32,7 @@ func getDefaultRules() gossip.Rules { return gossip.Rules{ReplaceBumpPercent: 10
 // poolPair feeds the same frames to an emulated peer and to a go-ethereum node's pool.
 type poolPair struct {
 	t            *testing.T
-	signer       *chain.Signer
+	chain        *chain.Chain
 	node         *testnet.Node
 	emulated     *peer.Peer
 	isRelayed    map[gossip.Message]bool
@@ -39,23 +42,29 @@ type poolPair struct {
 func newPoolPair(t *testing.T) *poolPair {
 	privateChain, err := chain.Generate([]byte("secret of the test accounts"), seedCount*channelsPerSeed)
 	require.NoError(t, err)
-	signer, err := privateChain.NewSigner(nil)
-	require.NoError(t, err)
 	node, err := testnet.StartNode(privateChain.Genesis)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, node.Close()) })
 	return &poolPair{
-		t: t, signer: signer, node: node, emulated: peer.New(getDefaultRules(), false),
+		t: t, chain: privateChain, node: node, emulated: peer.New(getDefaultRules(), false),
 		isRelayed: map[gossip.Message]bool{}, transactions: map[gossip.Message]*types.Transaction{},
 	}
+}
+
+// signMessage maps a channel to an account, a sequence to a nonce and a rank to a price. At 100 wei for each unit of rank,
+// go-ethereum's rounded replacement threshold is exact.
+func (p *poolPair) signMessage(message gossip.Message) *types.Transaction {
+	chainID, price := p.chain.Genesis.Config.ChainID, big.NewInt(100*int64(message.Rank))
+	return types.MustSignNewTx(p.chain.Keyring.GetKey(uint32(message.Channel)), types.NewLondonSigner(chainID), &types.DynamicFeeTx{
+		ChainID: chainID, Nonce: uint64(message.Sequence), GasTipCap: price, GasFeeCap: price, Gas: chain.GasPerKey,
+		To: new(common.BytesToAddress(crypto.Keccak256(message.Tag.Bytes()))),
+	})
 }
 
 func (p *poolPair) sendFrame(messages ...gossip.Message) {
 	var transactions []*types.Transaction
 	for _, message := range messages {
-		transaction, err := p.signer.SignMessage(message)
-		require.NoError(p.t, err)
-		p.transactions[message] = transaction
+		p.transactions[message] = p.signMessage(message)
 		transactions = append(transactions, p.transactions[message])
 	}
 	p.node.Pool.Add(transactions, true)
@@ -92,9 +101,6 @@ func drawMessage(random *rand.Rand, firstChannel uint64, earlier []gossip.Messag
 		other := earlier[random.IntN(len(earlier))]
 		rank := uint64(other.Rank)*110/100 + random.Uint64N(3) - 1
 		message.Channel, message.Sequence, message.Rank = other.Channel, other.Sequence, uint32(min(max(rank, 1), math.MaxUint32))
-	}
-	if message.Sequence == 0 {
-		message.Rank = 1 // all releases have one price
 	}
 	return message
 }

@@ -19,11 +19,8 @@ func TestPromotionDuringBlockImportIsNotSkipped(t *testing.T) {
 		versions := make(types.Transactions, channelCount)
 		var group errgroup.Group
 		for index := range versions {
-			group.Go(func() (err error) {
-				versions[index], err = pools.signer.SignMessage(gossip.Message{Channel: uint64(1 + index), Sequence: sequence, Rank: 100})
-				if err != nil {
-					return err
-				}
+			group.Go(func() error {
+				versions[index] = pools.signMessage(gossip.Message{Channel: uint64(1 + index), Sequence: sequence, Rank: 100})
 				return pools.node.Pool.Add(versions[index:index+1], true)[0]
 			})
 		}

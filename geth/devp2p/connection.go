@@ -3,8 +3,8 @@ package devp2p
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,21 +22,30 @@ import (
 // handler or the index blocks.
 const arrivalQueueLength = 16
 
+// connection implements protocol.Connection and protocol.CutConnection.
 type connection struct {
-	*transport
-	index    *atomic.Pointer[versionIndex]
-	handler  protocol.Handler
-	address  string
-	openedAt time.Time
-	// queries maps the ID of an unanswered request, a uint64, to its *pendingQuery.
-	queries  sync.Map
-	overflow overflowDetector
-	decoys   decoyGuard
-	// delayedRelease is the hash of the latest call of DelayRelease, or nil.
-	delayedRelease atomic.Pointer[common.Hash]
-	// receiptSlot admits one receipt query at a time, and receiptQuery is that query or nil.
-	receiptSlot  *semaphore.Weighted
-	receiptQuery atomic.Pointer[receiptQuery]
+	fetchRouter
+	index   *atomic.Pointer[roundIndex]
+	handler protocol.Handler
+	// queries maps the request ID of each unanswered query, a uint64, to its pendingQuery.
+	queries    sync.Map
+	queryCount atomic.Uint64
+	roundTrips roundTripHistory
+	// lifetime ends once the connection has closed.
+	lifetime context.Context
+}
+
+// poolAnswer is a node's answer to a query.
+type poolAnswer struct {
+	// returned holds the hashes of the transactions in the answer.
+	returned   []common.Hash
+	receivedAt time.Time
+	roundTrip  time.Duration
+}
+
+type pendingQuery struct {
+	sentAt       time.Time
+	handleAnswer func(poolAnswer)
 }
 
 // arrival is a received message.
@@ -46,9 +55,18 @@ type arrival struct {
 	receivedAt time.Time
 }
 
-func startConnection(stream *transport, address string, index *atomic.Pointer[versionIndex], handler protocol.Handler) *connection {
-	c := &connection{transport: stream, address: address, index: index, handler: handler, openedAt: time.Now(), receiptSlot: semaphore.NewWeighted(1)}
-	go func() { handler.HandleClose(c.dispatchMessages()) }()
+func newArrival(code uint64, payload []byte) arrival {
+	return arrival{code: code, receivedAt: time.Now(), payload: bytes.Clone(payload)}
+}
+
+func startConnection(stream *transport, index *atomic.Pointer[roundIndex], handler protocol.Handler) *connection {
+	lifetime, cancel := context.WithCancelCause(context.Background())
+	c := &connection{fetchRouter: fetchRouter{transport: stream, sessionSlot: semaphore.NewWeighted(1)}, index: index, handler: handler, lifetime: lifetime}
+	go func() {
+		err := c.dispatchMessages()
+		cancel(err)
+		handler.HandleClose(err)
+	}()
 	return c
 }
 
@@ -65,10 +83,48 @@ func (c *connection) Send(request protocol.Request) error {
 			return err
 		}
 	}
-	requestID, query := uint64(request.ID), c.overflow.newQuery(request, listHashes(transactions[messageCount:]))
-	c.decoys.extendQuery(query)
-	c.queries.Store(requestID, query)
-	return c.writePacket(codeQuery, &eth.GetPooledTransactionsPacket{RequestId: requestID, GetPooledTransactionsRequest: query.hashes})
+	hashes := listHashes(transactions[messageCount:])
+	return c.sendQuery(hashes, func(answer poolAnswer) {
+		held := make([]bool, len(hashes))
+		for index, hash := range hashes {
+			held[index] = slices.Contains(answer.returned, hash)
+		}
+		c.handler.HandleAnswer(request.ID, held, protocol.Timestamp{At: answer.receivedAt})
+	})
+}
+
+func (c *connection) sendQuery(hashes []common.Hash, handleAnswer func(poolAnswer)) error {
+	requestID := c.queryCount.Add(1)
+	c.queries.Store(requestID, pendingQuery{time.Now(), handleAnswer})
+	return c.writePacket(codeQuery, &eth.GetPooledTransactionsPacket{RequestId: requestID, GetPooledTransactionsRequest: hashes})
+}
+
+// startQuery returns the channel of the node's answer.
+func (c *connection) startQuery(hashes ...common.Hash) (<-chan poolAnswer, error) {
+	answers := make(chan poolAnswer, 1)
+	return answers, c.sendQuery(hashes, func(answer poolAnswer) { answers <- answer })
+}
+
+// queryPool waits for the node's answer.
+func (c *connection) queryPool(ctx context.Context, hashes ...common.Hash) (poolAnswer, error) {
+	answers, err := c.startQuery(hashes...)
+	if err != nil {
+		return poolAnswer{}, err
+	}
+	return receiveBefore(ctx, answers)
+}
+
+// runFetchSession gives session the node's requests, and a context that also ends with the connection.
+func (c *connection) runFetchSession(ctx context.Context, session func(context.Context, <-chan fetchRequest) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(c.lifetime, func() { cancel(context.Cause(c.lifetime)) })()
+	requests, err := c.openFetchSession(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.closeFetchSession()
+	return session(ctx, requests)
 }
 
 // dispatchMessages calls the handler until the connection fails, and closes it.
@@ -93,12 +149,16 @@ func (c *connection) dispatchMessages() error {
 }
 
 func (c *connection) readArrivals(arrivals chan<- arrival) error {
+	for _, message := range c.earlyArrivals {
+		arrivals <- message
+	}
+	c.earlyArrivals = nil
 	for {
 		code, payload, err := c.readMessage()
 		if err != nil {
 			return err
 		}
-		arrivals <- arrival{code: code, receivedAt: time.Now(), payload: bytes.Clone(payload)}
+		arrivals <- newArrival(code, payload)
 	}
 }
 
@@ -118,45 +178,36 @@ func (c *connection) dispatchMessage(message arrival) error {
 		}
 		c.reportEcho(announcement.Hashes, message.receivedAt)
 	case codeQuery:
-		var fetch eth.GetPooledTransactionsPacket
-		if err := rlp.DecodeBytes(message.payload, &fetch); err != nil {
+		request := fetchRequest{receivedAt: message.receivedAt}
+		if err := rlp.DecodeBytes(message.payload, &request.GetPooledTransactionsPacket); err != nil {
 			return err
 		}
-		return c.handleFetch(fetch)
+		return c.routeFetch(request)
 	case codeAnswer:
 		var answer answerPacket
 		if err := rlp.DecodeBytes(message.payload, &answer); err != nil {
 			return err
-		}
-		if answer.RequestID > math.MaxUint32 {
-			c.finishReceiptQuery(answer)
-			return nil
 		}
 		return c.reportAnswer(answer, message.receivedAt)
 	}
 	return nil
 }
 
-// reportEcho omits batches that are older than the connection. A node announces
-// its whole pending pool to a new connection, and those are not relay times.
-func (c *connection) reportEcho(hashes []common.Hash, receivedAt time.Time) {
-	if versions := c.index.Load().findVersions(hashes, c.openedAt); len(versions) > 0 {
-		c.handler.HandleEcho(versions, protocol.Timestamp{At: receivedAt})
-	}
-}
-
 func (c *connection) reportAnswer(answer answerPacket, receivedAt time.Time) error {
-	query, found := c.queries.LoadAndDelete(answer.RequestID)
+	value, found := c.queries.LoadAndDelete(answer.RequestID)
 	if !found {
 		return fmt.Errorf("request ID %d matches no query", answer.RequestID)
 	}
-	returned := answer.Transactions.listHashes()
-	held, err := c.overflow.listHeld(query.(*pendingQuery), returned)
-	if err != nil {
-		c.index.Load().fullPools.Store(c.address, true)
-		return err
-	}
-	c.decoys.filterHeld(query.(*pendingQuery), returned, held)
-	c.handler.HandleAnswer(uint32(answer.RequestID), held, protocol.Timestamp{At: receivedAt})
+	query := value.(pendingQuery)
+	roundTrip := receivedAt.Sub(query.sentAt)
+	c.roundTrips.addSample(roundTrip)
+	query.handleAnswer(poolAnswer{answer.Transactions.listHashes(), receivedAt, roundTrip})
 	return nil
+}
+
+func (c *connection) reportEcho(hashes []common.Hash, receivedAt time.Time) {
+	messages := c.index.Load().findMessages(hashes)
+	if len(messages) > 0 {
+		c.handler.HandleEcho(messages, protocol.Timestamp{At: receivedAt})
+	}
 }

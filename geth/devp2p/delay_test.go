@@ -1,78 +1,75 @@
 package devp2p
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"gossipmap/geth/testnet"
 	"gossipmap/gossip"
-	"gossipmap/internal/measurement"
 	"gossipmap/protocol"
 )
 
-// The origin and the far node have two parallel hidden relays, a listed common neighbor, and no link.
-func TestDelayedReleaseExcludesParallelRelays(t *testing.T) {
-	const (
-		origin = iota
-		far
-		common
-		slow
-		firstRelay
-		secondRelay
-		channelCount = 6
-	)
-	t.Parallel()
-	var nodes []*testnet.Node
-	var owners, witnesses []*client
-	for index := range secondRelay + 1 {
-		if nodes = append(nodes, startNode(t)); index < firstRelay {
-			owners, witnesses = append(owners, connectClient(t, nodes[index], newDialer(t, "a"))), append(witnesses, connectClient(t, nodes[index], newDialer(t, "a")))
-		}
+func TestRangesFollowFromTimesOfRequests(t *testing.T) {
+	const roundTrip = 40 * time.Millisecond
+	first, second := common.Hash{0xc1}, common.Hash{0xc2}
+	trace := fallbackTrace{answeredAt: time.Now(), controls: map[common.Hash][]common.Hash{}}
+	for number := range byte(8) {
+		trace.controls[common.Hash{number}] = []common.Hash{first, second}
 	}
-	for _, link := range [][3]int{
-		{origin, common, 5}, {common, far, 5}, {common, slow, 5}, {origin, slow, 800},
-		{origin, firstRelay, 5}, {firstRelay, far, 700}, {origin, secondRelay, 700}, {secondRelay, far, 5},
+	for _, request := range []struct {
+		elapsedMs int
+		hashes    []common.Hash
+	}{
+		{44, []common.Hash{{1}}},         // the node is busy with the neighbor
+		{140, []common.Hash{{2}}},        // it follows an idle time
+		{182, []common.Hash{{3}, {4}}},   // it has waited for the previous answer
+		{300, []common.Hash{{1}}},        // the node has now asked that neighbor
+		{540, []common.Hash{{5}, first}}, // no neighbor has announced the hash
+		{1640, []common.Hash{{6}}},       // the next ping has a lag of 60 ms
+		{5040, []common.Hash{{7}}},       // the request to the neighbor has timed out
+		{5600, []common.Hash{{2}, {3}, {4}, {5}, {6}, {7}, second}},
 	} {
-		route, err := nodes[link[0]].ConnectTo(t.Context(), nodes[link[1]], time.Duration(link[2])*time.Millisecond)
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = route.Close() })
+		trace.requests = append(trace.requests, fetchRequest{receivedAt: trace.answeredAt.Add(time.Duration(request.elapsedMs) * time.Millisecond)})
+		trace.requests[len(trace.requests)-1].GetPooledTransactionsRequest = request.hashes
 	}
-	var releases []gossip.Message
-	versions := make([][]gossip.Message, channelCount)
-	for index := range versions {
-		slot := measurement.Slot{Channel: uint64(1 + index)}
-		releases = append(releases, gossip.Message{Channel: slot.Channel, Rank: protocol.DelayableRank})
-		for peer, owner := range owners {
-			versions[index] = append(versions[index], slot.NewRankedVersion(0, measurement.PeerIndex(peer), measurement.BlockerRank))
-			owner.sendRequest(t, versions[index][peer:])
-		}
+	trace.pingTimes = slices.Repeat([]time.Duration{roundTrip}, 1+len(trace.requests))
+	trace.pingTimes[6] += 60 * time.Millisecond
+	newRange := func(lowerMs, upperMs int) protocol.DelayRange {
+		return protocol.DelayRange{Lower: time.Duration(lowerMs) * time.Millisecond, Upper: time.Duration(upperMs) * time.Millisecond}
 	}
-	// A node has one open request for each connection, so each channel needs its own.
-	// All connect before the first delay starts, because a node ends each delay after its fetch timeout.
-	queriers := make([][]protocol.ReceiptQuerier, channelCount)
-	for index := range queriers {
-		for _, node := range nodes[far:firstRelay] {
-			queriers[index] = append(queriers[index], connectClient(t, node, newDialer(t, "a")).Connection.(protocol.ReceiptQuerier))
-		}
-	}
-	for index, release := range releases {
-		for _, querier := range queriers[index] {
-			require.NoError(t, querier.DelayRelease(release))
-		}
-	}
-	time.Sleep(protocol.ReleaseDelaySetupTime)
-	witnesses[origin].sendRequest(t, releases)
-	time.Sleep(measurement.MinReceiptLead)
-	for _, witness := range witnesses[far:] {
-		require.NotContains(t, witness.sendRequest(t, nil, releases...), true)
-		require.NotContains(t, witness.sendRequest(t, releases, releases...), false)
-	}
-	time.Sleep(5 * time.Second) // the wait for a check
-	for _, layer := range versions {
-		isReceived, err := owners[origin].queryReceipts(t.Context(), []gossip.Message{layer[origin], layer[far], layer[slow]})
-		require.NoError(t, err)
-		require.Equal(t, []bool{false, true}, isReceived)
-	}
+	expected := map[common.Hash]protocol.DelayRange{{2}: newRange(50, 50), {3}: newRange(50, 71), {4}: newRange(50, 71), {6}: newRange(770, 800)}
+	require.Equal(t, expected, trace.computeRanges(roundTrip))
+}
+
+func TestDelayLayerWithoutLinkGivesNoSample(t *testing.T) {
+	t.Parallel()
+	c, replacement := connectClient(t, startNode(t), newDialer(t, "a")), encodeMessage(gossip.CutDelayReplacement, 0)
+	samples, err := c.MeasureDelays(t.Context(), encodeMessage(gossip.CutDelayVersion, 0), replacement, []gossip.Message{encodeMessage(gossip.CutDelayVersion, 1)})
+	require.NoError(t, err)
+	require.Equal(t, make([]protocol.DelayRange, 1), samples)
+	require.Equal(t, []bool{true}, c.sendRequest(t, nil, replacement))
+}
+
+// The second connection stands for a neighbor that has announced its version, and leaves an earlier request unanswered.
+// The node thus asks the prober first, which must not look like a link without delay.
+func TestBusyNeighborGivesNoSample(t *testing.T) {
+	t.Parallel()
+	node, versions := startNode(t), []gossip.Message{encodeMessage(gossip.CutDelayVersion, 1)}
+	prober, neighbor := connectClient(t, node, newDialer(t, "a")), connectClient(t, node, newDialer(t, "a"))
+	transactions, err := neighbor.index.Load().listTransactions(versions)
+	require.NoError(t, err)
+	_, err = neighbor.openFetchSession(t.Context())
+	require.NoError(t, err)
+	time.AfterFunc(versionOffset, func() {
+		announcement := neighbor.newAnnouncement(transactions)
+		announcement.appendControlHash()
+		assert.NoError(t, neighbor.writePacket(codeAnnouncement, announcement))
+	})
+	samples, err := prober.MeasureDelays(t.Context(), encodeMessage(gossip.CutDelayVersion, 0), encodeMessage(gossip.CutDelayReplacement, 0), versions)
+	require.NoError(t, err)
+	require.Equal(t, make([]protocol.DelayRange, 1), samples)
 }

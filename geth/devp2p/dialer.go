@@ -1,8 +1,8 @@
 // Package devp2p implements the prober's peer protocol for Ethereum nodes: eth/68
 // to eth/72 over RLPx. docs/go-ethereum.md describes the mapping.
 //
-// A connection sends only the transactions of protocol.Request. It never serves,
-// forwards or fetches one, so a prober cannot carry a marker between peers.
+// A connection sends only the transactions that its caller writes. It never serves,
+// forwards or fetches one, so a prober cannot carry a version between peers.
 package devp2p
 
 import (
@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,42 +33,39 @@ type Dialer struct {
 	status   eth.StatusPacket
 	chain    *chain.Chain
 	key      *ecdsa.PrivateKey
-	index    atomic.Pointer[versionIndex]
+	index    atomic.Pointer[roundIndex]
 	throttle dialThrottle
 	versions []uint
 	// forkIDs maps the address of a node that has failed a handshake with another fork ID to its own forkid.ID.
 	forkIDs sync.Map
+	// nodeIDs maps the ID of each directory entry to the enode.ID that first answered for it in the sweep.
+	nodeIDs sync.Map
 }
 
 // NewDialer returns a Dialer for the nodes of privateChain. It refuses all others. Its node
 // key derives from proberName, so that nodes can list it as a trusted peer.
 func NewDialer(privateChain *chain.Chain, proberName string) *Dialer {
 	d := &Dialer{status: newStatus(privateChain.Genesis), chain: privateChain, key: privateChain.Keyring.GetNodeKey(proberName), versions: listEthVersions()}
-	d.index.Store(&versionIndex{signer: privateChain.NewGenesisSigner()})
+	d.index.Store(newRoundIndex(nil, nil))
 	return d
 }
 
 // ConfigureSweep implements protocol.SweepConfigurer.
 func (d *Dialer) ConfigureSweep(parameters []byte) error {
-	signer, err := d.chain.NewSigner(parameters)
-	if err != nil {
-		signer = new(chain.Signer) // without accounts it signs nothing
-	}
-	d.index.Store(&versionIndex{signer: signer})
-	return err
+	d.nodeIDs.Clear()
+	return d.ConfigureRound(parameters, nil)
 }
 
-// IndexVersions implements protocol.VersionIndexer.
-func (d *Dialer) IndexVersions(_ uint64, versions []gossip.Message) error {
-	return d.index.Load().addBatch(versions)
+// ConfigureRound implements protocol.RoundConfigurer.
+func (d *Dialer) ConfigureRound(parameters []byte, messages []gossip.Message) error {
+	signer, err := d.chain.NewSigner(parameters)
+	d.index.Store(newRoundIndex(signer, slices.Clone(messages)))
+	return err
 }
 
 // Dial implements protocol.Dialer. A node accepts one connection for each key. So an alias, and a
 // node that has not noticed the end of an earlier connection, get a temporary key.
 func (d *Dialer) Dial(ctx context.Context, peer gossip.DirectoryEntry, handler protocol.Handler) (protocol.Connection, error) {
-	if _, isFull := d.index.Load().fullPools.Load(peer.Address); isFull {
-		return nil, errPoolFull
-	}
 	opened, err := d.dialWithKey(ctx, peer, d.key, handler)
 	if mismatch, ok := errors.AsType[forkIDError](err); ok && !errors.Is(err, disconnectError(p2p.DiscTooManyPeers)) {
 		d.forkIDs.Store(peer.Address, mismatch.remote) // the chain may have forks that the genesis file lacks
@@ -108,7 +106,7 @@ func (d *Dialer) dialWithKey(ctx context.Context, peer gossip.DirectoryEntry, ke
 		_ = stream.Close()
 		return nil, fmt.Errorf("handshake with peer %q: %w", peer.ID, err)
 	}
-	return startConnection(stream, peer.Address, &d.index, handler), nil
+	return startConnection(stream, &d.index, handler), nil
 }
 
 // pinNodeKey keeps an alternate address of peer from replacing the calibrated node with another.
@@ -117,7 +115,7 @@ func (d *Dialer) pinNodeKey(peer gossip.DirectoryEntry) error {
 	if err != nil {
 		return err
 	}
-	if first, _ := d.index.Load().nodeIDs.LoadOrStore(peer.ID, node.ID()); first != node.ID() {
+	if first, _ := d.nodeIDs.LoadOrStore(peer.ID, node.ID()); first != node.ID() {
 		return errors.New("the entry had another node key earlier in the sweep")
 	}
 	return nil

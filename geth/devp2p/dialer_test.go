@@ -3,6 +3,7 @@ package devp2p
 import (
 	"context"
 	"errors"
+	"math/big"
 	"net"
 	"slices"
 	"strings"
@@ -15,12 +16,12 @@ import (
 	"github.com/ethereum/go-ethereum/p2p"
 	"github.com/ethereum/go-ethereum/p2p/enode"
 	"github.com/ethereum/go-ethereum/p2p/enr"
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/geth/chain"
 	"gossipmap/geth/testnet"
 	"gossipmap/gossip"
-	"gossipmap/internal/measurement"
 	"gossipmap/protocol"
 )
 
@@ -28,7 +29,7 @@ const accountCount = 20
 
 // client is a connection with its own Dialer, as in a prober process.
 type client struct {
-	protocol.Connection
+	*connection
 	dialer  *Dialer
 	echoes  chan []gossip.Message
 	answers chan []bool
@@ -66,11 +67,46 @@ func generateChain(t *testing.T, name string) *chain.Chain {
 	return generated
 }
 
-func newDialer(t *testing.T, chainName string) *Dialer {
+// encodeParameters returns those of a round on the first accounts of the genesis.
+func encodeParameters(t *testing.T, privateChain *chain.Chain) []byte {
+	t.Helper()
+	parameters := chain.Parameters{MinTip: big.NewInt(1), FirstAddress: privateChain.Keyring.GetAddress(1), LargeGas: 100_000, FarNonce: 1 << 62}
+	for number := range uint32(gossip.MaxCutLayerCount) {
+		parameters.Accounts = append(parameters.Accounts, chain.Account{Number: 1 + number, Balance: big.NewInt(params.Ether)})
+	}
+	encoded, err := parameters.Encode()
+	require.NoError(t, err)
+	return encoded
+}
+
+// newDialer returns a dialer whose connections report the echoes of messages.
+func newDialer(t *testing.T, chainName string, messages ...gossip.Message) *Dialer {
 	t.Helper()
 	dialer := NewDialer(generateChain(t, chainName), "prober")
-	require.NoError(t, dialer.ConfigureSweep(nil))
+	require.NoError(t, dialer.ConfigureRound(encodeParameters(t, dialer.chain), messages))
 	return dialer
+}
+
+// encodeMessage returns a message of the first layer.
+func encodeMessage(kind gossip.CutKind, number int) gossip.Message {
+	return gossip.CutMessage{Round: 1, Kind: kind, Number: uint32(number)}.Encode()
+}
+
+// listRole returns the class, the release and the version of a node in the first layer.
+func listRole(isOrigin bool, number int) []gossip.Message {
+	if isOrigin {
+		return []gossip.Message{encodeMessage(gossip.CutOriginClass, 0), encodeMessage(gossip.CutOriginRelease, 0), encodeMessage(gossip.CutVersion, number)}
+	}
+	return []gossip.Message{encodeMessage(gossip.CutDelayedClass, 0), encodeMessage(gossip.CutDelayedRelease, 0), encodeMessage(gossip.CutVersion, number)}
+}
+
+// receiveEchoes returns the next count echoed messages.
+func (c *client) receiveEchoes(t *testing.T, count int) (messages []gossip.Message) {
+	t.Helper()
+	for len(messages) < count {
+		messages = append(messages, receiveValue(t, c.echoes)...)
+	}
+	return messages
 }
 
 func startNode(t *testing.T, options ...testnet.Option) *testnet.Node {
@@ -91,62 +127,61 @@ func startMockNode(t *testing.T, config testnet.MockConfig) *testnet.MockNode {
 
 func connectClient(t *testing.T, node interface{ GetURL() string }, dialer *Dialer) *client {
 	t.Helper()
-	c := &client{dialer: dialer, echoes: make(chan []gossip.Message, 16), answers: make(chan []bool, 1), closed: make(chan error, 1)}
-	var err error
-	c.Connection, err = dialer.Dial(t.Context(), gossip.DirectoryEntry{ID: "n", Address: node.GetURL()}, c)
+	c := &client{dialer: dialer, echoes: make(chan []gossip.Message, 64), answers: make(chan []bool, 1), closed: make(chan error, 1)}
+	opened, err := dialer.Dial(t.Context(), gossip.DirectoryEntry{ID: "n", Address: node.GetURL()}, c)
 	require.NoError(t, err)
+	c.connection = opened.(*connection)
 	t.Cleanup(func() { require.NoError(t, c.Close()) })
 	return c
 }
 
-func TestStageReleaseAndReplace(t *testing.T) {
-	const channel = 7<<32 | 1
-	rules, node := gossip.Rules{ReplaceBumpPercent: 10}, startNode(t)
-	release := measurement.Slot{Channel: channel}.NewRelease()
-	decoy := measurement.Slot{Channel: channel}.NewVersion(rules, 0, 0, measurement.RoleSink, 5)
-	lowerMarker := measurement.Slot{Channel: channel}.NewVersion(rules, 0, 1, measurement.RoleSource, 4)
-	marker := measurement.Slot{Channel: channel}.NewVersion(rules, 0, 2, measurement.RoleSource, 5)
+func TestDelayedNodeRelaysOnlyAfterItsOwnRelease(t *testing.T) {
+	node, origin, delayed := startNode(t), listRole(true, 0), listRole(false, 1)
 	// A node pushes to 3 of 6 connections, so the witnesses receive both kinds of echo.
 	clients := make([]*client, 6)
 	for index := range clients {
-		clients[index] = connectClient(t, node, newDialer(t, "a"))
-		require.NoError(t, clients[index].dialer.IndexVersions(channel, []gossip.Message{release, decoy, lowerMarker, marker}))
+		clients[index] = connectClient(t, node, newDialer(t, "a", slices.Concat(origin, delayed)...))
 	}
 	owner, witnesses := clients[0], clients[1:]
 
 	require.Empty(t, owner.sendRequest(t, nil))
-	owner.storeSentinel(t, 1)
-	require.Equal(t, []bool{false, true}, owner.sendRequest(t, []gossip.Message{decoy}, release, decoy))
-	require.Equal(t, []bool{true, true}, owner.sendRequest(t, []gossip.Message{release}, release, decoy))
+	require.Equal(t, []bool{true, false, true}, owner.sendRequest(t, []gossip.Message{delayed[2], delayed[0]}, delayed...))
 	for _, witness := range witnesses {
-		require.Equal(t, []gossip.Message{release, decoy}, receiveValue(t, witness.echoes))
+		require.Equal(t, delayed[:1], receiveValue(t, witness.echoes))
 	}
-	require.Equal(t, []bool{true, false}, owner.sendRequest(t, []gossip.Message{lowerMarker}, decoy, lowerMarker))
-	require.Equal(t, []bool{false, true}, owner.sendRequest(t, []gossip.Message{marker}, decoy, marker))
+	require.Equal(t, []bool{false, false, false}, owner.sendRequest(t, origin, origin...))
+	require.Equal(t, []bool{true, true, true}, owner.sendRequest(t, delayed[1:2], delayed...))
 	for _, witness := range witnesses {
-		require.Equal(t, []gossip.Message{marker}, receiveValue(t, witness.echoes))
+		require.Equal(t, delayed[1:], witness.receiveEchoes(t, 2))
 	}
 	require.Empty(t, owner.echoes)
 }
 
-func TestNewConnectionReportsNoEchoOfEarlierBatch(t *testing.T) {
-	node, dialer := startNode(t), newDialer(t, "a")
-	earlier, later := []gossip.Message{measurement.Slot{Channel: 1}.NewRelease()}, []gossip.Message{measurement.Slot{Channel: 2}.NewRelease()}
-	require.NoError(t, dialer.IndexVersions(1, earlier))
+func TestNewConnectionReportsPendingMessagesOfRound(t *testing.T) {
+	node, origin := startNode(t), listRole(true, 0)
+	dialer := newDialer(t, "a", origin[2])
 	owner, witness := connectClient(t, node, dialer), connectClient(t, node, dialer)
-	require.NoError(t, dialer.IndexVersions(2, later))
-
-	owner.sendRequest(t, earlier)
-	owner.sendRequest(t, later)
-	require.Equal(t, later, receiveValue(t, witness.echoes))
-	require.Equal(t, []bool{true}, witness.sendRequest(t, nil, earlier...))
+	owner.sendRequest(t, origin)
+	require.Equal(t, origin[2:], receiveValue(t, witness.echoes))
+	for range 20 { // the announcement can precede the end of the handshake
+		require.Equal(t, origin[2:], receiveValue(t, connectClient(t, node, dialer).echoes))
+	}
 }
 
-func TestUnfundedBatchFails(t *testing.T) {
+func TestWriteFailsWithParametersOfAnotherSecret(t *testing.T) {
 	c := connectClient(t, startNode(t), newDialer(t, "a"))
-	release := measurement.Slot{Channel: accountCount + 1}.NewRelease()
-	require.ErrorIs(t, c.dialer.IndexVersions(release.Channel, []gossip.Message{release}), chain.ErrAccountNotFunded)
-	require.ErrorIs(t, c.Send(protocol.Request{Messages: []gossip.Message{release}}), chain.ErrAccountNotFunded)
+	require.ErrorIs(t, c.dialer.ConfigureSweep(encodeParameters(t, generateChain(t, "b"))), chain.ErrAccountNotFunded)
+	require.ErrorIs(t, c.Send(protocol.Request{Messages: listRole(true, 0)}), errMissingParameters)
+	require.ErrorContains(t, c.dialer.ConfigureSweep([]byte{1, 0xc0}), "expected version 2")
+}
+
+func TestTriggersStayQueuedBesideTest(t *testing.T) {
+	node := startNode(t)
+	messages := []gossip.Message{encodeMessage(gossip.CutTest, 0), encodeMessage(gossip.CutTest, 1), encodeMessage(gossip.CutTrigger, 0), encodeMessage(gossip.CutTrigger, 1)}
+	require.Equal(t, []bool{true, false, true, true}, connectClient(t, node, newDialer(t, "a")).sendRequest(t, messages, messages...))
+	require.NoError(t, node.Pool.Sync())
+	pendingCount, _ := node.Pool.Stats()
+	require.Zero(t, pendingCount)
 }
 
 func TestHandlerIsClosedByEitherEnd(t *testing.T) {
@@ -232,16 +267,6 @@ func TestEntryKeepsItsNodeKeyDuringSweep(t *testing.T) {
 	connectClient(t, startNode(t), dialer)
 	_, err := dialer.Dial(t.Context(), gossip.DirectoryEntry{ID: "n", Address: other.GetURL()}, &client{closed: make(chan error, 1)})
 	require.ErrorContains(t, err, "another node key")
-	require.NoError(t, dialer.ConfigureSweep(nil))
+	require.NoError(t, dialer.ConfigureSweep(encodeParameters(t, dialer.chain)))
 	connectClient(t, other, dialer)
-}
-
-func TestNewConnectionReportsRelayedCalibrationVersion(t *testing.T) {
-	node, dialer := startMockNode(t, testnet.MockConfig{}), newDialer(t, "a")
-	staged := []gossip.Message{{Channel: 1, Sequence: 1 << 16, Rank: measurement.BlockerRank}}
-	require.NoError(t, dialer.IndexVersions(1, staged))
-	owner, witness := connectClient(t, node, dialer), connectClient(t, node, dialer)
-	owner.sendRequest(t, staged)
-	witness.sendRequest(t, nil)
-	require.Len(t, witness.echoes, 1)
 }

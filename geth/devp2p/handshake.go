@@ -128,7 +128,7 @@ func (t *transport) exchangePackets(requestCode uint64, request any, responseCod
 	return t.readPacket(responseCode, response)
 }
 
-// readPacket skips messages until it can decode response.
+// readPacket skips messages until it can decode response, and keeps the first announcements among them.
 func (t *transport) readPacket(responseCode uint64, response any) error {
 	for {
 		code, payload, err := t.readMessage()
@@ -137,6 +137,9 @@ func (t *transport) readPacket(responseCode uint64, response any) error {
 		}
 		if code == responseCode {
 			return rlp.DecodeBytes(payload, response)
+		}
+		if code == codeAnnouncement && len(t.earlyArrivals) < arrivalQueueLength {
+			t.earlyArrivals = append(t.earlyArrivals, newArrival(code, payload))
 		}
 	}
 }

@@ -14,8 +14,6 @@ import (
 
 	"gossipmap/geth/testnet"
 	"gossipmap/gossip"
-	"gossipmap/internal/measurement"
-	"gossipmap/protocol"
 )
 
 func TestDialAcceptsEachVersionAndSendsStatusFirst(t *testing.T) {
@@ -34,17 +32,16 @@ func TestDialFailsWithoutCommonVersion(t *testing.T) {
 	require.ErrorContains(t, err, `capabilities ["eth/67"]`)
 }
 
-// A node announces a delayable release to all peers, and a receipt query is an announcement to the node.
+// A node announces a class to all peers, and a receipt query is an announcement to the node.
 func TestAnnouncementsWorkInEachVersionOfGoEthereum(t *testing.T) {
 	for _, version := range eth.ProtocolVersions {
 		t.Run(fmt.Sprint(version), func(t *testing.T) {
-			node, dialer, versions := startNode(t), newDialer(t, "a"), listVersions(t, 3)
+			class, versions := listRole(true, 0)[:1], listVersions(3)
+			node, dialer := startNode(t), newDialer(t, "a", class...)
 			dialer.versions = []uint{version}
 			owner, witness := connectClient(t, node, dialer), connectClient(t, node, dialer)
-			release := []gossip.Message{{Channel: 1, Rank: protocol.DelayableRank}}
-			require.NoError(t, dialer.IndexVersions(1, release))
-			owner.sendRequest(t, release)
-			require.Equal(t, release, receiveValue(t, witness.echoes))
+			owner.sendRequest(t, class)
+			require.Equal(t, class, receiveValue(t, witness.echoes))
 
 			owner.sendRequest(t, versions[:2])
 			isReceived, err := owner.queryReceipts(t.Context(), versions)
@@ -80,9 +77,8 @@ func TestRequestsForBlocksGetEmptyResponses(t *testing.T) {
 }
 
 func TestPushedTransactionOfUnknownTypeKeepsConnection(t *testing.T) {
-	node, versions := startMockNode(t, testnet.MockConfig{}), []gossip.Message{measurement.Slot{Channel: 1}.NewRelease()}
-	c := connectClient(t, node, newDialer(t, "a"))
-	require.NoError(t, c.dialer.IndexVersions(1, versions))
+	node, versions := startMockNode(t, testnet.MockConfig{}), listVersions(1)
+	c := connectClient(t, node, newDialer(t, "a", versions...))
 	release, err := c.dialer.index.Load().getTransaction(versions[0])
 	require.NoError(t, err)
 	legacy, unknown := types.NewTx(&types.LegacyTx{To: &common.Address{1}}), []byte{0x7e, 0xc1, 0x01}

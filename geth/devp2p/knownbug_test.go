@@ -10,8 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/geth/testnet"
-	"gossipmap/gossip"
-	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/knownbug"
 )
 
@@ -32,20 +30,17 @@ func addTransfers(t *testing.T, node *testnet.Node, transferCount uint32) {
 	}
 }
 
-// The two connections stand for the listed neighbors of a hidden node.
+// The two connections stand for an origin and a delayed node, which are the listed neighbors of a hidden node.
 func TestKnownBugEvictingHiddenNodeCarriesBothReceipts(t *testing.T) {
-	slot, hidden := measurement.Slot{Channel: 1}, startSmallPoolNode(t)
-	ends := []*client{connectClient(t, hidden, newDialer(t, "a")), connectClient(t, hidden, newDialer(t, "a"))}
-	versions := []gossip.Message{slot.NewRankedVersion(0, 0, measurement.BlockerRank), slot.NewRankedVersion(0, 1, measurement.BlockerRank)}
-	for _, end := range ends {
-		require.NoError(t, end.dialer.IndexVersions(slot.Channel, versions))
-	}
-	ends[0].sendRequest(t, []gossip.Message{slot.NewRelease(), versions[0]})
-	require.Equal(t, versions[:1], receiveValue(t, ends[1].echoes))
+	hidden, origin, delayed := startSmallPoolNode(t), listRole(true, 0), listRole(false, 1)
+	dialer := newDialer(t, "a", origin[2], delayed[2])
+	ends := []*client{connectClient(t, hidden, dialer), connectClient(t, hidden, dialer)}
+	ends[0].sendRequest(t, origin)
+	require.Equal(t, origin[2:], receiveValue(t, ends[1].echoes))
 	addTransfers(t, hidden, smallPoolSize)
 	require.NoError(t, hidden.ProduceBlock(t.Context()))
-	ends[1].sendRequest(t, []gossip.Message{slot.NewRelease(), versions[1]})
+	ends[1].sendRequest(t, delayed)
 
 	relayed := receiveValue(t, ends[0].echoes)
-	knownbug.RequireSymptom(t, "geth-9", slices.Equal(versions[1:], relayed), "the node has relayed %d versions of the layer in the other direction too", len(relayed))
+	knownbug.RequireSymptom(t, "geth-9", slices.Equal(delayed[2:], relayed), "the node has relayed %d versions of the layer in the other direction too", len(relayed))
 }

@@ -45,6 +45,8 @@ type transport struct {
 	writeMutex sync.Mutex
 	// version is that of eth. The hello sets it.
 	version uint
+	// earlyArrivals holds the announcements from before the end of the handshake, with which a node offers its pool.
+	earlyArrivals []arrival
 }
 
 // writePacket closes the transport if the write fails, because the stream may end inside a frame.

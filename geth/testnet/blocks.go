@@ -84,3 +84,8 @@ func (n *Node) SumGas(senders []common.Address) (gas uint64) {
 	}
 	return gas
 }
+
+// HasMined reports whether the node's chain contains the transaction with hash.
+func (n *Node) HasMined(hash common.Hash) bool {
+	return slices.ContainsFunc(n.listBlocks(), func(block *types.Block) bool { return block.Transaction(hash) != nil })
+}

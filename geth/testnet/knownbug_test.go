@@ -10,15 +10,15 @@ import (
 	"gossipmap/internal/platform/knownbug"
 )
 
-// Two bursts are one period of the default spacing apart, behind a backlog of other transactions.
+// The pushed releases and versions of two rounds are one default period apart, behind a backlog of other transactions.
 func TestKnownBugCongestedLinkDeliversTwoBurstsTogether(t *testing.T) {
-	const burstSize, budget, period = 7, 10, 47 * time.Second
+	const burstSize, budget, period = 6, 10, 110 * time.Second
 	if testing.Short() {
-		t.Skip("waits for one period of batches")
+		t.Skip("waits for one period of rounds")
 	}
 	f := startLinkedNetwork(t, false, 2, 1)
 	f.CongestLinks(8 * time.Second)
-	for range 10 {
+	for range 18 {
 		require.NoError(t, f.GetNode(0).Transfer(f.chain.Keyring.GetKey(3), common.Address{1}, 1))
 		time.Sleep(200 * time.Millisecond) // each transfer needs its own frame
 	}

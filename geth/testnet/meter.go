@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/eth/protocols/eth"
 	"github.com/ethereum/go-ethereum/p2p"
@@ -19,9 +18,6 @@ import (
 )
 
 const proberClientName = "gossipmap"
-
-// settlementTip is the lowest tip of a settlement under the default --min-tip.
-var settlementTip, _ = chain.Prices{MinTip: common.Big1, BaseFee: new(big.Int)}.GetSettlementCaps(new(big.Int))
 
 // budgetMeter counts the marked transactions that reach one node, pushed or fetched. The zero value is ready for concurrent use.
 type budgetMeter struct {
@@ -100,7 +96,7 @@ func (s *observedStream) ReadMsg() (p2p.Msg, error) {
 
 // isMarked excludes the transfers of users and of a settlement. It assumes the default --min-tip.
 func isMarked(transaction *types.Transaction) bool {
-	return transaction.GasTipCapIntCmp(common.Big1) == 0 || transaction.Value().Sign() == 0 && transaction.GasTipCapIntCmp(settlementTip) < 0
+	return transaction.GasTipCapIntCmp(big.NewInt(chain.ReplacementPriceFactor)) <= 0
 }
 
 // GetPeakMarkedCount returns the most marked transactions that the node has received in one sliding

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"io"
 	"math/big"
+	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
@@ -17,6 +19,9 @@ import (
 	"github.com/ethereum/go-ethereum/eth/protocols/eth"
 	"github.com/ethereum/go-ethereum/p2p"
 )
+
+// maxPushedSize is the size above which a MockNode announces a transaction.
+const maxPushedSize = 4096
 
 // MockConfig selects how a MockNode differs from go-ethereum.
 type MockConfig struct {
@@ -34,11 +39,11 @@ type MockConfig struct {
 	ReplacesAtEqualPrice bool
 	// NeverFetches makes the node ignore announcements. Otherwise it fetches every hash.
 	NeverFetches bool
-	// SinglePeerPoolSize is the number of transactions below which the node rejects a second peer.
-	SinglePeerPoolSize int
+	// State, unless nil, replaces the genesis as the source of nonces and balances.
+	State *Node
 }
 
-// MockNode stands for another client. It keeps the first transaction of each nonce that the genesis balance covers, relays
+// MockNode stands for another client. It keeps the first transaction of each nonce that the balance covers, relays
 // it at once even if a lower nonce is missing, and does not remember what it rejects.
 type MockNode struct {
 	config MockConfig
@@ -51,6 +56,8 @@ type MockNode struct {
 	balances  types.GenesisAlloc
 	peers     map[p2p.MsgReadWriter]bool
 	responses chan []byte
+	// writtenAt is the time of the latest transaction from a prober.
+	writtenAt time.Time
 }
 
 type accountNonce struct {
@@ -83,25 +90,45 @@ func StartMockNode(genesis *core.Genesis, config MockConfig) (*MockNode, error) 
 // GetURL returns the enode URL of the node's listener.
 func (n *MockNode) GetURL() string { return n.server.Self().URLv4() }
 
+// ConnectFrom opens a link from neighbor over loopback, whether or not neighbor has a free dial slot.
+func (n *MockNode) ConnectFrom(neighbor *Node) error {
+	socket, err := net.Dial("tcp", n.server.ListenAddr)
+	if err != nil {
+		return err
+	}
+	return neighbor.stack.Server().SetupConn(socket, staticDialFlag, n.server.Self())
+}
+
+// GetLastWriteTime returns the time of the latest transaction from a prober.
+func (n *MockNode) GetLastWriteTime() time.Time {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.writtenAt
+}
+
 // Close stops the node.
 func (n *MockNode) Close() { n.server.Stop() }
 
-func (n *MockNode) servePeer(_ *p2p.Peer, peer p2p.MsgReadWriter) error {
-	err := n.exchangeStatus(peer)
+func (n *MockNode) servePeer(identity *p2p.Peer, peer p2p.MsgReadWriter) error {
+	err := n.exchangeStatus(peer, identity.Fullname() == proberClientName)
 	for err == nil {
 		var message p2p.Msg
 		if message, err = peer.ReadMsg(); err == nil {
-			err = n.handleMessage(peer, message)
+			err = n.handleMessage(peer, message, identity.Fullname() == proberClientName)
 		}
 	}
 	return err
 }
 
-// exchangeStatus accepts only a peer whose status equals that of the node.
-func (n *MockNode) exchangeStatus(peer p2p.MsgReadWriter) error {
+// exchangeStatus accepts only a prober whose status equals that of the node.
+func (n *MockNode) exchangeStatus(peer p2p.MsgReadWriter, isProber bool) error {
+	var expected any
+	if isProber {
+		expected = n.status
+	}
 	steps := []func(p2p.MsgReadWriter) error{
 		func(peer p2p.MsgReadWriter) error { return p2p.Send(peer, eth.StatusMsg, n.status) },
-		func(peer p2p.MsgReadWriter) error { return p2p.ExpectMsg(peer, eth.StatusMsg, n.status) },
+		func(peer p2p.MsgReadWriter) error { return p2p.ExpectMsg(peer, eth.StatusMsg, expected) },
 	}
 	if n.config.WaitsForStatus {
 		slices.Reverse(steps)
@@ -111,9 +138,6 @@ func (n *MockNode) exchangeStatus(peer p2p.MsgReadWriter) error {
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if len(n.peers) > 0 && len(n.pool) < n.config.SinglePeerPoolSize {
-		return p2p.DiscTooManyPeers
-	}
 	n.peers[peer] = true
 	return nil
 }
@@ -138,7 +162,7 @@ func (n *MockNode) ReceiveResponse(ctx context.Context) ([]byte, error) {
 	}
 }
 
-func (n *MockNode) handleMessage(peer p2p.MsgReadWriter, message p2p.Msg) error {
+func (n *MockNode) handleMessage(peer p2p.MsgReadWriter, message p2p.Msg, isProber bool) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	switch message.Code {
@@ -147,7 +171,19 @@ func (n *MockNode) handleMessage(peer p2p.MsgReadWriter, message p2p.Msg) error 
 		if err := message.Decode(&transactions); err != nil {
 			return err
 		}
+		if isProber {
+			n.writtenAt = time.Now()
+		}
 		n.addTransactions(peer, transactions)
+	case eth.PooledTransactionsMsg:
+		var answer struct {
+			RequestID    uint64
+			Transactions types.Transactions
+		}
+		if err := message.Decode(&answer); err != nil {
+			return err
+		}
+		n.addTransactions(peer, answer.Transactions)
 	case eth.NewPooledTransactionHashesMsg:
 		var announcement eth.NewPooledTransactionHashesPacket71
 		if err := message.Decode(&announcement); err != nil || n.config.NeverFetches {
@@ -161,7 +197,7 @@ func (n *MockNode) handleMessage(peer p2p.MsgReadWriter, message p2p.Msg) error 
 		n.responses <- payload
 		return err
 	}
-	return nil
+	return message.Discard()
 }
 
 func (n *MockNode) answerQuery(peer p2p.MsgReadWriter, message p2p.Msg) error {
@@ -178,32 +214,53 @@ func (n *MockNode) answerQuery(peer p2p.MsgReadWriter, message p2p.Msg) error {
 	return p2p.SendItems(peer, eth.PooledTransactionsMsg, query.RequestId, held)
 }
 
+// getAccount returns a nil balance for an unknown account.
+func (n *MockNode) getAccount(address common.Address) (nonce uint64, balance *big.Int) {
+	if n.config.State == nil {
+		return 0, n.balances[address].Balance
+	}
+	state, err := n.config.State.service.BlockChain().State()
+	if err != nil {
+		return 0, nil
+	}
+	return state.GetNonce(address), state.GetBalance(address).ToBig()
+}
+
 func (n *MockNode) acceptsTransaction(key accountNonce, transaction *types.Transaction) bool {
-	cost := transaction.Cost()
-	for other, held := range n.byNonce {
-		if other.sender == key.sender && other.nonce < key.nonce {
-			cost.Add(cost, held.Cost())
+	firstNonce, balance := n.getAccount(key.sender)
+	cost, held := transaction.Cost(), n.byNonce[key]
+	for other, earlier := range n.byNonce {
+		if other.sender == key.sender && firstNonce <= other.nonce && other.nonce < key.nonce {
+			cost.Add(cost, earlier.Cost())
 		}
 	}
-	balance, held := n.balances[key.sender].Balance, n.byNonce[key]
-	hasGap := key.nonce > 0 && n.byNonce[accountNonce{key.sender, key.nonce - 1}] == nil
-	return balance != nil && cost.Cmp(balance) <= 0 && transaction.GasFeeCapIntCmp(big.NewInt(n.config.MinFeeCap)) >= 0 &&
+	hasGap := key.nonce > firstNonce && n.byNonce[accountNonce{key.sender, key.nonce - 1}] == nil
+	return balance != nil && key.nonce >= firstNonce && cost.Cmp(balance) <= 0 && transaction.GasFeeCapIntCmp(big.NewInt(n.config.MinFeeCap)) >= 0 &&
 		(!hasGap || !n.config.RejectsGaps) && (held == nil || n.config.ReplacesAtEqualPrice && held.Hash() != transaction.Hash())
 }
 
 func (n *MockNode) addTransactions(origin p2p.MsgReadWriter, transactions types.Transactions) {
-	var added types.Transactions
 	for _, transaction := range transactions {
 		sender, err := types.Sender(types.LatestSignerForChainID(transaction.ChainId()), transaction)
 		if key := (accountNonce{sender, transaction.Nonce()}); err == nil && n.acceptsTransaction(key, transaction) {
 			if replaced := n.byNonce[key]; replaced != nil {
 				delete(n.pool, replaced.Hash())
 			}
-			n.byNonce[key], n.pool[transaction.Hash()], added = transaction, transaction, append(added, transaction)
+			n.byNonce[key], n.pool[transaction.Hash()] = transaction, transaction
+			n.relayTransaction(origin, transaction)
+		}
+	}
+}
+
+func (n *MockNode) relayTransaction(origin p2p.MsgReadWriter, transaction *types.Transaction) {
+	code, packet := uint64(eth.TransactionsMsg), any(types.Transactions{transaction})
+	if transaction.Size() > maxPushedSize {
+		code, packet = eth.NewPooledTransactionHashesMsg, eth.NewPooledTransactionHashesPacket71{
+			Types: []byte{transaction.Type()}, Sizes: []uint32{uint32(transaction.Size())}, Hashes: []common.Hash{transaction.Hash()},
 		}
 	}
 	for peer := range n.peers {
-		if peer != origin && len(added) > 0 && p2p.Send(peer, eth.TransactionsMsg, added) != nil {
+		if peer != origin && p2p.Send(peer, code, packet) != nil {
 			delete(n.peers, peer)
 		}
 	}

@@ -32,6 +32,9 @@ import (
 // dialRatio leaves so many inbound slots for each dial slot that they are never full.
 const dialRatio = 1000
 
+// DropperStartTime is the age at which go-ethereum's dropper can close a link.
+const DropperStartTime = 10 * time.Minute
+
 // Config describes a network.
 type Config struct {
 	// Scenario must have no churn and no silent peers. Its unreachable peers have no listener and are
@@ -49,10 +52,11 @@ type Config struct {
 
 // Network is a running network. As an http.Handler it serves its directory.
 type Network struct {
-	genesis   *core.Genesis
-	model     *network.Network
-	topology  *topology
-	directory gossip.Directory
+	genesis    *core.Genesis
+	model      *network.Network
+	topology   *topology
+	directory  gossip.Directory
+	addedPeers []truth.Peer
 	// members is parallel to model.Peers.
 	members []member
 	// sockets holds the proxies and the reserved ports.
@@ -189,8 +193,9 @@ func (n *Network) listRunningNodes() (nodes []*Node) {
 	return nodes
 }
 
-// AddEntry lists a node that is not part of the network. It must precede ServeHTTP.
+// AddEntry lists a node that is not part of the network, and that the truth has as a peer that cannot be mapped. It must precede ServeHTTP.
 func (n *Network) AddEntry(id, address string) {
+	n.addedPeers = append(n.addedPeers, truth.Peer{ID: id, Kind: truth.KindSilent})
 	n.directory.Peers = append(n.directory.Peers, gossip.DirectoryEntry{ID: id, Address: address, Region: n.directory.Peers[0].Region})
 }
 

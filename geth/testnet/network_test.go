@@ -29,7 +29,7 @@ type fixture struct {
 
 func startNetwork(t *testing.T, dropsPeers bool, overrides ...string) fixture {
 	t.Helper()
-	config, err := scenario.Load("../cmd/gossipmap-geth/testdata/small.yaml", overrides...)
+	config, err := scenario.Load("../cmd/gossipmap-geth/testdata/network.yaml", overrides...)
 	require.NoError(t, err)
 	privateChain, err := chain.Generate([]byte("secret of the test accounts"), accountCount)
 	require.NoError(t, err)

@@ -38,7 +38,7 @@ func TestLargeNetwork(t *testing.T) {
 	if *listedCount == 0 {
 		t.Skip("takes over 12 minutes; needs -listed-nodes")
 	}
-	const meanDegree, dropperStartTime, dropperTime = 30, 10 * time.Minute, 2 * time.Minute
+	const meanDegree, dropperTime = 30, 2 * time.Minute
 	logUsage, nodeCount := newUsageLogger(t), *listedCount*11/10
 	linkCount := nodeCount * meanDegree / 2
 	f := startNetwork(t, true, fmt.Sprint("seed=", *seed), fmt.Sprint("network.peers=", nodeCount), fmt.Sprint("network.links=", linkCount),
@@ -68,7 +68,7 @@ func TestLargeNetwork(t *testing.T) {
 	_, closedBefore := f.listLinks()
 	logUsage(fmt.Sprintf("a restart that closed %d links, and 9 transactions at all nodes", len(closedBefore)))
 
-	time.Sleep(time.Until(openedAt.Add(dropperStartTime)))
+	time.Sleep(time.Until(openedAt.Add(DropperStartTime)))
 	_, closedBefore = f.listLinks()
 	logUsage(fmt.Sprintf("traffic until all links are 10 minutes old, with %d closed links", len(closedBefore)))
 	time.Sleep(dropperTime)

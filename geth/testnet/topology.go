@@ -46,7 +46,9 @@ type topology struct {
 	mutex    sync.Mutex
 	random   *rand.Rand
 	hasRoute map[[2]int32]bool
-	history  []routeLink
+	// isRetired holds the pairs of Network.DropLink, which keep their entry in hasRoute.
+	isRetired map[[2]int32]bool
+	history   []routeLink
 }
 
 type routeLink struct {
@@ -56,7 +58,7 @@ type routeLink struct {
 
 // newTopology lets the end with fewer dials so far dial each link. The first dynamicCount links are dynamic.
 func newTopology(model *network.Network, dynamicCount int, random *rand.Rand) *topology {
-	t := &topology{dynamicCount: dynamicCount, dialCounts: make([]int, len(model.Peers)), random: random, hasRoute: map[[2]int32]bool{}}
+	t := &topology{dynamicCount: dynamicCount, dialCounts: make([]int, len(model.Peers)), random: random, hasRoute: map[[2]int32]bool{}, isRetired: map[[2]int32]bool{}}
 	for index, link := range model.Links {
 		r := route{dialer: link.A, listener: link.B, delay: link.Delay, isSlow: link.IsSlow, isDynamic: index < dynamicCount}
 		if t.dialCounts[r.dialer] > t.dialCounts[r.listener] {
@@ -79,7 +81,7 @@ func (t *topology) replaceRoute(closed route) route {
 	for range t.dynamicCount {
 		next := t.initialRoutes[t.random.IntN(t.dynamicCount)]
 		if next.dialer = closed.dialer; next.dialer != next.listener && !t.hasRoute[next.getPair()] {
-			delete(t.hasRoute, closed.getPair())
+			t.hasRoute[closed.getPair()] = t.isRetired[closed.getPair()]
 			t.hasRoute[next.getPair()] = true
 			return next
 		}
@@ -140,6 +142,20 @@ func (n *Network) openRoute(ctx context.Context, r route) (*Link, error) {
 	return link, nil
 }
 
+// DropLink closes a random open link of the scenario, as go-ethereum's dropper does once links are 10 minutes old.
+// It requires Config.DropsPeers. The pair gets no link again, which among few nodes it otherwise often would.
+func (n *Network) DropLink(random *rand.Rand) error {
+	links := slices.DeleteFunc(n.topology.listHistory(), func(link routeLink) bool {
+		_, closedAt := link.getLifetime()
+		return !link.isDynamic || !closedAt.IsZero()
+	})
+	dropped := links[random.IntN(len(links))]
+	n.topology.mutex.Lock()
+	n.topology.isRetired[dropped.getPair()] = true
+	n.topology.mutex.Unlock()
+	return dropped.Close()
+}
+
 // StallLinks holds the traffic of all open links, but not that of probers, and returns after duration.
 func (n *Network) StallLinks(duration time.Duration) {
 	resumeAt := time.Now().Add(duration)
@@ -162,7 +178,7 @@ func (n *Network) CongestLinks(writeInterval time.Duration) {
 // BuildTruth returns the history so far. A link is up from the end of both eth handshakes until either node closes it.
 func (n *Network) BuildTruth() *truth.Truth {
 	actual := n.model.BuildTruth(time.Now(), 0)
-	actual.Links = nil
+	actual.Peers, actual.Links = append(actual.Peers, n.addedPeers...), nil
 	for _, link := range n.topology.listHistory() {
 		pair := link.getPair()
 		row := truth.Link{A: n.model.Peers[pair[0]].ID, B: n.model.Peers[pair[1]].ID, DelayMs: link.delay.Seconds() * 1000, IsSlow: link.isSlow}

@@ -11,11 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum/params"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"gossipmap/geth/chain"
 )
 
 // stallFirstCall leaves the next request for method unanswered. It returns whether that has happened.
@@ -35,7 +32,7 @@ func (f *fixture) stallFirstCall(t *testing.T, method string) *atomic.Bool {
 
 func TestPreparationFailsAfterStalledCall(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		f := newFixture(t, 1)
+		f := newFixture(t)
 		f.stallFirstCall(t, "eth_getBlockByNumber")
 		_, err := f.wallet.PrepareSweep(t.Context())
 		require.ErrorContains(t, err, "--rpc-url: the request timed out")
@@ -47,13 +44,12 @@ func TestSettlementContinuesAfterStalledCall(t *testing.T) {
 	for _, method := range []string{"eth_getBalance", "eth_chainId", "eth_maxPriorityFeePerGas", "eth_sendRawTransaction"} {
 		t.Run(method, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
-				f := newFixture(t, 1)
-				f.fundAccount(t, 1, params.Ether/2)
-				f.addMessages(t, f.prepareSweep(t), 1, 0, 1<<19)
+				f := newFixture(t)
+				f.startSweep(t)
 				hasStalled := f.stallFirstCall(t, method)
 				require.NoError(t, f.finishSweep(t))
 				require.True(t, hasStalled.Load())
-				require.Equal(t, keyCount*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
+				f.requireSettled(t, roundGas)
 			})
 		})
 	}

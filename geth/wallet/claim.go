@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	mathrand "math/rand/v2"
 	"slices"
 	"time"
 
@@ -22,7 +21,7 @@ import (
 // claimPrefix begins the recipient of a claim. The other bytes are random.
 const claimPrefix = "gossipmap"
 
-// claim is a transfer of no value at the minimum tip. It is settled like a release without versions.
+// claim is a transfer of no value at the minimum tip. Its account serves the first layer of each round, and so is settled before the first.
 type claim struct {
 	accountNonce
 	hash common.Hash
@@ -33,17 +32,17 @@ func isClaim(transaction *types.Transaction) bool {
 }
 
 func (a clusterActivity) isQuiet() bool {
-	return a.isComplete && len(a.batches)+len(a.claims) == 0
+	return a.isComplete && len(a.layers)+len(a.claims) == 0
 }
 
-// acquireNetwork returns once no other cluster sweeps or can start, with the number of claims that it has sent.
-func (w *Wallet) acquireNetwork(ctx context.Context) (claimCount uint64, err error) {
-	node, err := w.openSessionFor(ctx, nil)
+// acquireNetwork returns once no other cluster sweeps or can start, with the account number of each claim that it has sent.
+func (w *Wallet) acquireNetwork(ctx context.Context) (claimAccounts []uint32, err error) {
+	node, err := w.openSession(ctx, nil)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	filter, deadline := new(batchFilter), time.Now().Add(otherSweepTimeout)
-	w.batchFilter.Store(filter)
+	filter, deadline := new(activityFilter), time.Now().Add(otherSweepTimeout)
+	w.activityFilter.Store(filter)
 	activity, err := filter.pollActivity(ctx, node, w.callTimeout)
 	for node.Close(); err == nil && !activity.isQuiet(); {
 		if err = w.waitForOtherSweeps(ctx, w.pollActivity, activity, deadline); err == nil {
@@ -52,23 +51,25 @@ func (w *Wallet) acquireNetwork(ctx context.Context) (claimCount uint64, err err
 		if err != nil || !activity.isQuiet() || w.config.ClaimTime == 0 {
 			continue
 		}
-		if claimCount++; w.config.MaxGas > 0 && claimCount*chain.GasPerKey > w.config.MaxGas {
-			return 0, fmt.Errorf("the sweep's claim would raise the cost to %d gas, above the limit of %d", claimCount*chain.GasPerKey, w.config.MaxGas)
+		err = w.checkCost("the sweep's claim", uint64(len(claimAccounts)+1)*chain.GasPerKey)
+		if err == nil {
+			var number uint32
+			number, activity, err = w.runClaim(ctx)
+			claimAccounts = append(claimAccounts, number)
 		}
-		activity, err = w.runClaim(ctx)
 	}
-	return claimCount, err
+	return claimAccounts, err
 }
 
-// settleEarlierSweeps tries to settle all accounts, because a sweep that runs out of them has wasted its gas. It stops
-// at the first activity, which it returns: the batches of a cluster with the same secret must stay pending.
+// settleEarlierSweeps tries to settle all accounts, because their transactions count against the budget. It stops
+// at the first activity, which it returns: the layers of a cluster with the same secret must stay pending.
 func (w *Wallet) settleEarlierSweeps(ctx context.Context) (clusterActivity, error) {
 	settlementCtx, cancel := context.WithTimeout(ctx, w.settlementWait)
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
 		defer cancel()
-		_ = w.runSettlement(settlementCtx, w.sweepCount.Load(), 0, func([]accountState) error { return nil }) // the sweep omits the accounts that stay unsettled
+		_ = w.runSettlement(settlementCtx, w.sweepCount.Load(), w.listAccountNumbers(), func(*session) error { return nil }) // the sweep omits the accounts that stay unsettled
 	}()
 	defer func() { cancel(); <-ended }()
 	for {
@@ -79,49 +80,49 @@ func (w *Wallet) settleEarlierSweeps(ctx context.Context) (clusterActivity, erro
 	}
 }
 
-// runClaim sends a claim, and returns the activity that defeats it. The result is quiet if the claim has won.
-func (w *Wallet) runClaim(ctx context.Context) (activity clusterActivity, err error) {
+// runClaim sends a claim from the account with the returned number, and returns the activity that defeats it. That is
+// quiet if the claim has won. The account is random, because nodes do not relay a second claim of the same account.
+func (w *Wallet) runClaim(ctx context.Context) (number uint32, activity clusterActivity, err error) {
 	w.sweepCount.Add(1) // a running settlement would replace the claim
-	node, err := w.openSession(ctx)
+	node, err := w.openSession(ctx, w.listAccountNumbers())
 	if err != nil {
-		return activity, err
+		return 0, activity, err
 	}
 	defer node.Close()
-	transaction, err := w.signClaim(ctx, node)
+	accounts, err := w.drawAccounts(node, nil)
+	if err != nil {
+		return 0, activity, err
+	}
+	transaction, err := w.signClaim(ctx, node, accounts[0])
 	if err == nil {
 		activity, err = w.pollActivity(ctx)
 	}
-	if !activity.isQuiet() {
-		return activity, err
+	if activity.isQuiet() {
+		activity, err = w.sendClaim(ctx, node, transaction)
 	}
-	_, err = callNode(ctx, w.callTimeout, func(ctx context.Context) (any, error) { return nil, node.SendTransaction(ctx, transaction) })
-	if hasRejectionText(err, replacementText) { // a cluster with the same secret has chosen the same account
-		return clusterActivity{}, nil
-	} else if ignoreDuplicate(err) != nil {
-		return activity, fmt.Errorf("send the sweep's claim at a --min-tip of %d wei to the node at --rpc-url: %w", w.config.MinTip, err)
-	}
-	return w.waitForCompetingClaims(ctx, transaction.Hash())
+	return accounts[0].Number, activity, err
 }
 
-// signClaim draws the account, because nodes do not relay a second claim of the same account. Batches use the first accounts first.
-func (w *Wallet) signClaim(ctx context.Context, node *session) (*types.Transaction, error) {
-	accounts, _, err := w.selectAccounts(node)
-	if err != nil {
-		return nil, err
-	}
-	if len(accounts) == 1 {
-		return nil, fmt.Errorf("only 1 of the %d accounts is funded and settled, but a sweep needs one for its claim and one for each batch", len(w.addresses))
-	}
+func (w *Wallet) signClaim(ctx context.Context, node *session, account chain.Account) (*types.Transaction, error) {
 	chainID, err := callNode(ctx, w.callTimeout, node.ChainID)
 	if err != nil {
 		return nil, fmt.Errorf("read the chain ID: %w", err)
 	}
 	var recipient common.Address
 	rand.Read(recipient[copy(recipient[:], claimPrefix):])
-	account := accounts[len(accounts)-1-mathrand.IntN(len(accounts)/2)]
 	return types.SignNewTx(w.keyring.GetKey(account.Number), types.NewLondonSigner(chainID), &types.DynamicFeeTx{
-		ChainID: chainID, Nonce: account.Nonce, GasTipCap: node.prices.MinTip, GasFeeCap: node.prices.MinTip, Gas: chain.GasPerKey, To: &recipient,
+		ChainID: chainID, Nonce: account.Nonce, GasTipCap: w.getMinTip(), GasFeeCap: w.getMinTip(), Gas: chain.GasPerKey, To: &recipient,
 	})
+}
+
+func (w *Wallet) sendClaim(ctx context.Context, node *session, transaction *types.Transaction) (clusterActivity, error) {
+	_, err := callNode(ctx, w.callTimeout, func(ctx context.Context) (any, error) { return nil, node.SendTransaction(ctx, transaction) })
+	if hasRejectionText(err, replacementText) { // a cluster with the same secret has chosen the same account
+		return clusterActivity{}, nil
+	} else if ignoreDuplicate(err) != nil {
+		return clusterActivity{}, fmt.Errorf("send the sweep's claim at a --min-tip of %d wei to the node at --rpc-url: %w", w.config.MinTip, err)
+	}
+	return w.waitForCompetingClaims(ctx, transaction.Hash())
 }
 
 // waitForCompetingClaims omits from its result the claims that ownHash defeats. It fails unless the filter shows ownHash.

@@ -2,35 +2,39 @@ package wallet
 
 import (
 	"context"
-	"errors"
-	"math/big"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/params"
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/geth/chain"
+	"gossipmap/geth/testnet"
 	"gossipmap/protocol"
 )
 
-func newClaimFixture(t *testing.T, accountCount uint32) *fixture {
+// claimAccountCount leaves a second cluster with the same secret enough accounts.
+const claimAccountCount = 8
+
+func newClaimFixture(t *testing.T, options ...testnet.Option) *fixture {
 	t.Helper()
-	f := newFixture(t, 1)
+	f := newUnfundedFixture(t, 1, options...)
 	f.wallet.config.QuietTime, f.wallet.config.ClaimTime = pollInterval, pollInterval
-	f.fundWallet(t, f.wallet, accountCount)
+	f.fundWallet(t, f.wallet, claimAccountCount, documentedBalance)
 	return f
 }
 
-func (f *fixture) fundWallet(t *testing.T, wallet *Wallet, accountCount uint32) {
+// newOtherWallet returns the wallet of another cluster, which does not settle before its sweep.
+func (f *fixture) newOtherWallet(t *testing.T, secret string) *Wallet {
 	t.Helper()
-	for _, address := range wallet.addresses[:accountCount] {
-		require.NoError(t, f.node.Transfer(f.faucet.Keyring.GetKey(1), address, params.Ether/20))
-	}
-	require.NoError(t, f.node.ProduceBlock(t.Context()))
+	other, err := New(f.wallet.config, []byte(secret))
+	require.NoError(t, err)
+	other.settlementWait = 0
+	f.fundWallet(t, other, claimAccountCount, documentedBalance)
+	return other
 }
 
 // The node gets neither claim until both are sent.
@@ -39,11 +43,14 @@ func TestOnlyOneOfTwoSimultaneousClustersStarts(t *testing.T) {
 	for name, secret := range map[string]string{"same secret": testSecret, "different secrets": "secret of another cluster"} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
-				const accountCount = 9
-				f := newClaimFixture(t, accountCount)
-				f.wallet.config.QuietTime = 3 * pollInterval
+				f := newClaimFixture(t)
+				f.wallet.config.QuietTime = 5 * pollInterval
 				claimSent := make(chan struct{})
+				var requestCount atomic.Int64
 				f.interceptMethod(t, "eth_sendRawTransaction", func() string {
+					if requestCount.Add(1) > 2 {
+						return ""
+					}
 					select {
 					case claimSent <- struct{}{}:
 					case <-claimSent:
@@ -51,9 +58,7 @@ func TestOnlyOneOfTwoSimultaneousClustersStarts(t *testing.T) {
 					}
 					return ""
 				})
-				other, err := New(f.wallet.config, []byte(secret))
-				require.NoError(t, err)
-				f.fundWallet(t, other, accountCount)
+				other := f.newOtherWallet(t, secret)
 				type result struct {
 					wallet      *Wallet
 					preparation protocol.Preparation
@@ -71,10 +76,8 @@ func TestOnlyOneOfTwoSimultaneousClustersStarts(t *testing.T) {
 				first := <-results
 				require.NoError(t, first.err)
 				f.wallet = first.wallet
-				recordBatches(t, f.wallet, first.preparation, 4)
-				require.NoError(t, waitFor(t.Context(), 2*pollInterval)) // the calibration
-				for channel := range uint64(4) {
-					f.addMessages(t, first.preparation, 1+channel, 0, 1<<19)
+				for range 4 {
+					first.preparation = f.runRound(t, first.preparation, originKinds...)
 					require.NoError(t, waitFor(t.Context(), pollInterval))
 					require.NoError(t, first.wallet.CheckSweep(t.Context()))
 				}
@@ -85,46 +88,38 @@ func TestOnlyOneOfTwoSimultaneousClustersStarts(t *testing.T) {
 	}
 }
 
-func TestClaimIsChargedAndSettled(t *testing.T) {
+func TestClaimIsChargedAndSettledBeforeFirstRound(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		f := newClaimFixture(t, 2)
+		f := newClaimFixture(t)
 		preparation := f.prepareSweep(t)
-		require.Equal(t, 1, preparation.ChannelLimit)
 		require.Equal(t, chain.GasPerKey, preparation.InitialCost)
-		require.NoError(t, f.finishSweep(t))
-		require.Equal(t, chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
+		f.runRound(t, preparation)
+		f.requireSettled(t, chain.GasPerKey)
 	})
 }
 
-func TestClaimBeforeFirstBatchRefusesSweep(t *testing.T) {
+func TestClaimBeforeFirstLayerRefusesSweep(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		f := newClaimFixture(t, 4)
+		f := newClaimFixture(t)
 		f.prepareSweep(t)
-		other, err := New(f.wallet.config, []byte(testSecret))
-		require.NoError(t, err)
-		other.settlementWait = 0
-		_, err = other.PrepareSweep(t.Context())
+		_, err := f.newOtherWallet(t, testSecret).PrepareSweep(t.Context())
 		require.NoError(t, err)
 		require.ErrorContains(t, f.wallet.CheckSweep(t.Context()), "another cluster is starting")
 	})
 }
 
-// The other cluster has the same secret, and releases a batch in each poll interval.
+// The other cluster has the same secret.
 func TestResumedSweepIsRefusedBesideAnotherCluster(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		const batchCount = 6
-		f := newClaimFixture(t, 1+batchCount)
+		f := newClaimFixture(t)
 		preparation := f.prepareSweep(t)
 		resumed, err := New(f.wallet.config, []byte(testSecret))
 		require.NoError(t, err)
-		require.NoError(t, protocol.OutageGuard(resumed).CheckOutage(t.Context(), time.Time{}), "no batch")
+		require.NoError(t, protocol.OutageGuard(resumed).CheckOutage(t.Context(), time.Time{}), "no layer")
 		resumed.config.QuietTime = time.Minute
 		result := make(chan error, 1)
 		go func() { result <- resumed.CheckOutage(t.Context(), time.Time{}) }()
-		for channel := range uint64(batchCount) {
-			f.addMessages(t, preparation, 1+channel, 0, 1<<19)
-			require.NoError(t, waitFor(t.Context(), pollInterval))
-		}
+		f.runRound(t, preparation, originKinds...)
 		require.ErrorContains(t, <-result, "another cluster has started")
 
 		ctx, cancel := context.WithCancel(t.Context())
@@ -142,7 +137,7 @@ func TestSweepIsRefusedWithoutWorkingFilter(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
-				f := newClaimFixture(t, 2)
+				f := newClaimFixture(t)
 				f.interceptMethod(t, fault.method, func() string { return fault.response })
 				_, err := f.wallet.PrepareSweep(t.Context())
 				require.ErrorContains(t, err, "another cluster's sweep cannot be detected")
@@ -153,7 +148,7 @@ func TestSweepIsRefusedWithoutWorkingFilter(t *testing.T) {
 
 func TestOnlyLastingFilterFailureRefusesRunningSweep(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		f := newClaimFixture(t, 2)
+		f := newClaimFixture(t)
 		f.prepareSweep(t)
 		f.interceptMethod(t, "Filter", func() string { return rateLimitResponse })
 		for range maxFilterFailureCount - 1 {
@@ -165,7 +160,7 @@ func TestOnlyLastingFilterFailureRefusesRunningSweep(t *testing.T) {
 
 func TestSweepStartsAfterLossOfOneFilter(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		f := newClaimFixture(t, 2)
+		f := newClaimFixture(t)
 		var once sync.Once
 		f.interceptMethod(t, "eth_getFilterChanges", func() (response string) {
 			once.Do(func() { response = rateLimitResponse })
@@ -175,32 +170,18 @@ func TestSweepStartsAfterLossOfOneFilter(t *testing.T) {
 	})
 }
 
-// A user's first transfer is below the base fee, and the next one offers more.
-func TestUserTransfersWithoutValueRefuseNoSweep(t *testing.T) {
-	t.Parallel()
-	for name, next := range map[string]struct {
-		recipient      common.Address
-		tipCap, feeCap int64
-	}{
-		"same recipient":    {common.Address{1}, params.GWei / 10, params.GWei},
-		"tip above a rank":  {common.Address{2}, params.GWei, 10 * params.GWei},
-		"unrelated fee cap": {common.Address{2}, params.GWei / 10, 1_850_000_000},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runInVirtualTime(t, func(t *testing.T) {
-				f := newFixture(t, 1)
-				require.NoError(t, f.wallet.CheckSweep(t.Context()))
-				chainID := f.faucet.Genesis.Config.ChainID
-				signTransfer := func(nonce uint64, recipient common.Address, tipCap, feeCap int64) *types.Transaction {
-					return types.MustSignNewTx(f.faucet.Keyring.GetKey(1), types.NewLondonSigner(chainID), &types.DynamicFeeTx{
-						ChainID: chainID, Nonce: nonce, GasTipCap: big.NewInt(tipCap), GasFeeCap: big.NewInt(feeCap), Gas: params.TxGas, To: &recipient,
-					})
-				}
-				transfers := types.Transactions{signTransfer(0, common.Address{1}, 1000, 1000), signTransfer(1, next.recipient, next.tipCap, next.feeCap)}
-				require.NoError(t, errors.Join(f.node.Pool.Add(transfers, true)...))
-				require.NoError(t, waitFor(t.Context(), pollInterval))
-				require.NoError(t, f.wallet.CheckSweep(t.Context()))
-			})
-		})
-	}
+// A user's transactions have the price and the size of a class.
+func TestUserTransactionsRefuseNoSweep(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newUnfundedFixture(t, 1)
+		require.NoError(t, f.wallet.CheckSweep(t.Context()))
+		chainID := f.faucet.Genesis.Config.ChainID
+		for nonce, recipient := range []*common.Address{new(f.faucet.Keyring.GetAddress(1)), nil} {
+			require.NoError(t, addTransactions(f.node, types.Transactions{types.MustSignNewTx(f.faucet.Keyring.GetKey(1), types.NewLondonSigner(chainID), &types.DynamicFeeTx{
+				ChainID: chainID, Nonce: uint64(nonce), GasTipCap: common.Big1, GasFeeCap: common.Big1, Gas: 400_000, To: recipient, Data: make([]byte, len(chain.BuildLargeData(0))),
+			})}))
+		}
+		require.NoError(t, waitFor(t.Context(), pollInterval))
+		require.NoError(t, f.wallet.CheckSweep(t.Context()))
+	})
 }

@@ -16,7 +16,7 @@ const otherSweepTimeout = 15 * time.Minute
 
 // ResumeSweep implements protocol.SweepGuard.
 func (w *Wallet) ResumeSweep(saved protocol.Preparation) (protocol.Preparation, error) {
-	w.batchFilter.Store(new(batchFilter)) // the node's filter can hold transactions from before the sweep
+	w.activityFilter.Store(new(activityFilter)) // the node's filter can hold transactions from before the sweep
 	w.monitor.Store(new(clusterMonitor))
 	saved.CostLimit = w.config.MaxGas
 	return saved, nil
@@ -24,8 +24,8 @@ func (w *Wallet) ResumeSweep(saved protocol.Preparation) (protocol.Preparation, 
 
 // CheckSweep implements protocol.SweepGuard. An outage of the node does not refuse the sweep.
 func (w *Wallet) CheckSweep(ctx context.Context) error {
-	filter, monitor := w.batchFilter.Load(), w.monitor.Load()
-	node, _ := w.openSessionFor(ctx, nil)
+	filter, monitor := w.activityFilter.Load(), w.monitor.Load()
+	node, _ := w.openSession(ctx, nil)
 	if node == nil {
 		return monitor.checkActivity(clusterActivity{}, false, &w.config, time.Now())
 	}
@@ -35,10 +35,10 @@ func (w *Wallet) CheckSweep(ctx context.Context) error {
 		return err
 	}
 	others := w.omitRecordedUsage(activity)
-	if err := monitor.checkActivity(others, len(others.batches) < len(activity.batches), &w.config, time.Now()); err != nil {
+	if err := monitor.checkActivity(others, len(others.layers) < len(activity.layers), &w.config, time.Now()); err != nil {
 		return err
 	}
-	return w.checkBaseFee(node.prices.BaseFee)
+	return w.checkBaseFee(node.baseFee)
 }
 
 // CheckOutage implements protocol.OutageGuard. If another cluster has had the time to start, it watches the node for as long.
@@ -49,7 +49,7 @@ func (w *Wallet) CheckOutage(ctx context.Context, lastEventAt time.Time) error {
 	}
 	for startedAt := time.Now(); ; {
 		activity, err := w.pollActivity(ctx)
-		if others := w.omitRecordedUsage(activity); len(others.batches)+len(others.claims) > 0 {
+		if others := w.omitRecordedUsage(activity); len(others.layers)+len(others.claims) > 0 {
 			return errors.New("another cluster has started a sweep while this one had no active leader")
 		}
 		if err != nil || time.Since(startedAt) >= startTime {
@@ -61,7 +61,7 @@ func (w *Wallet) CheckOutage(ctx context.Context, lastEventAt time.Time) error {
 	}
 }
 
-// checkBaseFee fails 5 blocks before a release can be mined, because a block lowers the base fee by at most an eighth.
+// checkBaseFee fails 5 blocks before a class can be mined, because a block lowers the base fee by at most an eighth.
 func (w *Wallet) checkBaseFee(baseFee *big.Int) error {
 	minerTip := min(defaultMinerTip, cmp.Or(w.config.SettlementTip, defaultMinerTip))
 	if w.config.MinTip >= minerTip && new(big.Int).Rsh(baseFee, 1).Cmp(new(big.Int).SetUint64(w.config.MinTip)) <= 0 {
@@ -73,11 +73,11 @@ func (w *Wallet) checkBaseFee(baseFee *big.Int) error {
 
 // pollActivity returns an incomplete activity during an outage of the node.
 func (w *Wallet) pollActivity(ctx context.Context) (clusterActivity, error) {
-	return w.pollFilter(ctx, w.batchFilter.Load())
+	return w.pollFilter(ctx, w.activityFilter.Load())
 }
 
-func (w *Wallet) pollFilter(ctx context.Context, filter *batchFilter) (clusterActivity, error) {
-	node, _ := w.openSessionFor(ctx, nil)
+func (w *Wallet) pollFilter(ctx context.Context, filter *activityFilter) (clusterActivity, error) {
+	node, _ := w.openSession(ctx, nil)
 	if node == nil {
 		return clusterActivity{}, nil
 	}
@@ -85,7 +85,7 @@ func (w *Wallet) pollFilter(ctx context.Context, filter *batchFilter) (clusterAc
 	return filter.pollActivity(ctx, node, w.callTimeout)
 }
 
-// waitForOtherSweeps returns once the node has shown no batch for Config.QuietTime, and fails at a nonzero deadline. The
+// waitForOtherSweeps returns once the node has shown no layer for Config.QuietTime, and fails at a nonzero deadline. The
 // wallet's own accounts count too, because a restored cluster has the secret of its original.
 // activity is the result of the previous call of poll.
 func (w *Wallet) waitForOtherSweeps(ctx context.Context, poll func(context.Context) (clusterActivity, error), activity clusterActivity, deadline time.Time) (err error) {
@@ -93,9 +93,9 @@ func (w *Wallet) waitForOtherSweeps(ctx context.Context, poll func(context.Conte
 		var waitTime time.Duration
 		reason := "another cluster is sweeping the network"
 		switch {
-		case len(activity.claims) > 0: // that cluster's probers connect and calibrate before its first batch
+		case len(activity.claims) > 0: // that cluster's probers connect and calibrate before its first layer
 			waitTime = w.config.ClaimTime + 2*w.config.QuietTime
-		case len(activity.batches) > 0:
+		case len(activity.layers) > 0:
 			waitTime = w.config.QuietTime
 		case !activity.isComplete:
 			waitTime, reason = w.config.QuietTime, "requests for new pending transactions keep failing at the node at --rpc-url"

@@ -8,17 +8,17 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-// Each word is a poll, 2 s after the previous one. It has b for an own batch, c for another
+// Each word is a poll, 2 s after the previous one. It has b for an own layer, c for another
 // cluster's claim, and ! for an expected refusal. The leader is paused during each _.
-func TestClaimRefusesSweepUnlessBatchDefeatsIt(t *testing.T) {
+func TestClaimRefusesSweepUnlessLayerDefeatsIt(t *testing.T) {
 	config := &Config{QuietTime: 10 * time.Second, ClaimTime: 10 * time.Second}
 	for name, polls := range map[string]string{
-		"old claim between batches":  "b c . . b . . . . . . . . .",
-		"batch soon after the claim": "b . . . . . . c b . . . . . . . . .",
-		"no batch after the claim":   "b . . . . . . c . !",
+		"old claim between layers":   "b c . . b . . . . . . . . .",
+		"layer soon after the claim": "b . . . . . . c b . . . . . . . . .",
+		"no layer after the claim":   "b . . . . . . c . !",
 		"claim during a pause":       "b _ _ _ _ _ _ _ _ c!",
 		"both during a pause":        ". _ _ _ _ _ _ _ _ bc!",
-		"batch after the deadline":   "b . . . . . . c _ _ b!",
+		"layer after the deadline":   "b . . . . . . c _ _ b!",
 	} {
 		var monitor clusterMonitor
 		now := time.Now()

@@ -2,7 +2,6 @@ package wallet
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"testing"
 	"time"
@@ -13,28 +12,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/geth/chain"
-	"gossipmap/protocol"
 )
 
-// recordBatches records the channels from 1 to batchCount, as the leader does before their first messages.
-func recordBatches(t *testing.T, wallet *Wallet, preparation protocol.Preparation, batchCount uint64) {
+// startWatchedSweep returns once the wallet has seen the first round of a new sweep.
+func (f *fixture) startWatchedSweep(t *testing.T) {
 	t.Helper()
-	keyCounts := map[uint64]int{}
-	for channel := range batchCount {
-		keyCounts[1+channel] = keyCount
-	}
-	require.NoError(t, wallet.RecordUsage(preparation, keyCounts))
-}
-
-// startSweep returns once the wallet has seen the first batch of a new sweep.
-func (f *fixture) startSweep(t *testing.T) protocol.Preparation {
-	t.Helper()
-	preparation := f.prepareSweep(t)
-	recordBatches(t, f.wallet, preparation, 1)
-	f.addMessages(t, preparation, 1, 0, 1<<19)
+	f.startSweep(t)
 	require.NoError(t, waitFor(t.Context(), pollInterval))
 	require.NoError(t, f.wallet.CheckSweep(t.Context()))
-	return preparation
+}
+
+// startOtherSweep returns the transactions of the first round of other, which the node holds.
+func (f *fixture) startOtherSweep(t *testing.T, other *Wallet) types.Transactions {
+	t.Helper()
+	otherFixture := &fixture{node: f.node, faucet: f.faucet, wallet: other}
+	return otherFixture.signRound(t, otherFixture.startSweep(t), originKinds...)
 }
 
 // The paused leader does not poll while the other cluster claims the network.
@@ -43,13 +35,10 @@ func TestPausedLeaderYieldsToAnotherCluster(t *testing.T) {
 	for name, secret := range map[string]string{"same secret": testSecret, "different secrets": "secret of another cluster"} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
-				f := newClaimFixture(t, 6)
-				other, err := New(f.wallet.config, []byte(secret))
-				require.NoError(t, err)
-				f.fundWallet(t, other, 6)
-				f.startSweep(t)
-				other.settlementWait = 0
-				_, err = other.PrepareSweep(t.Context())
+				f := newClaimFixture(t)
+				other := f.newOtherWallet(t, secret)
+				f.startWatchedSweep(t)
+				_, err := other.PrepareSweep(t.Context())
 				require.NoError(t, err)
 				require.ErrorContains(t, f.wallet.CheckSweep(t.Context()), "another cluster is starting")
 			})
@@ -57,74 +46,63 @@ func TestPausedLeaderYieldsToAnotherCluster(t *testing.T) {
 	}
 }
 
-// The node gets the sweep's claim and recorded batches during the check, as a restarted node does from its neighbors.
+// The node gets the sweep's claim and rounds during the check, as a restarted node does from its neighbors.
 func TestOwnTransactionsRefuseNoResumedSweep(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		const batchCount = 6
-		f := newFixture(t, 1, func(_ *p2p.Config, config *ethconfig.Config) { config.TxPool.NoLocals = true }) // the node must not resubmit the claim
-		f.wallet.config.QuietTime, f.wallet.config.ClaimTime = pollInterval, pollInterval
-		f.fundWallet(t, f.wallet, 1+batchCount)
+		f := newClaimFixture(t, func(_ *p2p.Config, config *ethconfig.Config) { config.TxPool.NoLocals = true }) // the node must not resubmit the claim
 		preparation := f.prepareSweep(t)
-		var claims types.Transactions
-		for _, address := range f.wallet.addresses {
-			pending, _ := f.node.Pool.ContentFrom(address)
-			claims = append(claims, pending...)
-		}
+		claims, _ := f.node.Pool.ContentFrom(f.wallet.keyring.GetAddress(decodeAccounts(t, preparation)[0].Number))
 		require.Len(t, claims, 1)
 		f.node.Pool.Clear()
-		resumed, err := New(f.wallet.config, []byte(testSecret))
-		require.NoError(t, err)
-		recordBatches(t, resumed, preparation, batchCount)
-		resumed.config.QuietTime = time.Minute
+		f.restartWallet(t, preparation, nil)
+		f.wallet.config.QuietTime = time.Minute
 		result := make(chan error, 1)
-		go func() { result <- resumed.CheckOutage(t.Context(), time.Time{}) }()
-		for channel := range uint64(batchCount) {
-			f.addMessages(t, preparation, 1+channel, 0, 1<<19)
-			require.NoError(t, waitFor(t.Context(), pollInterval))
-		}
-		require.NoError(t, errors.Join(f.node.Pool.Add(claims, true)...))
+		go func() { result <- f.wallet.CheckOutage(t.Context(), time.Time{}) }()
+		require.NoError(t, waitFor(t.Context(), pollInterval))
+		require.NoError(t, addTransactions(f.node, claims))
+		f.runRound(t, f.runRound(t, preparation, originKinds...), delayedKinds...)
 		require.NoError(t, <-result)
 	})
 }
 
-func TestUnrecordedBatchOfSameSecretRefusesSweepAndDefersSettlement(t *testing.T) {
+func TestUnrecordedLayerOfSameSecretRefusesSweepAndDefersSettlement(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		f := newClaimFixture(t, 4)
-		f.addMessages(t, f.startSweep(t), 2, 0, 1<<19)
-		var err error
-		require.Eventually(t, func() bool { err = f.wallet.CheckSweep(t.Context()); return err != nil }, time.Minute, 50*time.Millisecond)
-		require.ErrorContains(t, err, "another cluster is sweeping")
+		f := newClaimFixture(t)
+		other := f.newOtherWallet(t, testSecret)
+		other.config.ClaimTime = 0
+		f.startWatchedSweep(t)
+		round := f.startOtherSweep(t, other)
+		require.NoError(t, waitFor(t.Context(), pollInterval))
+		require.ErrorContains(t, f.wallet.CheckSweep(t.Context()), "another cluster is sweeping")
 
-		batch, _ := f.node.Pool.ContentFrom(f.wallet.addresses[1])
 		ctx, cancel := context.WithTimeout(t.Context(), 2*pollInterval)
 		defer cancel()
 		require.ErrorIs(t, f.wallet.FinishSweep(ctx), context.DeadlineExceeded)
-		require.True(t, f.node.Pool.Has(batch[1].Hash()), "the other cluster's version must stay pending")
+		require.True(t, f.node.Pool.Has(round[len(round)-1].Hash()), "the other cluster's version must stay pending")
 		require.NoError(t, f.finishSweep(t))
-		require.Equal(t, (1+2*keyCount)*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
+		f.requireSettled(t, chain.GasPerKey+2*roundGas)
 	})
 }
 
 func TestDeferredSettlementLeavesNextSweepPending(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		f := newClaimFixture(t, 4)
+		f := newClaimFixture(t)
 		f.wallet.config.QuietTime = time.Hour
 		f.interceptMethod(t, "eth_getFilterChanges", func() string { f.wallet.sweepCount.Add(1); return "" })
 		require.ErrorContains(t, f.wallet.FinishSweep(t.Context()), "left to the next sweep")
 	})
 }
 
-// One request of the settlement stalls until a cluster with the same secret has settled the accounts and released a batch.
+// One request of the settlement stalls until a cluster with the same secret has settled the accounts and started a round.
 func TestStalledSettlementLeavesOtherClusterPending(t *testing.T) {
 	t.Parallel()
 	for _, method := range []string{"eth_getBlockByNumber", "eth_sendRawTransaction"} {
 		t.Run(method, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
-				f := newClaimFixture(t, 4)
-				other, err := New(f.wallet.config, []byte(testSecret))
-				require.NoError(t, err)
-				other.spreadTime, f.wallet.callTimeout = time.Second, time.Hour
-				f.startSweep(t)
+				f := newClaimFixture(t)
+				other := f.newOtherWallet(t, testSecret)
+				other.settlementWait, f.wallet.callTimeout = time.Hour, time.Hour
+				f.startWatchedSweep(t)
 				stalled, resumed := make(chan struct{}), make(chan struct{})
 				f.interceptMethod(t, method, sync.OnceValue(func() string {
 					close(stalled)
@@ -137,19 +115,14 @@ func TestStalledSettlementLeavesOtherClusterPending(t *testing.T) {
 				result := make(chan error, 1)
 				go func() { result <- f.wallet.FinishSweep(t.Context()) }()
 				<-stalled
-				var preparation protocol.Preparation
-				require.NoError(t, f.runWithBlocks(t, func() (err error) {
-					preparation, err = other.PrepareSweep(t.Context())
-					return err
-				}))
-				f.addMessages(t, preparation, 1, 0, 1<<19)
-				batch, _ := f.node.Pool.ContentFrom(f.wallet.addresses[0])
+				round := f.startOtherSweep(t, other)
 				close(resumed)
 				require.NoError(t, waitFor(t.Context(), 2*pollInterval))
-				require.True(t, f.hasTransaction(batch[1]), "the other cluster's version must stay pending")
-
+				for _, transaction := range round {
+					require.True(t, f.node.Pool.Has(transaction.Hash()), "the other cluster's round must stay pending")
+				}
 				require.NoError(t, f.runWithBlocks(t, func() error { return <-result }))
-				require.Equal(t, 2*(1+keyCount)*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
+				f.requireSettled(t, 2*(chain.GasPerKey+roundGas))
 			})
 		})
 	}

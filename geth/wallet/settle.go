@@ -1,36 +1,23 @@
 package wallet
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/big"
-	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum"
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-
-	"gossipmap/geth/chain"
 )
 
 const (
-	// settlementInterval spaces the transactions of a settlement, which every node relays.
-	settlementInterval = 125 * time.Millisecond
-	// maxSpreadTime is the time in which a sweep's last release reaches the node.
-	maxSpreadTime = 10 * time.Second
-	// defaultReleaseInterval covers the spread of a burst, its last fetch and a flood window.
-	defaultReleaseInterval = 25 * time.Second
-	pollInterval           = 2 * time.Second
+	// transferInterval spaces the transactions of a settlement, which every node relays.
+	transferInterval = 125 * time.Millisecond
+	pollInterval     = 2 * time.Second
 	// defaultMiningTimeout is 10 blocks of 12 s.
 	defaultMiningTimeout = 2 * time.Minute
-	// defaultSettlementWait covers a large sweep whose batches the node has lost, at one in each release interval.
+	// defaultSettlementWait covers 20 nonces of each of 700 accounts.
 	defaultSettlementWait = 30 * time.Minute
-	// feeHistoryBlockCount is the most blocks that go-ethereum's eth_feeHistory returns by default.
-	feeHistoryBlockCount = 1024
 )
 
 // errUnknownNonce ends a settlement that has found a pending transaction that can belong to another cluster's running sweep.
@@ -39,52 +26,36 @@ var errUnknownNonce = errors.New("an account has a pending nonce that the sweep 
 // settlement is one call of Wallet.runSettlement.
 type settlement struct {
 	*Wallet
-	// steps maps an account number to the progress of its current attempt, which started at attemptedAt or later.
-	steps       map[uint32]*accountSteps
+	// isSent holds the transfers that the node has taken in the current attempt, which started at attemptedAt.
+	isSent      map[transferKey]bool
 	attemptedAt time.Time
-	// acceptedTransfers holds the transfers that the node has accepted in any attempt.
-	acceptedTransfers map[transferKey]bool
+	// wasAccepted holds the transfers that the node has accepted in any attempt.
+	wasAccepted map[transferKey]bool
 	// pendingCount is the number of unmined transactions, which last changed at progressAt.
 	pendingCount uint64
 	progressAt   time.Time
-	// releasedAt is the latest time at which a staged batch can have been released.
-	releasedAt time.Time
-	tipCap     *big.Int
-	// maxBaseFee is the highest base fee of the last feeHistoryBlockCount blocks, or nil until the node has returned them.
-	maxBaseFee *big.Int
+	tipCap       *big.Int
 }
 
-// transferKey identifies a transfer and its repetitions. isRelease marks the one that closes a nonce gap at the minimum tip.
+// transferKey identifies a transfer and its repetitions.
 type transferKey struct {
 	accountNumber uint32
 	nonce         uint64
-	isRelease     bool
-}
-
-// accountSteps records which transfers of an account the node has answered.
-type accountSteps struct {
-	isReleased, isReleaseReplaced bool
-	// replacedNonces holds the nonces at which the node has shown a transfer in place of the version.
-	replacedNonces map[uint64]bool
-	// unconfirmedHashes maps a nonce to the hash of a transfer that the node has accepted, but not yet shown.
-	unconfirmedHashes map[uint64]common.Hash
-	// nextStepAt is when the transfers of the previous step have reached all nodes.
-	nextStepAt time.Time
 }
 
 // FinishSweep has the transactions of all accounts mined, which empties the pools and
 // frees the accounts. It fails if none is mined for the mining timeout. It stops when the next
-// sweep starts, whose batches must stay pending. It waits for the sweep of another cluster that uses the same accounts.
+// sweep starts, whose layers must stay pending. It waits for the sweep of another cluster that uses the same accounts.
 func (w *Wallet) FinishSweep(ctx context.Context) error {
 	sweepCount, knownEndNonces := w.sweepCount.Load(), map[uint32]uint64{}
-	checkAccounts := func(accounts []accountState) error { return w.recordUnknownNonces(accounts, knownEndNonces) }
+	checkSession := func(node *session) error { return w.recordUnknownNonces(node.accounts, knownEndNonces) }
 	for isExclusive := w.monitor.Load().wasExclusiveWithin(w.config.QuietTime + w.config.ClaimTime); ; isExclusive = false {
 		if !isExclusive {
 			if err := w.waitBeforeSettlement(ctx, sweepCount); err != nil {
 				return err
 			}
 		}
-		if err := w.runSettlement(ctx, sweepCount, w.spreadTime, checkAccounts); !errors.Is(err, errUnknownNonce) {
+		if err := w.runSettlement(ctx, sweepCount, w.listAccountNumbers(), checkSession); !errors.Is(err, errUnknownNonce) {
 			return err
 		}
 	}
@@ -102,10 +73,10 @@ func (w *Wallet) recordUnknownNonces(accounts []accountState, knownEndNonces map
 	return err
 }
 
-// waitBeforeSettlement returns once no other cluster sweeps. A settlement can release a batch beside those of that cluster,
-// and would replace them if it has the same secret. It fails once this wallet starts a sweep.
+// waitBeforeSettlement returns once no other cluster sweeps. A settlement would replace the layers of that cluster
+// if it has the same secret. It fails once this wallet starts a sweep.
 func (w *Wallet) waitBeforeSettlement(ctx context.Context, sweepCount uint64) error {
-	filter := new(batchFilter)
+	filter := new(activityFilter)
 	poll := func(ctx context.Context) (clusterActivity, error) {
 		activity, err := w.pollFilter(ctx, filter)
 		if w.sweepCount.Load() != sweepCount {
@@ -116,22 +87,20 @@ func (w *Wallet) waitBeforeSettlement(ctx context.Context, sweepCount uint64) er
 	return w.waitForOtherSweeps(ctx, poll, clusterActivity{claims: make([]claim, 1)}, time.Time{}) // a claim can precede filter
 }
 
-// runSettlement waits for an earlier settlement to end, and for spreadTime for releases that are still spreading.
-// It ends once w.sweepCount differs from sweepCount, or with the error of checkAccounts, which precedes the transfers of each poll.
-func (w *Wallet) runSettlement(ctx context.Context, sweepCount uint64, spreadTime time.Duration, checkAccounts func([]accountState) error) error {
-	spreadAt := time.Now().Add(spreadTime)
+// runSettlement settles the accounts with the given numbers, after an earlier settlement has ended. It ends once w.sweepCount
+// differs from sweepCount, or with the error of checkSession, which precedes the transfers of each poll.
+func (w *Wallet) runSettlement(ctx context.Context, sweepCount uint64, numbers []uint32, checkSession func(*session) error) error {
 	if err := w.settlementSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer w.settlementSlot.Release(1)
-	s := settlement{Wallet: w, steps: map[uint32]*accountSteps{}, acceptedTransfers: map[transferKey]bool{}, progressAt: time.Now(), releasedAt: time.Now()}
+	s := settlement{Wallet: w, isSent: map[transferKey]bool{}, wasAccepted: map[transferKey]bool{}, progressAt: time.Now()}
 	for {
-		hasSpread := !time.Now().Before(spreadAt)
-		node, err := w.openSession(ctx)
+		node, err := w.openSession(ctx, numbers)
 		isSuperseded := w.sweepCount.Load() != sweepCount
 		if err == nil {
 			if !isSuperseded {
-				if err := checkAccounts(node.accounts); err != nil {
+				if err := checkSession(node); err != nil {
 					node.Close()
 					return err
 				}
@@ -140,9 +109,9 @@ func (w *Wallet) runSettlement(ctx context.Context, sweepCount uint64, spreadTim
 			node.Close()
 		}
 		switch {
-		case isSuperseded || err == nil && hasSpread && s.pendingCount == 0:
+		case isSuperseded || err == nil && s.pendingCount == 0:
 			return nil
-		case hasSpread && time.Since(s.progressAt) > w.miningTimeout:
+		case time.Since(s.progressAt) > w.miningTimeout:
 			return errors.Join(s.describeTimeout(), err)
 		}
 		if err := waitFor(ctx, pollInterval); err != nil {
@@ -159,35 +128,28 @@ func (s *settlement) describeTimeout() error {
 		s.pendingCount, s.miningTimeout, s.tipCap)
 }
 
-// settleAccounts takes the next step of each account. After a third of the mining timeout without
-// progress it repeats all steps, because the node can have lost a transfer.
+// settleAccounts sends the transfers that are missing. After a third of the mining timeout without
+// progress it repeats all, because the node can have lost one.
 func (s *settlement) settleAccounts(ctx context.Context, node *session) error {
 	template, err := s.buildTransfer(ctx, node)
 	if err != nil {
 		return err
 	}
-	s.readMaxBaseFee(ctx, node)
-	if min(time.Since(s.progressAt), time.Since(s.attemptedAt)) > max(s.miningTimeout/3, 2*(s.spreadTime+pollInterval)) {
-		clear(s.steps)
+	if min(time.Since(s.progressAt), time.Since(s.attemptedAt)) > s.miningTimeout/3 {
+		clear(s.isSent)
 		s.attemptedAt = time.Now()
 	}
 	var pendingCount uint64
 	var failure error
 	for _, account := range node.accounts {
-		if !account.isUnsettled() {
+		pendingCount += max(account.endNonce, uint64(account.nonce)) - uint64(account.nonce)
+		err := s.settleAccount(ctx, node, &account, *template)
+		if err == nil {
 			continue
 		}
-		pendingCount += account.endNonce - uint64(account.nonce)
-		transfer := *template
-		// The node accepts a lower fee cap if it holds a decoy, or has a lower price bump than the miners.
-		prices := chain.Prices{MinTip: node.prices.MinTip, BaseFee: cmp.Or(s.maxBaseFee, node.prices.BaseFee)}
-		if feeCap := prices.GetReplacementFeeCap(account.balance.ToInt()); feeCap.Cmp(transfer.GasFeeCap) > 0 {
-			transfer.GasFeeCap = feeCap
-		}
-		if err := s.settleAccount(ctx, node, &account, transfer); err != nil {
-			if failure = fmt.Errorf("settle account %d: %w", account.number, err); !isRejection(err) {
-				return failure
-			}
+		failure = fmt.Errorf("settle account %d: %w", account.number, err)
+		if !isRejection(err) {
+			return failure
 		}
 	}
 	if s.tipCap = template.GasTipCap; pendingCount != s.pendingCount {
@@ -196,166 +158,59 @@ func (s *settlement) settleAccounts(ctx context.Context, node *session) error {
 	return failure
 }
 
-// readMaxBaseFee sets s.maxBaseFee once. It bounds the base fee at which the versions to replace were signed.
-// After an error the next poll tries again, so that a node without eth_feeHistory can still settle.
-func (s *settlement) readMaxBaseFee(ctx context.Context, node *session) {
-	if s.maxBaseFee != nil {
-		return
-	}
-	history, err := callNode(ctx, s.callTimeout, func(ctx context.Context) (*ethereum.FeeHistory, error) {
-		return node.FeeHistory(ctx, feeHistoryBlockCount, nil, []float64{}) // the node rejects null percentiles
-	})
-	if err == nil {
-		s.maxBaseFee = slices.MaxFunc(append(history.BaseFee, node.prices.BaseFee), (*big.Int).Cmp)
-	}
-}
-
-// settleAccount replaces the versions of a batch with transfers, and its release only after those have spread and the
-// node has shown them. So no block contains a marked message, which nodes would relay again after a reorganization.
-func (s *settlement) settleAccount(ctx context.Context, node *session, account *accountState, template types.DynamicFeeTx) error {
-	steps := s.steps[account.number]
-	if steps == nil || steps.isReleased && !account.hasPendingTransaction() { // the node has lost the release, and relays nothing behind it
-		steps = &accountSteps{replacedNonces: map[uint64]bool{}, unconfirmedHashes: map[uint64]common.Hash{}}
-	}
-	s.steps[account.number], steps.isReleased, template.Nonce = steps, account.hasPendingTransaction(), uint64(account.nonce)
-	switch {
-	case steps.isReleaseReplaced, time.Now().Before(steps.nextStepAt), !steps.isReleased && time.Since(s.releasedAt) < s.releaseInterval:
-		return nil
-	case !steps.isReleased: // nodes relay no transfer behind a gap; closing it causes a burst, which counts against the budget
-		release := template
-		release.GasTipCap, release.GasFeeCap = node.prices.MinTip, node.prices.MinTip
-		_, err := s.replaceNonce(ctx, node, account, release)
-		if hasRejectionText(err, replacementText) { // the release has arrived since account was read
-			err = nil
-		} else if isPriceRejection(err) {
-			_, err = s.replaceNonce(ctx, node, account, template)
+// settleAccount replaces the highest nonce first. A pool thus has no version left when a transfer closes
+// the gap before it, or removes the class that blocks a release.
+func (s *settlement) settleAccount(ctx context.Context, node *session, account *accountState, transfer types.DynamicFeeTx) error {
+	for endNonce := account.endNonce; endNonce > uint64(account.nonce); endNonce-- {
+		key := transferKey{account.number, endNonce - 1}
+		if s.isSent[key] {
+			continue
 		}
-		if !isRejection(err) {
-			s.releasedAt = time.Now()
+		transfer.Nonce = key.nonce
+		err := s.sendTransfer(ctx, node, account, transfer, s.wasAccepted[key])
+		if err != nil && !hasRejectionText(err, duplicateText, replacementText) { // those show the transfer of an earlier attempt
+			return err
 		}
-		return ignoreDuplicate(err)
-	}
-	if err := s.confirmTransfers(ctx, node, steps); err != nil {
-		return err
-	}
-	if err := s.replaceVersions(ctx, node, account, steps, template); err != nil || time.Now().Before(steps.nextStepAt) {
-		return err
-	}
-	_, err := s.replaceNonce(ctx, node, account, template)
-	steps.isReleaseReplaced = ignoreDuplicate(err) == nil
-	return ignoreDuplicate(err)
-}
-
-// confirmTransfers moves the nonces of the transfers that the node holds from steps.unconfirmedHashes to steps.replacedNonces.
-// It discards the other hashes, so that replaceVersions sends those transfers again.
-func (s *settlement) confirmTransfers(ctx context.Context, node *session, steps *accountSteps) error {
-	for _, nonce := range slices.Sorted(maps.Keys(steps.unconfirmedHashes)) {
-		isHeld, err := s.holdsTransaction(ctx, node, steps.unconfirmedHashes[nonce])
+		s.isSent[key] = true
+		if err == nil && !s.wasAccepted[key] { // a repetition is no progress
+			s.wasAccepted[key], s.progressAt = true, time.Now()
+		}
+		err = waitFor(ctx, transferInterval)
 		if err != nil {
 			return err
 		}
-		steps.replacedNonces[nonce] = isHeld
-		delete(steps.unconfirmedHashes, nonce)
 	}
 	return nil
-}
-
-func (w *Wallet) holdsTransaction(ctx context.Context, node *session, hash common.Hash) (bool, error) {
-	transaction, err := callNode(ctx, w.callTimeout, func(ctx context.Context) (transaction *struct{}, err error) {
-		err = node.Client.Client().CallContext(ctx, &transaction, "eth_getTransactionByHash", hash)
-		return transaction, err
-	})
-	return transaction != nil, err
-}
-
-// replaceVersions sends a transfer for each nonce behind the release that is not in steps.replacedNonces.
-func (s *settlement) replaceVersions(ctx context.Context, node *session, account *accountState, steps *accountSteps, transfer types.DynamicFeeTx) error {
-	for transfer.Nonce++; transfer.Nonce < account.endNonce; transfer.Nonce++ {
-		if steps.replacedNonces[transfer.Nonce] {
-			continue
-		}
-		hash, err := s.replaceNonce(ctx, node, account, transfer)
-		steps.nextStepAt = time.Now().Add(s.spreadTime)
-		switch {
-		case err == nil:
-			steps.unconfirmedHashes[transfer.Nonce] = hash
-		case hasRejectionText(err, duplicateText, replacementText): // the node holds the transfer of an earlier attempt
-			steps.replacedNonces[transfer.Nonce] = true
-		default:
-			return err
-		}
-	}
-	return nil
-}
-
-// replaceNonce sends transfer, records the progress and waits for transferInterval, unless releases can soon be mined.
-func (s *settlement) replaceNonce(ctx context.Context, node *session, account *accountState, transfer types.DynamicFeeTx) (common.Hash, error) {
-	key := transferKey{account.number, transfer.Nonce, transfer.GasTipCap.Cmp(node.prices.MinTip) == 0}
-	hash, err := s.sendTransfer(ctx, node, account, transfer, s.acceptedTransfers[key])
-	if err != nil {
-		return hash, err
-	}
-	if s.checkBaseFee(node.prices.BaseFee) == nil {
-		err = waitFor(ctx, s.transferInterval)
-	}
-	if !s.acceptedTransfers[key] { // a repetition is no progress
-		s.acceptedTransfers[key], s.progressAt = true, time.Now()
-	}
-	return hash, err
 }
 
 // sendTransfer tries the next offer while the node rejects the price. If it rejects all, the result is that of the first.
 // go-ethereum returns no error for a price that its full pool rejects. So if isRepetition, an offer that the node does
 // not show counts as rejected. The first attempt can have been lost instead, which is no reason for a higher price.
-func (w *Wallet) sendTransfer(ctx context.Context, node *session, account *accountState, transfer types.DynamicFeeTx, isRepetition bool) (firstHash common.Hash, firstErr error) {
-	gas := new(big.Int).SetUint64((account.endNonce - uint64(account.nonce)) * chain.GasPerKey)
-	transfer.To = &w.addresses[account.number-1]
-	for index, offer := range listOffers(transfer, new(big.Int).Div(account.balance.ToInt(), gas)) {
+func (w *Wallet) sendTransfer(ctx context.Context, node *session, account *accountState, transfer types.DynamicFeeTx, isRepetition bool) error {
+	var results []error
+	transfer.To = new(w.keyring.GetAddress(account.number))
+	for _, offer := range listOffers(transfer, account.getMaxFeeCap()) {
 		signed := types.MustSignNewTx(w.keyring.GetKey(account.number), types.NewLondonSigner(transfer.ChainID), &offer)
 		_, err := callNode(ctx, w.callTimeout, func(ctx context.Context) (any, error) { return nil, node.SendTransaction(ctx, signed) })
 		isRejected := isPriceRejection(err)
 		if err == nil && isRepetition {
-			isHeld, lookupErr := w.holdsTransaction(ctx, node, signed.Hash())
+			isHeld, lookupErr := w.holdsTransaction(ctx, node, signed)
 			isRejected = !isHeld && lookupErr == nil
 		}
 		if !isRejected {
-			return signed.Hash(), err
+			return err
 		}
-		if index == 0 {
-			firstHash, firstErr = signed.Hash(), err
-		}
+		results = append(results, err)
 	}
-	return firstHash, firstErr
+	return results[0]
 }
 
-// listOffers doubles the fee cap of transfer up to maxFeeCap, because the version to replace can date from a far
-// higher base fee. That does not change the price paid. The last offer raises the tip instead, and so
-// replaces only an earlier settlement whose fee cap has become too low.
-func listOffers(transfer types.DynamicFeeTx, maxFeeCap *big.Int) (offers []types.DynamicFeeTx) {
-	if transfer.GasTipCap.Cmp(maxFeeCap) > 0 {
-		transfer.GasTipCap = maxFeeCap
-	}
-	for ; transfer.GasFeeCap.Cmp(maxFeeCap) < 0; transfer.GasFeeCap = new(big.Int).Lsh(transfer.GasFeeCap, 1) {
-		offers = append(offers, transfer)
-	}
-	transfer.GasFeeCap = maxFeeCap
-	offers = append(offers, transfer)
-	transfer.GasFeeCap, transfer.GasTipCap = offers[0].GasFeeCap, new(big.Int).Add(transfer.GasTipCap, new(big.Int).Rsh(transfer.GasTipCap, 3))
-	return append(offers, transfer)
-}
-
-// buildTransfer returns a transfer without a nonce or a recipient.
-func (w *Wallet) buildTransfer(ctx context.Context, node *session) (*types.DynamicFeeTx, error) {
-	chainID, err := callNode(ctx, w.callTimeout, node.ChainID)
-	tip := new(big.Int).SetUint64(w.config.SettlementTip)
-	if err == nil && tip.Sign() == 0 {
-		tip, err = callNode(ctx, w.callTimeout, node.SuggestGasTipCap)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read the chain ID and the suggested tip: %w", err)
-	}
-	tipCap, feeCap := node.prices.GetSettlementCaps(tip)
-	return &types.DynamicFeeTx{ChainID: chainID, GasTipCap: tipCap, GasFeeCap: feeCap, Gas: chain.GasPerKey}, nil
+func (w *Wallet) holdsTransaction(ctx context.Context, node *session, transaction *types.Transaction) (bool, error) {
+	held, err := callNode(ctx, w.callTimeout, func(ctx context.Context) (held *struct{}, err error) {
+		err = node.Client.Client().CallContext(ctx, &held, "eth_getTransactionByHash", transaction.Hash())
+		return held, err
+	})
+	return held != nil, err
 }
 
 func waitFor(ctx context.Context, duration time.Duration) error {

@@ -1,10 +1,8 @@
 package wallet
 
 import (
-	"context"
-	"errors"
+	"fmt"
 	"math/big"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/eth/ethconfig"
 	"github.com/ethereum/go-ethereum/p2p"
 	"github.com/ethereum/go-ethereum/params"
+	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/geth/chain"
@@ -29,44 +28,12 @@ func requireMinerTip(_ *p2p.Config, config *ethconfig.Config) {
 	config.Miner.GasPrice = big.NewInt(minerTip)
 }
 
-func (f *fixture) produceBlocks(t *testing.T, blockCount int) {
-	t.Helper()
-	for range blockCount {
-		require.NoError(t, f.node.ProduceBlock(t.Context()))
-	}
-}
-
-// addMessages adds the sequences of channel from firstSequence up to keyCount to the pool.
-func (f *fixture) addMessages(t *testing.T, preparation protocol.Preparation, channel uint64, firstSequence, rank uint32) {
-	t.Helper()
-	signer, err := (&chain.Chain{Genesis: f.faucet.Genesis, Keyring: f.wallet.keyring}).NewSigner(preparation.Parameters)
-	require.NoError(t, err)
-	for sequence := firstSequence; sequence < keyCount; sequence++ {
-		tag, err := gossip.NewTag([]byte{byte(sequence)})
-		require.NoError(t, err)
-		transaction, err := signer.SignMessage(gossip.Message{Channel: channel, Sequence: sequence, Rank: rank, Tag: tag})
-		require.NoError(t, err)
-		require.NoError(t, errors.Join(f.node.Pool.Add(types.Transactions{transaction}, true)...))
-	}
-}
-
-// restartWallet imitates another leader, which has only the saved preparation and keyCounts.
-func (f *fixture) restartWallet(t *testing.T, preparation protocol.Preparation, keyCounts map[uint64]int) {
-	t.Helper()
-	var err error
-	f.wallet, err = New(f.wallet.config, []byte(testSecret))
-	require.NoError(t, err)
-	require.NoError(t, f.wallet.RecordUsage(preparation, keyCounts))
-}
-
-// prepareSweep produces a block every second until PrepareSweep returns.
-func (f *fixture) prepareSweep(t *testing.T) (preparation protocol.Preparation) {
-	t.Helper()
-	require.NoError(t, f.runWithBlocks(t, func() (err error) {
-		preparation, err = f.wallet.PrepareSweep(t.Context())
-		return err
-	}))
-	return preparation
+// signTransfer returns a transfer of no value from an account of keyring.
+func (f *fixture) signTransfer(keyring *chain.Keyring, number uint32, nonce uint64, tipCap, feeCap int64) *types.Transaction {
+	chainID := f.faucet.Genesis.Config.ChainID
+	return types.MustSignNewTx(keyring.GetKey(number), types.NewLondonSigner(chainID), &types.DynamicFeeTx{
+		ChainID: chainID, Nonce: nonce, GasTipCap: big.NewInt(tipCap), GasFeeCap: big.NewInt(feeCap), Gas: chain.GasPerKey, To: &common.Address{1},
+	})
 }
 
 func TestSettlementIsMinedAtAnyBaseFee(t *testing.T) {
@@ -74,14 +41,34 @@ func TestSettlementIsMinedAtAnyBaseFee(t *testing.T) {
 	for name, blockCounts := range map[string][2]int{"low": {60, 0}, "fallen during the sweep": {0, 60}} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
-				f := newFixture(t, 1, requireMinerTip)
-				f.wallet.config.SettlementTip, f.wallet.miningTimeout = minerTip, 30*time.Second
-				f.fundAccount(t, 1, params.Ether/20)
+				f := newFixture(t, requireMinerTip)
+				f.wallet.config.SettlementTip = minerTip
 				f.produceBlocks(t, blockCounts[0])
-				require.NoError(t, errors.Join(f.node.Pool.Add(f.prepareBatch(t), true)...))
+				f.startSweep(t)
 				f.produceBlocks(t, blockCounts[1])
 				require.NoError(t, f.finishSweep(t))
-				require.Equal(t, keyCount*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
+				f.requireSettled(t, roundGas)
+			})
+		})
+	}
+}
+
+func TestSettlementPaysMinerTip(t *testing.T) {
+	t.Parallel()
+	for name, settlementTip := range map[string]uint64{"suggested": 0, "configured": minerTip, "too low": minerTip / 2} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				f := newFixture(t, requireMinerTip)
+				f.startSweep(t)
+				f.wallet.config.SettlementTip = settlementTip
+				if name == "too low" {
+					require.ErrorContains(t, f.finishSweep(t), "none of the 9 pending transactions was mined in 2m0s at a tip of 2000000000 wei")
+					_, err := f.wallet.PrepareSweep(t.Context())
+					require.ErrorContains(t, err, "3 have transactions that were not mined")
+					f.wallet.config.SettlementTip = minerTip
+				}
+				require.NoError(t, f.finishSweep(t))
+				f.requireSettled(t, roundGas)
 			})
 		})
 	}
@@ -89,182 +76,205 @@ func TestSettlementIsMinedAtAnyBaseFee(t *testing.T) {
 
 func TestSettlementReplacesEarlierOneWithLowFeeCap(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		f := newFixture(t, 1, requireMinerTip)
-		f.wallet.config.SettlementTip, f.wallet.miningTimeout = minerTip, 30*time.Second
-		f.fundAccount(t, 1, params.Ether/20)
-		f.produceBlocks(t, 60)
-		chainID, price := f.faucet.Genesis.Config.ChainID, big.NewInt(minerTip)
-		earlier := types.MustSignNewTx(f.wallet.keyring.GetKey(1), types.NewLondonSigner(chainID), &types.DynamicFeeTx{
-			ChainID: chainID, GasTipCap: price, GasFeeCap: price, Gas: chain.GasPerKey, To: &f.wallet.addresses[0],
-		})
-		require.NoError(t, errors.Join(f.node.Pool.Add(types.Transactions{earlier}, true)...))
+		f := newFixture(t, requireMinerTip)
+		f.wallet.config.SettlementTip = minerTip
+		require.NoError(t, addTransactions(f.node, types.Transactions{f.signTransfer(f.wallet.keyring, 1, 0, minerTip, minerTip)}))
 		require.NoError(t, f.finishSweep(t))
-		require.Equal(t, chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
+		f.requireSettled(t, chain.GasPerKey)
 	})
 }
 
-func TestPreparationSettlesAccountsAfterRestart(t *testing.T) {
+// The node's price bump is the highest that the transfers are meant for, and a second leader must not raise their price.
+func TestSettlementWithHighTipFitsDocumentedBalance(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		f := newFixture(t, 1)
-		f.fundAccount(t, 1, params.Ether/2)
-		preparation := f.prepareSweep(t)
-		f.addMessages(t, preparation, 1, 0, 1<<19)
+		f := newFixture(t, func(_ *p2p.Config, config *ethconfig.Config) { config.TxPool.PriceBump = 1000 })
+		preparation := f.startSweep(t)
+		f.wallet.config.SettlementTip = 25 * params.GWei
+		require.ErrorContains(t, f.wallet.FinishSweep(t.Context()), "check that blocks are produced")
 		f.restartWallet(t, preparation, nil)
-		require.Equal(t, 1, f.prepareSweep(t).ChannelLimit)
-		require.Equal(t, keyCount*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
-	})
-}
-
-func TestStagedBatchesAreSettledBeforeTheirAccountsAreReused(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		const releaseInterval = 5 * time.Second
-		f := newFixture(t, 1)
-		for number := range uint32(3) {
-			f.fundAccount(t, 1+number, params.Ether/10)
+		transfers, _ := f.node.Pool.ContentFrom(f.wallet.addresses[0])
+		require.ErrorContains(t, f.wallet.FinishSweep(t.Context()), "check that blocks are produced")
+		require.Len(t, transfers, gossip.CutSequenceCount)
+		for _, transfer := range transfers {
+			require.True(t, f.node.Pool.Has(transfer.Hash()), "the second settlement replaced nonce %d", transfer.Nonce())
 		}
-		first := f.prepareSweep(t)
-		f.addMessages(t, first, 1, 1, 1<<19)
-		f.addMessages(t, first, 2, 1, 1<<19)
-
-		f.restartWallet(t, first, map[uint64]int{1: keyCount, 2: keyCount})
-		f.wallet.settlementWait = 0
-		second := f.prepareSweep(t)
-		require.Equal(t, 1, second.ChannelLimit)
-
-		f.restartWallet(t, second, nil)
-		f.wallet.releaseInterval = releaseInterval
-		startedAt := time.Now()
-		require.Equal(t, 3, f.prepareSweep(t).ChannelLimit)
-		require.Greater(t, time.Since(startedAt), 2*releaseInterval, "each transfer releases a burst")
-		require.Equal(t, 2*keyCount*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
-		_, queuedCount := f.node.Pool.Stats()
-		require.Zero(t, queuedCount)
+		f.produceBlocks(t, 1)
+		f.requireSettled(t, roundGas)
 	})
 }
 
-func TestReserveCoversDelayableReleaseThatIsMinedEarly(t *testing.T) {
-	t.Parallel()
-	for name, fork := range map[string]struct {
-		options     []testnet.Option
-		expectedGas uint64
-	}{
-		"Osaka":     {nil, 61_960 + (keyCount-1)*21_000},
-		"Amsterdam": {[]testnet.Option{testnet.ActivateAmsterdam}, 277_144 + (keyCount-1)*15_000},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runInVirtualTime(t, func(t *testing.T) {
-				f := newFixture(t, params.GWei/10, fork.options...)
-				f.fundAccount(t, 1, params.Ether/2)
-				preparation := f.prepareSweep(t)
-				f.addMessages(t, preparation, 1, 0, protocol.DelayableRank)
-				f.produceBlocks(t, 30)
-				require.Equal(t, fork.expectedGas, f.node.SumGas(f.wallet.addresses))
-				require.Equal(t, f.prepareRelease(t, preparation).Gas(), preparation.KeyCost+preparation.DelayableReleaseReserve)
-				require.InEpsilon(t, fork.expectedGas, keyCount*preparation.KeyCost+preparation.DelayableReleaseReserve, 0.1)
-			})
-		})
-	}
-}
-
-func TestSettlementUnderAmsterdamCostsLessThanReported(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		f := newFixture(t, 1, testnet.ActivateAmsterdam)
-		f.fundAccount(t, 1, params.Ether/20)
-		preparation := f.prepareSweep(t)
-		f.addMessages(t, preparation, 1, 0, protocol.DelayableRank)
-		require.NoError(t, f.finishSweep(t))
-		require.EqualValues(t, keyCount, f.node.Pool.Nonce(f.wallet.addresses[0]))
-		require.Less(t, f.node.SumGas(f.wallet.addresses), keyCount*preparation.KeyCost)
-	})
-}
-
-// Other users keep the pool full at a fee cap that is far above the settlement's first offer. The node has lost the batch.
+// Other users keep the pool full at a fee cap that is far above the settlement's first offer. The node has lost the round.
 func TestSettlementRaisesFeeCapInFullPool(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		const poolSize = 20
-		f := newFixture(t, 1, func(_ *p2p.Config, config *ethconfig.Config) {
+		const poolSize = 40
+		f := newFixture(t, requireMinerTip, func(_ *p2p.Config, config *ethconfig.Config) {
 			config.TxPool.GlobalSlots, config.TxPool.GlobalQueue, config.TxPool.AccountSlots = poolSize/2, poolSize/2, poolSize
-			config.Miner.GasPrice = big.NewInt(minerTip)
 		})
-		f.fundAccount(t, 1, params.Ether/20)
 		f.produceBlocks(t, 60)
-		require.NoError(t, f.wallet.RecordUsage(f.prepareSweep(t), map[uint64]int{1: keyCount}))
-		chainID := f.faucet.Genesis.Config.ChainID
+		f.runRound(t, f.prepareSweep(t))
 		for nonce := range uint64(poolSize) { // no miner accepts their tip
-			transaction := types.MustSignNewTx(f.faucet.Keyring.GetKey(1), types.NewLondonSigner(chainID), &types.DynamicFeeTx{
-				ChainID: chainID, Nonce: 1 + nonce, GasTipCap: big.NewInt(minerTip - 1), GasFeeCap: big.NewInt(50 * params.GWei), Gas: chain.GasPerKey, To: &common.Address{1},
-			})
-			require.NoError(t, f.node.Pool.Add(types.Transactions{transaction}, true)[0])
+			require.NoError(t, addTransactions(f.node, types.Transactions{f.signTransfer(f.faucet.Keyring, 1, layerCount+nonce, minerTip-1, 50*params.GWei)}))
 		}
 		f.wallet.config.SettlementTip = minerTip
 		require.NoError(t, f.finishSweep(t))
-		require.Equal(t, keyCount*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
+		require.Equal(t, roundGas, f.node.SumGas(f.wallet.addresses))
 	})
 }
 
-func TestBatchThatNodeHasLostIsSettled(t *testing.T) {
+// A restored cluster has no record of the round.
+func TestPreparationSettlesUnrecordedRound(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		f := newFixture(t, 1)
-		f.wallet.releaseInterval = time.Second
-		f.fundAccount(t, 1, params.Ether/20)
-		require.NoError(t, f.wallet.RecordUsage(f.prepareSweep(t), map[uint64]int{1: keyCount}))
-		require.NoError(t, f.finishSweep(t))
-		require.EqualValues(t, keyCount, f.node.Pool.Nonce(f.wallet.addresses[0]))
+		f := newFixture(t)
+		f.startSweep(t)
+		f.restartWallet(t, protocol.Preparation{}, nil)
+		f.prepareSweep(t)
+		f.requireSettled(t, roundGas)
 	})
 }
 
-// A delay of 5 s in the second poll makes the settlement repeat its steps before it replaces the release.
-func TestSettlementWithHighTipFitsDocumentedBalance(t *testing.T) {
-	t.Parallel()
-	const tip = 25 * params.GWei
-	for _, pollDelay := range []time.Duration{0, 5 * time.Second} {
-		t.Run(pollDelay.String(), func(t *testing.T) {
-			runInVirtualTime(t, func(t *testing.T) {
-				f := newFixture(t, 1)
-				f.wallet.config.SettlementTip = tip
-				f.fundAccount(t, 1, params.Ether/20)
-				preparation, err := f.wallet.PrepareSweep(t.Context()) // empty blocks would lower the base fee
-				require.NoError(t, err)
-				f.addMessages(t, preparation, 1, 0, 1<<19)
-				var pollCount atomic.Int64
-				f.interceptMethod(t, "eth_chainId", func() string {
-					if pollCount.Add(1) == 2 {
-						time.Sleep(pollDelay)
-					}
-					return ""
-				})
-				transfers := f.replaceBatch(t)
+// The sweep with parameters of version 1 has left a released batch on account 2, and a staged one on account 3. Their
+// markers have the highest prices of that version.
+func TestPreparationSettlesBatchesOfParametersVersion1(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const keyCount, markerTip, markerFeeCap = 10, 100 << 20, 16 * params.GWei
+		f := newFixture(t)
+		encoded, err := rlp.EncodeToBytes([]any{[]uint{1, params.GWei}, [][]uint{{2, 0}, {3, 0}, {1, 0}}, f.wallet.addresses[0], uint(61_960)})
+		require.NoError(t, err)
+		batches := types.Transactions{f.signTransfer(f.wallet.keyring, 2, 0, 1, 1)}
+		for nonce := uint64(1); nonce < keyCount; nonce++ {
+			batches = append(batches, f.signTransfer(f.wallet.keyring, 2, nonce, markerTip, markerFeeCap), f.signTransfer(f.wallet.keyring, 3, nonce, markerTip, markerFeeCap))
+		}
+		require.NoError(t, addTransactions(f.node, batches))
+		f.restartWallet(t, protocol.Preparation{Parameters: append([]byte{1}, encoded...), State: []byte("{}")}, map[uint64]int{7<<32 | 1: keyCount, 7<<32 | 2: keyCount})
+		preparation := f.prepareSweep(t)
+		f.requireSettled(t, 2*keyCount*chain.GasPerKey)
+		for _, transaction := range batches {
+			require.False(t, f.node.HasMined(transaction.Hash()), "nonce %d", transaction.Nonce())
+		}
+		f.runRound(t, preparation, delayedKinds...)
+	})
+}
 
-				f.wallet.miningTimeout = pollInterval
-				require.ErrorContains(t, f.wallet.FinishSweep(t.Context()), "check that blocks are produced")
-				for _, transfer := range transfers {
-					require.True(t, f.hasTransaction(transfer), "the second settlement replaced nonce %d", transfer.Nonce())
-				}
-				f.produceBlocks(t, 1)
-				require.Equal(t, keyCount*chain.GasPerKey, f.node.SumGas(f.wallet.addresses))
+func TestSettlementLeavesNextSweepPending(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newUnfundedFixture(t, 1)
+		f.fundWallet(t, f.wallet, 2*layerCount, documentedBalance)
+		f.startSweep(t)
+		result := make(chan error)
+		go func() { result <- f.wallet.FinishSweep(t.Context()) }() // no block follows
+		time.Sleep(2 * pollInterval)
+		next, err := f.wallet.PrepareSweep(t.Context())
+		require.NoError(t, err)
+		next, err = f.wallet.PrepareRound(t.Context(), next, layerCount)
+		require.NoError(t, err)
+		round := f.signRound(t, next, originKinds...)
+		require.NoError(t, addTransactions(f.node, round))
+		require.NoError(t, <-result)
+		require.True(t, f.node.Pool.Has(round[0].Hash()))
+	})
+}
+
+// interceptTransfers answers the first transferCount transfers with the JSON member response, and keeps them from the node.
+func (f *fixture) interceptTransfers(t *testing.T, transferCount int64, response string) {
+	t.Helper()
+	var requestCount atomic.Int64
+	f.interceptMethod(t, "eth_sendRawTransaction", func() string {
+		if requestCount.Add(1) > transferCount {
+			return ""
+		}
+		return response
+	})
+}
+
+func TestTransfersAreSentAgainAfterGatewayFault(t *testing.T) {
+	t.Parallel()
+	for name, response := range map[string]string{"lost": successResponse, "rate limited": rateLimitResponse} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				f := newFixture(t)
+				preparation := f.startSweep(t)
+				f.interceptTransfers(t, 5, response)
+				f.runRound(t, preparation)
+				f.requireSettled(t, roundGas)
 			})
 		})
 	}
 }
 
-func (f *fixture) hasTransaction(transaction *types.Transaction) bool {
-	return f.node.Pool.Has(transaction.Hash())
+func TestSettlementEndsWithoutTransactionLookup(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.startSweep(t)
+		f.interceptMethod(t, "eth_getTransactionByHash", func() string { return `"error":{"code":-32601,"message":"method not found"}` })
+		result := make(chan error)
+		go func() { result <- f.wallet.FinishSweep(t.Context()) }()
+		time.Sleep(defaultMiningTimeout / 2) // the settlement repeats its transfers
+		require.NoError(t, f.runWithBlocks(t, func() error { return <-result }))
+		f.requireSettled(t, roundGas)
+	})
 }
 
-// replaceBatch runs FinishSweep without blocks until it has replaced the batch of account 1, and returns the transfers.
-func (f *fixture) replaceBatch(t *testing.T) types.Transactions {
-	t.Helper()
-	batch, _ := f.node.Pool.ContentFrom(f.wallet.addresses[0])
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	go func() {
-		defer cancel()
-		for slices.ContainsFunc(batch, f.hasTransaction) && ctx.Err() == nil {
-			time.Sleep(50 * time.Millisecond)
+func TestSettlementTimesOutIfAllTransfersAreLost(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.startSweep(t)
+		f.interceptTransfers(t, 1<<30, successResponse)
+		require.ErrorContains(t, f.finishSweep(t), "none of the 9 pending transactions was mined")
+	})
+}
+
+func TestSettlementErrorOmitsTextOfRejection(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.startSweep(t)
+		f.interceptTransfers(t, 1<<30, `"error":{"code":-32001,"message":"invalid key s3cr3t"}`)
+		err := f.wallet.FinishSweep(t.Context())
+		require.NotContains(t, fmt.Sprint(err), "s3cr3t")
+		require.ErrorContains(t, err, "JSON-RPC error -32001")
+	})
+}
+
+// A block precedes each transfer.
+func TestBlocksContainNoMessage(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.produceBlocks(t, 160)
+		round := f.signRound(t, f.startSweep(t), originKinds...)
+		f.interceptMethod(t, "eth_sendRawTransaction", func() string { f.produceBlocks(t, 1); return "" })
+		require.NoError(t, f.wallet.FinishSweep(t.Context()))
+		f.requireSettled(t, roundGas)
+		for _, transaction := range round {
+			require.False(t, f.node.HasMined(transaction.Hash()), "nonce %d", transaction.Nonce())
 		}
-	}()
-	require.ErrorIs(t, f.wallet.FinishSweep(ctx), context.Canceled)
-	transfers, _ := f.node.Pool.ContentFrom(f.wallet.addresses[0])
-	require.Len(t, transfers, keyCount)
-	return transfers
+	})
+}
+
+func TestReorganizationRelaysNoMarkedTransaction(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newUnfundedFixture(t, 1)
+		neighbor, rival := startNode(t, f.faucet.Genesis), startNode(t, f.faucet.Genesis)
+		f.followers = []*testnet.Node{neighbor, rival}
+		f.fundWallet(t, f.wallet, layerCount, documentedBalance)
+		f.followers = f.followers[:1]
+		f.startSweep(t)
+		require.NoError(t, f.finishSweep(t))
+		route, err := neighbor.ConnectTo(t.Context(), f.node, time.Millisecond)
+		require.NoError(t, err)
+		defer route.Close()
+
+		// The neighbor follows later, so it receives the dropped transactions from the node.
+		faucet := f.faucet.Keyring.GetAddress(1)
+		require.NoError(t, rival.Pool.Sync())
+		require.NoError(t, rival.Transfer(f.faucet.Keyring.GetKey(1), faucet, 1))
+		require.NoError(t, rival.ProduceBlock(t.Context(), f.node))
+		require.NoError(t, f.node.Pool.Sync())
+		pendingCount, _ := f.node.Pool.Stats()
+		require.Equal(t, layerCount*gossip.CutSequenceCount, pendingCount)
+		require.NoError(t, f.node.Transfer(f.faucet.Keyring.GetKey(1), faucet, 1)) // it crosses the link after them
+		require.Eventually(t, func() bool {
+			_, queued := neighbor.Pool.ContentFrom(faucet)
+			return len(queued) > 0
+		}, time.Minute, 10*time.Millisecond)
+		require.Zero(t, neighbor.GetPeakMarkedCount())
+	})
 }

@@ -12,8 +12,7 @@ import (
 	"gossipmap/geth/chain"
 )
 
-// defaultAccountCount batches of 7 transactions fit in the 5,120 pending slots of
-// a default pool, so they cause no eviction.
+// defaultAccountCount makes it unlikely that two clusters with one secret claim the same account.
 const defaultAccountCount = 700
 
 func newGenesisCommand() *cobra.Command {
@@ -62,7 +61,7 @@ func printAddresses(output io.Writer, secret []byte, accountCount int) error {
 }
 
 func addAccountsFlag(command *cobra.Command, accountCount *int) {
-	command.Flags().IntVar(accountCount, "accounts", defaultAccountCount, "number of accounts; each batch uses one")
+	command.Flags().IntVar(accountCount, "accounts", defaultAccountCount, "number of accounts; a sweep draws 3 funded ones")
 }
 
 func addRequiredSecretFlag(command *cobra.Command) func() ([]byte, error) {

@@ -13,24 +13,18 @@ import (
 	"gossipmap/server"
 )
 
-// maxLinkDelay allows for an announced transaction, which crosses its link 3 times and waits in queues.
-const maxLinkDelay = 5 * time.Second
-
-// baseQuietTime exceeds the period of batches without --max-link-stall, which is at most about 21 s.
-const baseQuietTime = 25 * time.Second
+// baseQuietTime exceeds the period of rounds without --max-link-stall, which is about 55 s at a block time of 12 s.
+const baseQuietTime = 75 * time.Second
 
 // baseClaimTime covers the spread of a claim to another cluster's node and back, without --max-link-stall.
 const baseClaimTime = 10 * time.Second
 
-// defaultMaxGas pays for about 260 batches of the largest size.
+// defaultMaxGas covers 190 rounds under Osaka, and 60 under Amsterdam.
 const defaultMaxGas = 60_000_000
 
-// getCapabilities selects receipts instead of exclusive channels, because a pending transaction never expires.
+// getCapabilities selects cut layers instead of exclusive channels, because a pending transaction never expires.
 func getCapabilities() protocol.Capabilities {
-	return protocol.Capabilities{
-		Receipts: true, RelayModel: "push-or-announce", MaxLinkDelay: maxLinkDelay, ResolveAddress: devp2p.ResolveAddress, GetPeerKey: devp2p.GetPeerKey,
-		ParseKey: devp2p.ParseKey,
-	}
+	return protocol.Capabilities{CutLayers: true, ResolveAddress: devp2p.ResolveAddress, GetPeerKey: devp2p.GetPeerKey, ParseKey: devp2p.ParseKey}
 }
 
 var errMissingRPCURL = errors.New("the leader has no --rpc-url, without which a sweep can neither find unused accounts nor settle them")
@@ -39,6 +33,10 @@ var errMissingRPCURL = errors.New("the leader has no --rpc-url, without which a 
 type refusingPreparer struct{}
 
 func (refusingPreparer) PrepareSweep(context.Context) (protocol.Preparation, error) {
+	return protocol.Preparation{}, errMissingRPCURL
+}
+
+func (refusingPreparer) PrepareRound(context.Context, protocol.Preparation, int) (protocol.Preparation, error) {
 	return protocol.Preparation{}, errMissingRPCURL
 }
 
@@ -66,10 +64,11 @@ func newCoordinatorCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		if config.MaxLinkStall, err = command.Flags().GetDuration("max-link-stall"); err != nil {
+		maxLinkStall, err := command.Flags().GetDuration("max-link-stall")
+		if err != nil {
 			return nil, err
 		}
-		config.QuietTime, config.ClaimTime = baseQuietTime+config.MaxLinkStall, baseClaimTime+config.MaxLinkStall
+		config.QuietTime, config.ClaimTime = baseQuietTime+2*maxLinkStall, baseClaimTime+maxLinkStall
 		return wallet.New(config, secret)
 	})
 	readSecret = addSecretFlag(command)

@@ -12,13 +12,12 @@ import (
 
 	"gossipmap/geth/chain"
 	"gossipmap/geth/devp2p"
-	"gossipmap/gossip"
 	"gossipmap/protocol"
 	"gossipmap/server"
 )
 
-// newProberCommand returns a prober that exits with an error at the first batch
-// without a funded account, because no later batch can succeed.
+// newProberCommand returns a prober that exits with an error if the coordinator has another secret,
+// because no sweep can then succeed.
 func newProberCommand() *cobra.Command {
 	var dialer cancellingDialer
 	command := server.NewProberCommand(func(_, _ string) (protocol.Dialer, error) { return dialer, nil })
@@ -60,14 +59,10 @@ func loadChain(genesisPath string, secret []byte) (*chain.Chain, error) {
 	return chain.New(&genesis, secret)
 }
 
-// cancellingDialer cancels the prober's context if its secret has no funded account.
+// cancellingDialer cancels the prober's context if its secret differs from that of the sweep.
 type cancellingDialer struct {
 	*devp2p.Dialer
 	cancel context.CancelCauseFunc
-}
-
-func (d cancellingDialer) IndexVersions(channel uint64, versions []gossip.Message) error {
-	return d.checkFunding(d.Dialer.IndexVersions(channel, versions))
 }
 
 func (d cancellingDialer) ConfigureSweep(parameters []byte) error {

@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -14,26 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/client"
-	"gossipmap/geth/chain"
 	"gossipmap/geth/testnet"
 	"gossipmap/gossip"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/leader/state"
-	"gossipmap/internal/measurement"
 	"gossipmap/internal/storage/archive"
 )
-
-// twoBatchGas admits two batches of the largest size.
-const twoBatchGas = 20 * chain.GasPerKey
-
-// runSweepToGasLimit returns the gas of a sweep that has released a batch before --max-gas refused it.
-func (d *deployment) runSweepToGasLimit(t *testing.T) uint64 {
-	t.Helper()
-	result, err := d.runSweep()
-	require.NoError(t, err)
-	require.Equal(t, measurement.RefusalCost, result.Record.ReasonCode, result.Record.Reason)
-	return result.Record.Cost
-}
 
 func (d *deployment) downloadBackup(t *testing.T) []byte {
 	t.Helper()
@@ -45,65 +30,41 @@ func (d *deployment) downloadBackup(t *testing.T) []byte {
 	return backup.Bytes()
 }
 
-// The backup precedes the sweep of the original cluster, which stops with unsettled batches.
+// The backup precedes the sweep of the original cluster, which stops with an unsettled round.
 func TestRestoredClusterRepeatsNoNonce(t *testing.T) {
-	d := newDeployment(t, loadTinyScenario(t), writeGenesis(t, userSecret, userCount), nil)
-	d.fundAccounts(t, fundedAccountCount)
-	d.startMapper(t)
-	d.startTraffic(t)
+	d := newTinyDeployment(t)
+	d.startCluster(t, testSecret)
 	backup := d.downloadBackup(t)
-	original, node := *d, d.network.ListNodes()[0]
-	go func() { _, _ = original.runSweep() }()
-	keyring := newKeyring(t, testSecret)
-	require.Eventually(t, func() bool { // account 3 is staged after the release of account 2
-		_, queued := node.Pool.ContentFrom(keyring.GetAddress(3))
-		return len(queued) > 0
-	}, 3*time.Minute, 100*time.Millisecond)
+	d.startSweep()
+	d.waitForRelease(t)
 	d.processes.Stop()
 
 	d.stateDirectory = t.TempDir()
 	require.NoError(t, archive.Restore(filepath.Join(d.stateDirectory, "c0"), bytes.NewReader(backup)))
 	d.startCluster(t, testSecret)
-	result, err := d.runSweep()
-	require.NoError(t, err)
-	require.Equal(t, measurement.OutcomePublished, result.Record.Outcome, result.Record.Reason)
-	report := d.scoreSnapshot(t, result.Record.Snapshot)
-	require.Empty(t, report.ListBrokenPromises())
-	require.Equal(t, d.config.Network.Links, report.Recall.Stable.Count)
+	d.checkCompleteMap(t, d.runSweep(t))
 }
 
 // Both chains have the same genesis and funding, so the accounts return to the nonces of the first sweep.
 func TestChainResetRepeatsNoSettlement(t *testing.T) {
-	first := newDeployment(t, loadTinyScenario(t), writeGenesis(t, userSecret, userCount), nil)
-	first.stateDirectory = t.TempDir()
-	runSettledSweep := func(d *deployment) {
-		d.fundAccounts(t, 20)
-		d.startMapper(t, "--max-gas", fmt.Sprint(twoBatchGas))
-		d.startTraffic(t)
-		d.checkSettlement(t, d.runSweepToGasLimit(t))
-	}
-	runSettledSweep(first)
-	for deadline := time.Now().Add(time.Minute); !bytes.Contains(first.downloadBackup(t), []byte(state.FinishedSweepKey)); time.Sleep(time.Second) {
+	d := newTinyDeployment(t)
+	d.stateDirectory = t.TempDir()
+	d.runSweepToGasLimit(t)
+	for deadline := time.Now().Add(time.Minute); !bytes.Contains(d.downloadBackup(t), []byte(state.FinishedSweepKey)); time.Sleep(time.Second) {
 		require.True(t, time.Now().Before(deadline), "no backup had the key %s within a minute", state.FinishedSweepKey)
 	}
-	first.processes.Stop()
+	d.processes.Stop()
 
-	privateChain, err := loadChain(first.genesisPath, []byte(testSecret))
-	require.NoError(t, err)
-	network, err := testnet.Start(testnet.Config{Scenario: first.config, Genesis: privateChain.Genesis})
-	require.NoError(t, err)
-	t.Cleanup(network.Close)
-	runSettledSweep(&deployment{config: first.config, genesisPath: first.genesisPath, network: network, stateDirectory: first.stateDirectory})
+	d.startNetwork(t)
+	d.runSweepToGasLimit(t)
 }
 
 // The directory moves an entry to another node while all probers are down.
 func TestRestartedProberDialsNoOtherNodeForEntry(t *testing.T) {
 	config := loadTinyScenario(t)
 	config.Faults = []scenario.Fault{{Action: scenario.ActionKill, Target: scenario.TargetProber, Count: config.Mapper.Probers}}
-	d := newDeployment(t, config, writeGenesis(t, testSecret, defaultAccountCount), nil)
-	privateChain, err := loadChain(d.genesisPath, []byte(testSecret))
-	require.NoError(t, err)
-	other, err := testnet.StartNode(privateChain.Genesis)
+	d := newDeployment(t, testnet.Config{Scenario: config})
+	other, err := testnet.StartNode(d.config.Genesis)
 	require.NoError(t, err)
 	defer other.Close()
 	var isMoved atomic.Bool
@@ -117,17 +78,15 @@ func TestRestartedProberDialsNoOtherNodeForEntry(t *testing.T) {
 		_ = json.NewEncoder(writer).Encode(listing) // the client detects a truncated document
 	}))
 	defer directory.Close()
-	d.startMapper(t, "--directory-url", directory.URL)
-	go func() { _, _ = d.runSweep() }() // the end of the test cancels it
-	node := d.network.ListNodes()[0]
-	waitForBatches(t, node, 1)
+	d.startCluster(t, testSecret, "--directory-url", directory.URL)
+	d.startSweep()
+	d.waitForRelease(t)
 
 	restart := d.processes.NewFault(0)
 	_, err = restart.Apply(d.ctx, nil)
 	require.NoError(t, err)
 	isMoved.Store(true)
 	require.NoError(t, restart.Revert(d.ctx))
-	laterAddress := newKeyring(t, testSecret).GetAddress(5) // at most 2 batches were queued at the restart
-	require.Eventually(t, func() bool { return node.Pool.PoolNonce(laterAddress) > 1 || other.GetPeakMarkedCount() > 0 }, 5*time.Minute, 100*time.Millisecond)
+	d.waitForRelease(t)
 	require.Zero(t, other.GetPeakMarkedCount(), "marked transactions at the other node")
 }

@@ -1,5 +1,5 @@
-# The network of `go test`. With fewer links, delay coverage falls below 95% by chance.
-name: go-ethereum-small
+# The network of the tests, which override its size. With fewer links, delay coverage falls below 95% by chance.
+name: go-ethereum
 network:
   peers: 24
   links: 120
@@ -8,4 +8,3 @@ network:
   churn: {links_per_hour: 0}
 mapper:
   probers: 4
-  max_link_delay: 5s  # an announced marker crosses its link 3 times and waits in queues
