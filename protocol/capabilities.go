@@ -6,8 +6,6 @@ import "time"
 type Capabilities struct {
 	// ExpiresChannels is true if peers drop idle channels. Proofs then exclude hidden relays.
 	ExpiresChannels bool
-	// Receipts is true if each Connection is a ReceiptQuerier, which excludes them too.
-	Receipts bool
 	// CutLayers maps the network with cut layers, which exclude hidden relays without expiry. It requires
 	// a RoundPreparer, a RoundConfigurer and CutConnections.
 	CutLayers bool

@@ -28,9 +28,6 @@ type Preparation struct {
 	CostUnit           string
 	// InitialCost is the cost of the preparation. It counts toward CostLimit and the reported cost.
 	InitialCost uint64
-	// DelayableReleaseReserve is the most that a release with DelayableRank can cost above KeyCost.
-	// It counts toward CostLimit, but not toward the reported cost.
-	DelayableReleaseReserve uint64
 	// State is only saved, and passed to a UsageRecorder.
 	State []byte
 }

@@ -82,9 +82,8 @@ type Watch struct {
 	// The last PaddingCount layers have only blockers, and are no part of the observation.
 	PaddingCount int `cbor:",omitempty"`
 	// Ranks holds LayerCount ranks for each of Peers.
-	Peers    []measurement.PeerIndex
-	Ranks    []uint32
-	Receipts *measurement.ReceiptPlan `cbor:",omitempty"`
+	Peers []measurement.PeerIndex
+	Ranks []uint32
 	// FirstKey, unless nil, starts a frame that ends with the release. The prober reports only the echoes of it that lack the release.
 	FirstKey *measurement.Key `cbor:",omitempty"`
 }
@@ -104,8 +103,6 @@ type Grant struct {
 	// No frame is sent after the lease ends at Deadline, or before NotBefore. A release of a batch is sent so that it arrives then.
 	NotBefore, Deadline time.Duration
 	Writes              []Write
-	// DelaysRelease makes each write call protocol.ReceiptQuerier.DelayRelease before its query.
-	DelaysRelease bool `cbor:",omitempty"`
 	// With Markers, each write has one layer, in which it replaces its peer's decoy by that peer's marker.
 	Markers map[measurement.PeerIndex]Marker `cbor:",omitempty"`
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func TestReusedChannelsDefaultToExclusiveChannels(t *testing.T) {
-	expiry, receipts := protocol.Capabilities{ExpiresChannels: true}, protocol.Capabilities{Receipts: true}
+	expiry, cutLayers := protocol.Capabilities{ExpiresChannels: true}, protocol.Capabilities{CutLayers: true}
 	parseConfig := func(capabilities protocol.Capabilities, arguments string) *Config {
 		var flags pflag.FlagSet
 		config := NewConfig(&flags, capabilities)
@@ -26,7 +26,7 @@ func TestReusedChannelsDefaultToExclusiveChannels(t *testing.T) {
 		{expiry, "", true},
 		{expiry, "--reused-channels=false", false},
 		{expiry, "--exclusive-channels=false", false},
-		{receipts, "", false},
+		{cutLayers, "", false},
 	} {
 		config := parseConfig(test.capabilities, test.arguments)
 		require.NoError(t, config.Resolve(), test)

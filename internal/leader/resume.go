@@ -33,7 +33,7 @@ func (c *Config) checkResumption(record *measurement.Sweep) *measurement.Refusal
 		return measurement.NewRefusal(measurement.RefusalSettings, "the sweep started with network-name %q, but the leader has %q", started.Network, configured.Network)
 	case started.Simulated != configured.Simulated:
 		return measurement.NewRefusal(measurement.RefusalSettings, "the sweep started with simulated-network=%t, but the leader has %t", started.Simulated, configured.Simulated)
-	case record.Settings.Receipts != c.Settings.Receipts || record.Settings.CutLayers != c.Settings.CutLayers:
+	case record.Settings.CutLayers != c.Settings.CutLayers:
 		return measurement.NewRefusal(measurement.RefusalSettings, "the sweep started with another peer protocol than the leader has")
 	}
 	return nil

@@ -49,7 +49,7 @@ func TestSweepResumesOnlyOnItsNetworkAndWithCurrentSafeguards(t *testing.T) {
 		"later release":                {editRecord(func(r *measurement.Sweep) { r.ProofRulesVersion++ }), "a later release"},
 		"other network name":           {func(s *script) { s.config.Provenance.Network = "mainnet" }, `but the leader has "mainnet"`},
 		"simulated network":            {func(s *script) { s.config.Provenance.Simulated = true }, "simulated-network=false"},
-		"other protocol":               {func(s *script) { s.config.Settings.Receipts = true }, "another peer protocol"},
+		"other protocol":               {func(s *script) { s.config.Settings.CutLayers = true }, "another peer protocol"},
 		"mirror with churn":            {setDirectory("mirror.csv", "abcduv"), ""},
 		"same location, churn":         {setDirectory("", "auvwxy"), ""},
 		"same location, new peers":     {setDirectory("", "uvwxyz"), "6 of its 6 entries are new"},

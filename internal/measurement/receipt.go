@@ -2,6 +2,8 @@ package measurement
 
 import "time"
 
+// This file has the records of receipt layers, which only the maps of releases before cut layers contain.
+
 // ReceiptPlan makes one layer of blockers a receipt layer. Its versions have equal rank, so
 // each peer rejects those of its neighbors, and the check asks it which ones it has rejected.
 type ReceiptPlan struct {
@@ -31,20 +33,13 @@ type ReceiptRecord struct {
 	Received []PeerIndex `json:"received"`
 }
 
-// NewReceiptRecord returns the record of a query. isReceived is parallel to partners.
-func NewReceiptRecord(peer PeerIndex, partners []PeerIndex, isReceived []bool) ReceiptRecord {
-	record := ReceiptRecord{Peer: peer, Received: []PeerIndex{}}
-	for index, partner := range partners {
-		if isReceived[index] {
-			record.Received = append(record.Received, partner)
-		}
-	}
-	return record
+// TimedReceipt is the answer to a receipt query at an origin, around the release of its delayed partners.
+type TimedReceipt struct {
+	_      struct{}      `cbor:",toarray"`
+	Answer ReceiptRecord `json:"answer"`
+	// At is the latest time at which the versions can have reached the origin.
+	At Microseconds `json:"at_us"`
 }
-
-// MinReceiptLead is the least time by which a peer must relay a receipt layer before its
-// partner to lead it. The peer's version then fills its hidden neighbors before the partner's can.
-const MinReceiptLead = 3500 * time.Millisecond
 
 // EchoTimes holds the cluster time of each peer's first echo of a batch.
 type EchoTimes map[PeerIndex]time.Time
@@ -66,11 +61,4 @@ func (t EchoTimes) keepEarliest(peer PeerIndex, at time.Time) {
 	if earliest, found := t[peer]; !found || at.Before(earliest) {
 		t[peer] = at
 	}
-}
-
-// HasLed reports whether both peers echoed the batch, and peer at least MinReceiptLead before partner.
-func (t EchoTimes) HasLed(peer, partner PeerIndex) bool {
-	first, hasFirst := t[peer]
-	second, hasSecond := t[partner]
-	return hasFirst && hasSecond && second.Sub(first) >= MinReceiptLead
 }

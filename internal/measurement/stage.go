@@ -22,8 +22,6 @@ const (
 	StageWait Stage = "wait"
 	// StageRefresh repeats the probes that should be recent at the instant.
 	StageRefresh Stage = "refresh"
-	// StageReceipts runs the receipt layers that precede the instant.
-	StageReceipts Stage = "receipts"
 	// StageControl proves each link on a control channel.
 	StageControl Stage = "control"
 	// StageBracket probes each link just before the instant, and again just after it, where links may reopen.

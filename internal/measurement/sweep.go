@@ -58,11 +58,10 @@ type Settings struct {
 	StrictProofs bool `json:"strict_proofs,omitempty"`
 	// CutLayers maps the network in rounds of cut layers, instead of batches of markers.
 	CutLayers bool `json:"cut_layers,omitempty"`
-	// Receipts requires each link to pass the peer protocol's receipt test.
-	Receipts bool `json:"receipts,omitempty"`
-	// MinReceiptLayers is the least number of receipt layers of any link. Earlier releases have 0, which counts as 16.
-	MinReceiptLayers int `json:"min_receipt_layers,omitempty"`
-	// MaxLinkStall is the longest stall of a link that the spacing of batches covers in a sweep with Receipts.
+	// Receipts and MinReceiptLayers are set only in maps of earlier releases, whose links have passed receipt layers.
+	Receipts         bool `json:"receipts,omitempty"`
+	MinReceiptLayers int  `json:"min_receipt_layers,omitempty"`
+	// MaxLinkStall is the longest stall of a link that the lead and the horizon of cut layers cover.
 	MaxLinkStall time.Duration `json:"max_link_stall_ns,omitempty"`
 	// HiddenPeers selects whether the sweep maps hidden peers. Earlier releases have "", which counts as HiddenPeersOff.
 	HiddenPeers HiddenPeerMode `json:"hidden_peers,omitempty"`

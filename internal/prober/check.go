@@ -77,9 +77,6 @@ func (p *Prober) applyCheck(check control.Check, isFleetSteady bool) {
 	slices.SortFunc(running.unsent, func(a, b scheduledQuery) int { return cmp.Compare(a.dueAt, b.dueAt) })
 	p.checks = append(p.checks, running)
 	p.sendDueQueries(running, now)
-	if batch.receipts != nil {
-		p.queryReceipts(batch)
-	}
 }
 
 // advanceChecks sends the queries that are due, and spools the observations that are complete.
@@ -184,22 +181,3 @@ func (q *checkQuery) handleAnswer(stream *Stream, held []bool, roundTrip time.Du
 }
 
 func (q *checkQuery) handleLoss(bool) { q.batch.unansweredCount-- }
-
-// queryReceipts asks only the peers that this prober has staged. The query of a second
-// prober would look like a receipt.
-func (p *Prober) queryReceipts(batch *batchRecorder) {
-	partnersByPeer := batch.receipts.GroupPartners()
-	slices.Sort(batch.receiptPeers)
-	for _, index := range slices.Compact(batch.receiptPeers) {
-		peer, partners := p.peersByIndex[index], partnersByPeer[index]
-		if peer == nil || !peer.isUsable() || len(partners) == 0 {
-			continue
-		}
-		batch.unansweredCount++
-		p.startReceiptQuery(batch, peer, partners, func(isReceived []bool) {
-			if batch.unansweredCount--; len(isReceived) == len(partners) {
-				batch.receiptRecords = append(batch.receiptRecords, measurement.NewReceiptRecord(index, partners, isReceived))
-			}
-		})
-	}
-}

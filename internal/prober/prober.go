@@ -37,9 +37,6 @@ type Runtime interface {
 	DialPeer(entry gossip.DirectoryEntry, stream *Stream)
 	// SpoolObservation starts to store observation. The runtime then passes it to SubmitObservation.
 	SpoolObservation(observation *measurement.Observation)
-	// QueryReceipts starts protocol.ReceiptQuerier.QueryReceipts. handleResult is a later
-	// event of the core, and gets nil after a failure.
-	QueryReceipts(connection protocol.Connection, own gossip.Message, others []gossip.Message, handleResult func([]bool))
 	// RemoveObservation starts to delete a spooled observation.
 	RemoveObservation(id measurement.ObservationID)
 }
@@ -136,7 +133,6 @@ func (p *Prober) HandleTick(lag time.Duration) {
 	p.refillQuota()
 	p.advanceWrites(now)
 	p.advanceChecks(now)
-	p.advanceReceiptPolls(now)
 	if p.round != nil {
 		p.round.advance(now)
 	}

@@ -41,12 +41,6 @@ type batchRecorder struct {
 	// horizonBatches is parallel to horizons.
 	horizonBatches []*batchRecorder
 	horizons       []measurement.HorizonRecord
-
-	receipts       *measurement.ReceiptPlan
-	receiptPeers   []measurement.PeerIndex
-	receiptRecords []measurement.ReceiptRecord
-	receiptPolls   []*receiptPoll
-	timedReceipts  []measurement.TimedReceipt
 }
 
 type batchPeer struct {
@@ -66,7 +60,7 @@ type peerTrace struct {
 
 func newBatchRecorder(watch *control.Watch, slotCount int, now time.Duration) *batchRecorder {
 	return &batchRecorder{
-		Slot: watch.Slot, id: watch.Batch, layerCount: watch.LayerCount, firstKey: watch.FirstKey, receipts: watch.Receipts, epoch: now,
+		Slot: watch.Slot, id: watch.Batch, layerCount: watch.LayerCount, firstKey: watch.FirstKey, epoch: now,
 		peers: make([]batchPeer, slotCount), observedLayers: measurement.LayerMask(uint64(1)<<(watch.LayerCount-watch.PaddingCount) - 1),
 	}
 }
@@ -145,7 +139,6 @@ func (b *batchRecorder) recordEcho(stream *Stream, message *gossip.Message, rece
 	if trace.EchoAt == 0 {
 		trace.EchoAt, trace.isEchoInexact = b.getOffset(received), received.IsUpperBound
 		stream.peer.prober.updates.addEvent(control.UpdateReleased, b.id, 0, received.At-stream.getLeg(), peer)
-		b.scheduleReceiptPoll(peer, received.At)
 	}
 }
 
@@ -181,7 +174,7 @@ func (b *batchRecorder) buildObservation(hello control.Hello, scope control.Scop
 		Sweep: scope.Sweep, Batch: b.id, Prober: hello.Name, Incarnation: hello.Incarnation,
 		ReleaseLag: summarizeLags(b.releaseLags), MarkerLag: summarizeLags(b.markerLags),
 		Epoch: b.epoch, EpochTime: scope.ClockOrigin.Add(b.epoch), StagedHits: b.stagedHits,
-		Horizons: b.horizons, Receipts: b.receiptRecords, TimedReceipts: b.timedReceipts,
+		Horizons: b.horizons,
 	}
 	traces := make([]*peerTrace, 0, len(b.peers))
 	for index := range b.peers {

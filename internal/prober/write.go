@@ -94,9 +94,6 @@ func (w *write) trySend() bool {
 	if w.batch != nil {
 		w.batch.recordWrite(w, peer.stream)
 	}
-	if w.grant.DelaysRelease {
-		peer.stream.delayRelease(w.batch)
-	}
 	p.sendFrame(w, peer, messages, query, now)
 	return true
 }
@@ -125,14 +122,10 @@ func (w *write) handleAnswer(stream *Stream, held []bool, roundTrip time.Duratio
 		return
 	}
 	w.batch.recordInjection(w.grant, w.Write, stream, held, roundTrip, received)
-	if w.batch.receipts != nil && w.Layers.Contains(w.batch.receipts.Layer) {
-		w.batch.receiptPeers = append(w.batch.receiptPeers, w.Peer)
-	}
 	if !w.Release && !slices.Contains(held[1:], false) {
 		updates.addEvent(control.UpdateStaged, w.batch.id, 0, received.At, w.Peer)
 	}
 	if held[0] {
-		w.batch.scheduleReceiptPoll(w.Peer, received.At) // the injector of the release gets no echo
 		updates.addEvent(control.UpdateReleased, w.batch.id, 0, received.At-stream.getLeg(), w.Peer)
 	} else if stored := packBits(held[1:]) & uint64(w.Layers); stored != 0 && stored != uint64(w.Layers) && !w.mayFollowGap() {
 		w.prober.anomalies.IncompleteWriteCount++

@@ -15,7 +15,6 @@ import (
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep"
 	"gossipmap/internal/sweep/delay"
-	"gossipmap/internal/sweep/receipt"
 	"gossipmap/internal/timing"
 	"gossipmap/protocol"
 )
@@ -44,18 +43,14 @@ func (b *binder) defineAll(s *measurement.Settings, capabilities protocol.Capabi
 		"how long sweeps reuse channels after one has found a peer that keeps them")
 	defineNumber(b, f.DurationVar, &s.HiddenPeerTime, "hidden-peer-time", 0, 0, min(time.Hour, s.MaxWindow/2),
 		"prolong the sweep until it has searched this long for hidden peers, or finds no more (default: only its idle time)")
-	if capabilities.Receipts {
-		defineNumber(b, f.IntVar, &s.MinReceiptLayers, "min-receipt-layers", receipt.DefaultLayerCount, 0, receipt.DefaultLayerCount,
-			"receipt layers that every link must pass; values below 16 count as 16, and values below the default admit slow hidden paths more often")
-	}
-	if capabilities.Receipts || capabilities.CutLayers {
+	if capabilities.CutLayers {
 		defineNumber(b, f.DurationVar, &s.MaxLinkStall, "max-link-stall", timing.MaxLinkStall, 0, timing.MaxLinkStall,
 			"longest stall of a link that proofs and absences allow for; each round takes twice this much longer")
 	}
 	if f == nil {
 		return
 	}
-	f.BoolVar(&s.ExclusiveChannels, "exclusive-channels", capabilities.ExpiresChannels || !capabilities.Receipts && !capabilities.CutLayers,
+	f.BoolVar(&s.ExclusiveChannels, "exclusive-channels", capabilities.ExpiresChannels || !capabilities.CutLayers,
 		"prove links on channels that have expired at hidden relays; false waives that defense where peers expire no channel")
 	f.BoolVar(&s.ReusedChannels, "reused-channels", s.ExclusiveChannels,
 		"with exclusive channels, also exclude hidden relays that keep channels; false saves about 12 minutes, and assumes that hidden peers expire channels")
@@ -64,7 +59,7 @@ func (b *binder) defineAll(s *measurement.Settings, capabilities protocol.Capabi
 		"infer the peers that accept no prober: on, off, or auto, which is off while the opt-out list has an entry")
 	f.StringVar(&s.Planner, "planner", "", "planning strategy (default: adaptive)")
 	f.StringVar(&s.RelayModel, "relay-model", capabilities.RelayModel, "how peers relay, for delay estimates (default: immediately)")
-	s.Receipts, s.CutLayers = capabilities.Receipts, capabilities.CutLayers
+	s.CutLayers = capabilities.CutLayers
 }
 
 func defineNumber[T cmp.Ordered](b *binder, addFlag func(*T, string, T, string), value *T, name string, initial, low, high T, usage string) {
@@ -97,7 +92,7 @@ func Resolve(s *measurement.Settings) error {
 		return errors.New("reused_channels is true, but exclusive_channels is false")
 	}
 	var b binder
-	if b.defineAll(s, protocol.Capabilities{Receipts: s.Receipts, CutLayers: s.CutLayers}); b.err != nil {
+	if b.defineAll(s, protocol.Capabilities{CutLayers: s.CutLayers}); b.err != nil {
 		return b.err
 	}
 	return sweep.ValidateSettings(*s)

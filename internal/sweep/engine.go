@@ -16,7 +16,6 @@ import (
 	"gossipmap/internal/sweep/delay"
 	"gossipmap/internal/sweep/infer"
 	"gossipmap/internal/sweep/plan"
-	"gossipmap/internal/sweep/receipt"
 	"gossipmap/snapshot"
 )
 
@@ -34,10 +33,9 @@ type Ready struct {
 // Engine runs one sweep. Its methods must not be called concurrently.
 type Engine struct {
 	record measurement.Sweep
-	// state, estimator, receipts and timing hold what the events have shown.
+	// state, estimator and timing hold what the events have shown.
 	state     infer.State
 	estimator *delay.Estimator
-	receipts  *receipt.Tracker
 	timing    plan.Timing
 	// pairs is nil in a sweep without channel pairs.
 	pairs *pairProofs
@@ -81,7 +79,6 @@ func New(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (*E
 		record:    record,
 		state:     *infer.NewState(record.Settings),
 		estimator: delay.NewEstimator(record.Settings),
-		receipts:  receipt.NewTracker(record.Settings),
 		planner:   layerPlanner{Planner: planner, budget: record.Settings.Budget},
 		random:    rand.New(rand.NewPCG(seed, uint64(record.ID))),
 	}
@@ -127,13 +124,11 @@ func (e *Engine) Apply(event measurement.Event) {
 		e.planner.budget = cmp.Or(event.Calibration.Budget, e.planner.budget)
 	case event.Instant != nil:
 		e.markBatchesBeforeInstant()
-		e.receipts.SetInstant(*event.Instant)
 		e.estimator.AddInstant(*event.Instant)
 		e.remeasurement = repetition{}
 	case event.Result != nil:
 		e.lastProofBatch = event.Result.Batch.ID
 		e.removeBatchesUpTo(e.lastProofBatch)
-		e.receipts.AddResult(event.Result)
 		e.planner.suspects.recordOutcomes(&e.state)
 	}
 	if e.pairs != nil {

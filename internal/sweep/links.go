@@ -117,7 +117,7 @@ func (e *Engine) collectProvedLinks() ([]provedLink, int) {
 		var count int64
 		for index := start; index < end; index++ {
 			link := &links[index]
-			if peers.Contains(link.A) && peers.Contains(link.B) && e.receipts.IsConfirmed(link.A, link.B) && !e.hasTransitMismatch(link.History) {
+			if peers.Contains(link.A) && peers.Contains(link.B) && !e.hasTransitMismatch(link.History) {
 				proofs = e.state.AppendConfirmedProofs(proofs[:0], link.History)
 				e.citeProofs(link, proofs)
 			}

@@ -40,7 +40,7 @@ func (e *Engine) describeProgress() measurement.Progress {
 		progress.Phase, progress.ProvedTwice = PhaseProveAgain, s.work.linkCount-s.work.notProvedTwiceCount
 	}
 	if elapsed := e.state.GetTime().Sub(e.record.StartedAt).Seconds(); s.pace.hasProbed() && elapsed > 0 {
-		secondsLeft := s.addReceiptTime(s.estimateSecondsLeft() + s.estimateRediscoverySeconds())
+		secondsLeft := s.estimateSecondsLeft() + s.estimateRediscoverySeconds()
 		if !math.IsInf(secondsLeft, 1) {
 			progress.RemainingSeconds = math.Ceil(secondsLeft)
 		}

@@ -27,9 +27,6 @@ func (e *Engine) gradeSnapshot(result *snapshot.Snapshot, proved *provedMap) sna
 	for _, reason := range proved.delayReasons {
 		quality.AddReason(draft.ImpreciseDelays, "%s", reason)
 	}
-	if count := len(e.receipts.ListFailedPeers()); count > 0 {
-		quality.AddReason(draft.MissingLinks, "%d peers failed the receipt test, so their links are undecided", count)
-	}
 	if e.isExclusionDoubtful(proved) {
 		quality.AddReason(draft.FalseLinks,
 			"pairs that had failed passed again in exclusive batches: peers redial, or a hidden relay keeps channels longer than measured")

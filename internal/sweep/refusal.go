@@ -11,7 +11,6 @@ const (
 	RefusalMalformedEvent measurement.RefusalCode = "malformed_event"
 	RefusalExclusion      measurement.RefusalCode = "exclusion_failed"
 	RefusalFalseLinks     measurement.RefusalCode = "too_many_false_links"
-	RefusalReceipts       measurement.RefusalCode = "receipt_test_failed"
 	RefusalDelays         measurement.RefusalCode = "delay_estimation_failed"
 )
 
@@ -40,9 +39,6 @@ func (e *Engine) checkMeasurements() error {
 	}
 	if e.countPeers(e.state.HasEchoed) == 0 {
 		return measurement.NewRefusal(measurement.RefusalEvidence, "none of the %d listed peers echoed a marked message", e.state.GetRoster().CountListed())
-	}
-	if err := e.receipts.CheckPeers(); err != nil {
-		return measurement.NewRefusal(RefusalReceipts, "%v", err)
 	}
 	listedCount := e.countPeers(e.isListedPeer)
 	for condition, description := range map[carrier.Condition]string{ // at most one has a majority

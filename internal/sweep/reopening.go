@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"gossipmap/internal/sweep/infer"
-	"gossipmap/internal/sweep/receipt"
 )
 
 const (
@@ -33,22 +32,9 @@ type churnRates struct {
 	hasExcessReturns bool
 }
 
-func measureChurn(state *infer.State, receipts *receipt.Tracker, exclusiveOnly bool) infer.Churn {
-	churn := state.MeasureChurn(exclusiveOnly)
-	if receipts != nil { // a pair that a relay has carried looks like a link that closed, so only receipts observe links
-		churn.LinkSeconds = min(churn.LinkSeconds, float64(len(churn.Links))*state.GetTime().Sub(receipts.GetStartTime()).Seconds())
-		for _, closed := range churn.ClosedLinks {
-			if !receipts.WasLink(receipt.Pair{closed.A, closed.B}) {
-				churn.ClosureCount--
-			}
-		}
-	}
-	return churn
-}
-
 func estimateChurnRates(e *Engine, exclusiveOnly bool) churnRates {
 	state := &e.state
-	churn := measureChurn(state, e.receipts, e.receipts == nil && (exclusiveOnly || state.IsRelayDetected()))
+	churn := state.MeasureChurn(exclusiveOnly || state.IsRelayDetected())
 	rates := churnRates{closureRate: estimateClosureRate(&churn), sample: newClosureSample(churn), odds: newPairHistogram(churn.Links, state.GetPeerCount())}
 	// The returns themselves are too few for a rate, unless peers redial their neighbors.
 	expectedCount := rates.convertOdds(rates.odds.getMeanOdds()) * churn.ClosedSeconds

@@ -13,7 +13,7 @@ const minFalseLinksPerRelay = 1.0
 const reopenedCountMargin = 1.5
 
 func (e *Engine) isDefenseWaived() bool {
-	return !e.record.Settings.ExclusiveChannels && !e.record.Settings.Receipts
+	return !e.record.Settings.ExclusiveChannels
 }
 
 // isExclusionDoubtful reports whether pairs that may have failed because a hidden relay
@@ -29,7 +29,7 @@ func (e *Engine) selectMappedPeers() pairs.Set {
 // estimateRisk returns the estimates of proved, or an error if they exceed max_false_links.
 func (e *Engine) estimateRisk(proved *provedMap) (snapshot.Coverage, error) {
 	relayCount := e.state.EstimateRelayCount(e.selectMappedPeers())
-	relayedCount, reopenedCount := e.receipts.EstimateFalseLinks(), sumRisks(proved.links)
+	relayedCount, reopenedCount := 0.0, sumRisks(proved.links)
 	if e.isDefenseWaived() || e.isExclusionDoubtful(proved) {
 		// A relay that always copies one neighbor links it to each of the others.
 		relayedCount = relayCount * max(minFalseLinksPerRelay, e.getMeanDegree())

@@ -57,7 +57,7 @@ func needsChurnSample(s *sequencer) bool {
 	if err != nil {
 		return false
 	}
-	target := sampledRiskShare*(s.record.Settings.MaxFalseLinks-proved.twoPathRisk) - s.receipts.EstimateFalseLinks()
+	target := sampledRiskShare * (s.record.Settings.MaxFalseLinks - proved.twoPathRisk)
 	return sumRisks(proved.links)-proved.twoPathRisk > target && proved.likelyRisk-proved.twoPathRisk < maxSampledRiskRatio*target &&
 		proved.closureRateBound > minBoundRatio*proved.churn.closureRate
 }

@@ -39,7 +39,7 @@ func chooseStarLoadLimit(s *sequencer) float64 {
 	for peer := range measurement.PeerIndex(table.GetPeerCount()) {
 		maxDegree = max(maxDegree, len(table.GetNeighbors(peer)))
 	}
-	if s.record.Settings.StrictProofs || s.record.Settings.Receipts || float64(maxDegree) <= passLayerCount+starOverheadLayerCount {
+	if s.record.Settings.StrictProofs || float64(maxDegree) <= passLayerCount+starOverheadLayerCount {
 		return 0
 	}
 	return max(strictLoadLimit, passLayerCount/2)

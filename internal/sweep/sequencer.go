@@ -62,10 +62,9 @@ type sequencer struct {
 	needsFullSurvey, needsProofOrder bool
 
 	// The next fields belong to single stages. rediscovery is nil until that work has started for the objective.
-	refresh       refreshState
-	earlyReceipts earlyReceiptState
-	rediscovery   *rediscoveryState
-	sampling      samplingState
+	refresh     refreshState
+	rediscovery *rediscoveryState
+	sampling    samplingState
 	// starLoadLimit is the number of outstanding requests above which a peer gets stars, or 0 for none.
 	starLoadLimit float64
 
@@ -124,7 +123,7 @@ func (s *sequencer) updateWork() {
 		s.pairs.trend.recordCount(s.work.undecidedPairCount)
 	}
 	s.pace.recordWork(s.work, s.needsFullSurvey)
-	s.stall.recordWork(&s.pace, s.work, s.receipts.GetProgress())
+	s.stall.recordWork(&s.pace, s.work)
 	s.needsFullSurvey, s.needsProofOrder = false, false
 }
 

@@ -5,7 +5,7 @@ import "gossipmap/internal/measurement"
 // This file is the state machine of a sweep. The stages from back-off to fill precede it, and belong to the executor.
 //
 //	with channel pairs:  discover -> screen -> wait -> refresh -> screen -> control -> [bracket] -> instant
-//	without:             discover -> wait -> refresh -> [receipts] -> instant
+//	without:             discover -> wait -> refresh -> instant
 //	after the instant:   [bracket or stars] -> prove -> finish -> rediscover -> prove -> finish -> [sample] -> publish
 //
 // With channel pairs, the stage prove includes the work of stars and rediscover. A sweep with exclusive channels first runs the
@@ -33,8 +33,6 @@ func (s *sequencer) getStageRule() stageRule {
 		return stageRule{enterPairRefresh, listPairRefreshDemand}
 	case s.stage == measurement.StageRefresh:
 		return stageRule{enterRefresh, listRefreshDemand}
-	case s.stage == measurement.StageReceipts:
-		return stageRule{enterReceipts, listReceiptDemand}
 	case s.stage == measurement.StageControl:
 		return stageRule{enterControl, listControlDemand}
 	case s.stage == measurement.StageBracket:
@@ -110,14 +108,10 @@ func (s *sequencer) chooseStageWithPairs() measurement.Stage {
 }
 
 func (s *sequencer) chooseStageWithoutPairs() measurement.Stage {
-	afterFirstProofs := measurement.StageInstant
-	if s.record.Settings.Receipts {
-		afterFirstProofs = measurement.StageReceipts
-	}
 	next := s.stage
 	switch stage := s.stage; {
 	case stage == measurement.StageDiscover && s.stall.isStalled():
-		next = afterFirstProofs
+		next = measurement.StageInstant
 	case stage == measurement.StageDiscover && isDiscoveryComplete(s):
 		next = measurement.StageWait
 	case stage == measurement.StageWait && getWaitTimeLeft(s) <= 0:
@@ -125,8 +119,6 @@ func (s *sequencer) chooseStageWithoutPairs() measurement.Stage {
 	case stage == measurement.StageRefresh && isRefreshEarly(s):
 		next = measurement.StageWait
 	case stage == measurement.StageRefresh && isRefreshOver(s):
-		next = afterFirstProofs
-	case stage == measurement.StageReceipts && areEarlyReceiptsOver(s):
 		next = measurement.StageInstant
 	}
 	if next == measurement.StageInstant {

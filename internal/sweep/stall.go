@@ -46,11 +46,11 @@ func newStallDetector(plannedBatchCount int) stallDetector {
 	return stallDetector{progressBatchCount: plannedBatchCount}
 }
 
-// recordWork adds a survey. receiptProgress counts the steps of receipt tests so far.
-func (d *stallDetector) recordWork(measured *pace, current *work, receiptProgress int) {
+// recordWork adds a survey.
+func (d *stallDetector) recordWork(measured *pace, current *work) {
 	sample := measured.getLatest()
 	// The return of a missing peer is a gain, because it may have to wait for a new channel.
-	sample.remainingCount += float64(current.missingEndCount - len(current.recheckLinks) - receiptProgress)
+	sample.remainingCount += float64(current.missingEndCount - len(current.recheckLinks))
 	previous, previousMinimum := sample, sample.remainingCount
 	d.discountDepartures(current)
 	if len(d.recent) > 0 {

@@ -30,7 +30,7 @@ func TestPhaseEndsOnlyWithoutNetGain(t *testing.T) {
 			current := &work{awaited: pairs.NewFullSet(peerCount - departureCount), linkCount: linkCount, undecidedPairCount: int64(pairCount - decidedCount)}
 			measured.addBatch(&measurement.Batch{Plan: measurement.Plan{Layers: make([]measurement.Layer, 1)}, ReleasedAt: time.Unix(int64(index), 0)}, false)
 			measured.recordWork(current, index == 0)
-			detector.recordWork(&measured, current, 0)
+			detector.recordWork(&measured, current)
 			isStalled = isStalled || detector.isStalled()
 		}
 		assert.Equal(t, test.isStalled, isStalled, name)
@@ -44,7 +44,7 @@ func TestTimingBatchesDoNotEndAPhase(t *testing.T) {
 	for index := range 200 {
 		measured.addBatch(&measurement.Batch{Plan: timed, ReleasedAt: time.Unix(int64(index), 0)}, false)
 		measured.recordWork(current, index == 0)
-		detector.recordWork(&measured, current, 0)
+		detector.recordWork(&measured, current)
 	}
 	assert.False(t, detector.isStalled())
 	assert.False(t, detector.isBlocked())
@@ -68,7 +68,7 @@ func TestPhaseWaitsForTheExclusionOfAVanishedMember(t *testing.T) {
 			current := &work{linkCount: 170, linkWork: linkWork{unfinishedCount: 6}, vanishedMembers: test.listMembers(second)}
 			measured.addBatch(&measurement.Batch{Plan: measurement.Plan{Layers: make([]measurement.Layer, 1)}, ReleasedAt: time.Unix(int64(second), 0)}, false)
 			measured.recordWork(current, second == 0)
-			detector.recordWork(&measured, current, 0)
+			detector.recordWork(&measured, current)
 		}
 		assert.InDelta(t, test.expectedSeconds, second, 5, name)
 	}

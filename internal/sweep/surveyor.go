@@ -114,7 +114,7 @@ func (v *surveyor) surveyWork(s *sequencer, isNewObjective bool) *work {
 		awaited:  v.selectAwaitedPeers(state),
 		usable:   s.selectUsableMembers(),
 	}
-	v.addChanged(state, isNewObjective || s.record.Settings.Receipts) // receipts change no history
+	v.addChanged(state, isNewObjective)
 	survey.surveyPendingLinks()
 	v.hints = slices.DeleteFunc(v.hints, survey.surveyHint)
 	survey.requireFollowUps()

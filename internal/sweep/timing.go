@@ -51,7 +51,7 @@ type timingTask struct {
 // messages cost money or must be known to probers in advance.
 func canDeferMarkers(e *Engine) bool {
 	settings := &e.record.Settings
-	return settings.ExclusiveChannels && !settings.Receipts && settings.RelayModel != delay.RelayPushOrAnnounce &&
+	return settings.ExclusiveChannels && settings.RelayModel != delay.RelayPushOrAnnounce &&
 		e.state.GetTable().GetCandidateCount() >= delay.MinGradedLinkCount
 }
 

@@ -128,8 +128,6 @@ const (
 	MinSpreadTime    = 600 * time.Millisecond
 	StragglerTimeout = 200 * time.Millisecond
 	MaxSpreadTime    = 5 * time.Second
-	// ReceiptSpreadTime replaces MinSpreadTime in a sweep with receipt tests.
-	ReceiptSpreadTime = 2 * time.Second
 	// MaxCheckDelay limits how long a check waits for the end of a wave.
 	MaxCheckDelay = time.Second
 	// ObservationTimeout is how long a batch waits for a responsive prober's observation.

@@ -20,7 +20,7 @@ func TestDurationsKeepTheirOrder(t *testing.T) {
 		"a witness can repeat a stalled write":       {Lease + CreditReturn + TakeoverTimeout, StagingTimeout, MaxStagedTime},
 		"credits outlast a stalled connection":       {CloseTimeout, gossip.IdleTimeout, StalledWriteLifetime, GrantLifetime},
 		"a check with unanswered queries is awaited": {AnswerTimeout, ObservationTimeout},
-		"stragglers wait for gossip":                 {WaveTime, MinSpreadTime, ReceiptSpreadTime, MaxSpreadTime},
+		"stragglers wait for gossip":                 {WaveTime, MinSpreadTime, MaxSpreadTime},
 		"a lost peer is dialed again in time":        {MinRedialInterval, MaxRedialInterval, ReassignTimeout + MaxRedialInterval, ReconnectTimeout / 2},
 	} {
 		assert.IsIncreasing(t, durations, reason)

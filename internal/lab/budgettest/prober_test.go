@@ -11,7 +11,6 @@ import (
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/prober"
 	"gossipmap/internal/timing"
-	"gossipmap/protocol"
 )
 
 // testProber holds the state that outlasts a restart.
@@ -78,9 +77,4 @@ func (p *proberProcess) SpoolObservation(observation *measurement.Observation) {
 
 func (p *proberProcess) RemoveObservation(id measurement.ObservationID) {
 	p.spool = slices.DeleteFunc(p.spool, func(observation *measurement.Observation) bool { return observation.ID() == id })
-}
-
-// QueryReceipts fails, because the peers keep no receipts.
-func (p *proberProcess) QueryReceipts(_ protocol.Connection, _ gossip.Message, _ []gossip.Message, handleResult func([]bool)) {
-	p.scheduler.scheduleAfter(0, func() { handleResult(nil) })
 }

@@ -84,11 +84,6 @@ func (p *proberProcess) RemoveObservation(id measurement.ObservationID) {
 	}
 }
 
-// QueryReceipts fails, because emulated peers keep no receipts.
-func (p *proberProcess) QueryReceipts(_ protocol.Connection, _ gossip.Message, _ []gossip.Message, handleResult func([]bool)) {
-	p.scheduleEvent(0, func() { handleResult(nil) })
-}
-
 func (p *proberProcess) DialPeer(entry gossip.DirectoryEntry, stream *prober.Stream) {
 	if p.client != nil {
 		p.client.DialPeer(entry, stream)

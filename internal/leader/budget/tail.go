@@ -87,7 +87,7 @@ func (t *Tail) GetPathReserve(settings *measurement.Settings, peerCount int, now
 		lateness = max(lateness, t.Highest)
 	}
 	switch {
-	case settings.Receipts, peerCount > sparseInverse*(t.UnreachedCount+unseenPeerCount):
+	case peerCount > sparseInverse*(t.UnreachedCount+unseenPeerCount):
 		return 0
 	case isSmall && !isMeasured && settings.MaxLinkDelay >= slowPathLateness:
 		return settings.AbsenceHorizon

@@ -51,7 +51,7 @@ func (e *Executor) assignOpenSlot(b *batch, now time.Time) (isLast bool) {
 	c.tails = slices.DeleteFunc(c.tails, func(tail *batch) bool { return tail.IsVoid || tail.State == source.Finished && tail.release == nil })
 	isAlone := startAt.Sub(c.usedAt) > e.rules.expiry.Shortest/6 || len(e.batches) > 0 && e.batches[len(e.batches)-1].Batch.Members != nil
 	switch age := startAt.Sub(c.startedAt); {
-	case !b.isProbe() || e.sweep.Settings.Receipts || pacing.ShouldShareWindows(&e.guard) || isAlone:
+	case !b.isProbe() || pacing.ShouldShareWindows(&e.guard) || isAlone:
 		b.Slot.Channel, c.tails, isLast = e.allocateChannel(), nil, true
 	case len(c.tails) == 0 || len(c.tails) == 1 && age >= interval:
 		b.Slot.Channel = e.allocateChannel()

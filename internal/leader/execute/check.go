@@ -29,9 +29,6 @@ func (c checker) startChecks(now time.Time) {
 	}
 	// A hit is a proof only if the leader has heard of it before it sends the check.
 	b, hitTime := c.batches[index], min(c.record.Tail.GetLateness(now)*11/10, c.sweep.Settings.AbsenceHorizon)
-	if c.sweep.Settings.Receipts {
-		hitTime = b.getReceiptCheckDelay(&c.sweep.Settings)
-	}
 	overdue := min(now.Sub(b.spreadEndAt), now.Sub(b.markers.endAt)) - hitTime - c.fleet.GetEchoUncertainty() - timing.HeartbeatInterval
 	window := c.findSendWindow(now)
 	isNearWave := window.NotBefore.Sub(now) > c.getReleaseLead() ||

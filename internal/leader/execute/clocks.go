@@ -64,7 +64,7 @@ func (t *clockTest) addRelease(batch measurement.BatchID, epoch int) bool {
 
 // canTestClocks reports whether every peer can be an origin of b.
 func (r *releaser) canTestClocks(b *batch) bool {
-	return !r.sweep.Settings.Receipts && (b.isProbe() || b.Kind == source.KindSeed && r.rules.isReady && r.sweep.ReusesChannels())
+	return b.isProbe() || b.Kind == source.KindSeed && r.rules.isReady && r.sweep.ReusesChannels()
 }
 
 // needsOwner reports whether the owner must inject the release of b at peer.

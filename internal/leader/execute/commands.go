@@ -61,7 +61,7 @@ func (b *batch) sendWatch(prober *fleet.Prober, peers []measurement.PeerIndex) {
 	command := prober.GetCommand()
 	watch := &control.Watch{
 		Slot: b.Slot, Batch: b.Batch.ID, LayerCount: b.roles.layerCount, PaddingCount: b.PaddingCount,
-		Peers: peers, Ranks: b.roles.listRanks(peers), Receipts: b.Batch.Receipts,
+		Peers: peers, Ranks: b.roles.listRanks(peers),
 	}
 	if b.Kind.IsAtomic() {
 		watch.FirstKey = &b.Keys[0]

@@ -13,7 +13,7 @@ func (e *Executor) applyLimits(now time.Time) {
 	tail, slack := &e.record.Tail, budget.GetSlack(e.rules.jitter)
 	peerCount := int(e.rules.tested.Count())
 	reserve := tail.GetHitReserve(&e.sweep.Settings, peerCount, now)
-	window := gossip.FloodWindow + slack + getFetchDelay(&e.sweep.Settings)
+	window := gossip.FloodWindow + slack
 	e.guard.Limit, e.guard.Spacing = e.rules.budget, window+e.releaser.getClockMargin()
 	e.guard.Slack, e.guard.ReportSpacing = slack, window+e.getReleaseLead()
 	e.guard.HitReserve, e.guard.Lateness, e.guard.Rates = reserve, tail.GetLateness(now), &tail.Rates

@@ -142,11 +142,9 @@ func (r *releaser) releaseBatch(b *batch, release *budget.Release, now time.Time
 	b.Batch.Origins, b.Batch.PeerCount, b.Batch.ReleasedAt = nil, len(b.peers), r.anchor.Convert(now)
 	r.startSpreading(b, release, now)
 	r.scheduleMarkers(b)
-	if !r.sweep.Settings.Receipts { // a receipt test needs the planned origins
-		origins = r.chooseOrigins(b, origins, now)
-	}
+	origins = r.chooseOrigins(b, origins, now)
 	group := r.newReleaseGroup(b, now)
-	group.NotBefore = r.delayRelease(b, now)
+	group.NotBefore = b.release.StartAt
 	var originDelay time.Duration
 	for _, origin := range r.filterOrigins(b, previous, origins) {
 		if r.injectRelease(b, group, origin) {

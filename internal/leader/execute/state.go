@@ -48,9 +48,8 @@ type sweepRecord struct {
 	LastHorizonBatch measurement.BatchID
 	BatchCount       int
 	Cost             uint64
-	// ReservedCost is the most that the batches can cost above Cost. KeyCounts maps each channel to its charged keys.
-	ReservedCost uint64         `cbor:",omitempty"`
-	KeyCounts    map[uint64]int `cbor:",omitempty"`
+	// KeyCounts maps each channel to its charged keys.
+	KeyCounts map[uint64]int `cbor:",omitempty"`
 }
 
 // Config holds what an executor starts from.
@@ -166,7 +165,7 @@ func (e *Executor) restoreRecords(config Config, now time.Time) error {
 // that entry's messages can no longer count.
 func (e *Executor) restoreEntry(key string, config Config, now time.Time) error {
 	discardAfter := func(duration time.Duration, keys ...string) {
-		settledAt := config.PredecessorStoppedAt.Add(duration + e.sweep.Settings.AbsenceHorizon + e.sweep.Settings.MaxLinkStall + gossip.FloodWindow)
+		settledAt := config.PredecessorStoppedAt.Add(duration + e.sweep.Settings.AbsenceHorizon + gossip.FloodWindow)
 		e.obsoleteKeys, e.quietUntil = append(e.obsoleteKeys, keys...), clock.GetLater(e.quietUntil, settledAt)
 	}
 	switch {

@@ -8,7 +8,7 @@ import (
 )
 
 func TestSuspendedExecutorGrantsNoWrite(t *testing.T) {
-	s := newReceiptScript(t)
+	s := newScript(t)
 	b := s.addBatch(1)
 	s.SetSuspended(true)
 	s.advanceTime(2 * time.Second)

@@ -7,14 +7,6 @@ import (
 	"gossipmap/internal/measurement"
 )
 
-// chargePlan also reserves the worst case of a delayable release. A refusal ends the sweep.
-func (e *Executor) chargePlan(plan *measurement.Plan) *measurement.RefusalError {
-	if plan.Receipts != nil {
-		e.record.ReservedCost += e.preparation.DelayableReleaseReserve
-	}
-	return e.chargeBatch(len(plan.Layers))
-}
-
 // recordUsage saves the keys of b with its plan, and so before any of its messages is granted.
 func (e *Executor) recordUsage(b *batch) {
 	if e.preparation.KeyCost == 0 {

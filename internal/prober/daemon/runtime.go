@@ -41,22 +41,6 @@ func (r coreRuntime) RemoveObservation(id measurement.ObservationID) {
 	r.spool.queueChange(id, nil)
 }
 
-func (r coreRuntime) QueryReceipts(connection protocol.Connection, own gossip.Message, others []gossip.Message, handleResult func([]bool)) {
-	r.background.Go(func() {
-		ctx, cancel := context.WithTimeout(r.ctx, timing.AnswerTimeout)
-		defer cancel()
-		var isReceived []bool
-		if querier, isQuerier := connection.(protocol.ReceiptQuerier); isQuerier {
-			var err error
-			if isReceived, err = querier.QueryReceipts(ctx, own, others); err != nil {
-				r.config.Logger.Warn("receipt query failed", "error", err)
-				isReceived = nil
-			}
-		}
-		r.runLocked(func() { handleResult(isReceived) })
-	})
-}
-
 func (d *Daemon) convertTimestamp(timestamp protocol.Timestamp) prober.Timestamp {
 	return prober.Timestamp{At: timestamp.At.Sub(d.start.Local), IsUpperBound: timestamp.IsUpperBound}
 }

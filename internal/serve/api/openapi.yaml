@@ -602,7 +602,7 @@ components:
         alarm_retention_ns: {type: integer, format: int64}
         strict_proofs: {type: boolean}
         cut_layers: {type: boolean, description: The links come from cut layers.}
-        receipts: {type: boolean, description: Each link has passed the peer protocol's receipt test.}
+        receipts: {type: boolean, description: Set only in maps of earlier releases. Each link has passed receipt layers.}
         min_receipt_layers: {type: integer}
         max_link_stall_ns: {type: integer, format: int64}
         hidden_peers: {type: string, enum: [auto, "on", "off"]}

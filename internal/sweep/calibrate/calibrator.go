@@ -84,10 +84,9 @@ type entry struct {
 	// isStagingTested is true once this leader has sent a version of ListCommonVersions beside a witness.
 	isStagingTested bool
 
-	bump     bumpSearch
-	expiry   entryExpiry
-	storage  entryStorage
-	sentinel stagedSentinel
+	bump    bumpSearch
+	expiry  entryExpiry
+	storage entryStorage
 }
 
 // isAwaited reports whether e is untested, and has failed no test.
@@ -232,14 +231,12 @@ func (c *Calibrator) stepEntry(e *entry) {
 		case e.stage == stageBump:
 			if !c.hasUnattributedMessages() {
 				c.rewriteIdentity(e)
-				c.stepSentinel(e)
 				c.stepBump(e)
 			} else if e.identity.stored != c.state.Generation {
 				c.current.missingIdentityCount++
 			}
 		default:
 			c.rewriteIdentity(e)
-			c.stepSentinel(e)
 			c.stepExpiry(e)
 			c.stepStorage(e)
 			c.stepStagingTest(e)

@@ -22,7 +22,7 @@ func (c *Calibrator) requireMinLimitTest() {
 
 // NeedsMinLimitTest reports whether batches must wait for gap frames that look for a limit below Config.MinBudget.
 func (c *Calibrator) NeedsMinLimitTest() bool {
-	return c.state.Truncation.UntestedLimit != 0 && !c.config.Sweep.Settings.Receipts
+	return c.state.Truncation.UntestedLimit != 0
 }
 
 // HasFoundUnusableLimit reports whether a limit below Config.MinBudget is the reason for NeedsMinLimitTest.

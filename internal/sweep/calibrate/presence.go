@@ -81,7 +81,7 @@ func (c *Calibrator) RecordPresence(period int64) {
 
 // ExpirePresence repeats the presence test unless it, or a presence message of this cluster, is recent at now.
 func (c *Calibrator) ExpirePresence(now time.Time) {
-	if !c.config.Sweep.Settings.Receipts && measurement.GetPresencePeriod(now) >= max(c.state.PresencePeriod, c.presence.testedPeriod)+coveredPeriodCount {
+	if measurement.GetPresencePeriod(now) >= max(c.state.PresencePeriod, c.presence.testedPeriod)+coveredPeriodCount {
 		c.RepeatPresenceTest()
 	}
 }
@@ -94,10 +94,6 @@ func (c *Calibrator) IsNetworkOccupied() bool { return c.now < c.presence.occupi
 
 func (c *Calibrator) stepPresence() {
 	c.state.IsRestored = c.state.IsRestored && c.IsNetworkOccupied()
-	if c.config.Sweep.Settings.Receipts { // such a protocol has no channel that clusters share
-		c.presence.hasPassed = !c.IsNetworkOccupied()
-		return
-	}
 	test, period, availableCount := &c.presence, measurement.GetPresencePeriod(c.getTime()), 0
 	for index, e := range c.selectPresenceEntries() {
 		if !c.host.IsAvailable(e.Peer) {

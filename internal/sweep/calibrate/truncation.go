@@ -145,7 +145,7 @@ func (c *Calibrator) HasInheritedFrames() bool { return c.state.Truncation.IsInh
 
 // CountMissingFrames returns the number of truncation frames that must still precede the first batch.
 func (c *Calibrator) CountMissingFrames() int {
-	if index := slices.Index(c.state.Truncation.Frames[:], 0); index >= 0 && !c.config.Sweep.Settings.Receipts {
+	if index := slices.Index(c.state.Truncation.Frames[:], 0); index >= 0 {
 		return truncationFrameCount - index
 	}
 	return 0

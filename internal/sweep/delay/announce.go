@@ -69,19 +69,6 @@ func (c announceCalculator) measureRequestWaits() []float64 {
 	return waits
 }
 
-// wasMarkerStaged reports whether sink echoed the marker at sinkEcho together with the release, for which
-// the marker can have waited.
-func (b *batchReadings) wasMarkerStaged(sink, sinkEcho int32) bool {
-	for _, release := range b.echoes[sink] {
-		for _, hit := range b.echoes[sinkEcho] {
-			if release.exists() && hit.exists() && release.getConnection() == hit.getConnection() {
-				return toMilliseconds((hit.at - release.at).Duration().Abs()) < commonProcessingTime
-			}
-		}
-	}
-	return false
-}
-
 // computeDelay requires a link with at least one sample. It uses upper bounds only if there is no other sample.
 func (c announceCalculator) computeDelay(link linkSamples) snapshot.Delay {
 	if exact := slices.DeleteFunc(slices.Clone(link.samples), func(timing sample) bool { return timing.isUpperBound }); len(exact) > 0 {

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"gossipmap/internal/measurement"
 )
@@ -35,41 +34,6 @@ func TestAnnounceBoundsIncludeProcessingTime(t *testing.T) {
 		assert.GreaterOrEqual(t, actual.coverage, 0.95)
 		assert.LessOrEqual(t, actual.medianHalfWidth, 60+3*mean)
 	}
-}
-
-// delaySinkReleases releases a third of the sinks up to 4.3 s after a marker has reached them.
-func delaySinkReleases(results []*measurement.Result) {
-	for _, result := range results {
-		isSource := map[measurement.PeerIndex]bool{}
-		for _, observation := range result.Observations {
-			for _, hit := range observation.Hits {
-				isSource[hit.Source] = true
-			}
-		}
-		for _, observation := range result.Observations {
-			for index := range observation.Hits {
-				hit := &observation.Hits[index]
-				if random := rand.New(rand.NewPCG(uint64(result.Batch.ID), uint64(hit.Peer))); !isSource[hit.Peer] && random.IntN(3) == 0 {
-					hit.At += measurement.Microseconds(random.IntN(200_000) + 4_100_000*random.IntN(2))
-					observation.Peers[slices.IndexFunc(observation.Peers, func(record measurement.PeerRecord) bool { return record.Peer == hit.Peer })].EchoAt = hit.At
-				}
-			}
-		}
-	}
-}
-
-func TestMarkersThatAwaitedTheReleaseAreUpperBounds(t *testing.T) {
-	model := newSweepModel()
-	model.announcedShare = 0.3
-	sweep := generateSweep(model, 1)
-	delaySinkReleases(sweep.results)
-	asExactTimes := sweep.measureAccuracy(sweep.estimateDelays(t))
-	for _, result := range sweep.results {
-		result.Batch.Receipts = &measurement.ReceiptPlan{}
-	}
-	actual := sweep.measureAccuracy(sweep.estimateDelays(t))
-	assert.GreaterOrEqual(t, actual.coverage, 0.95)
-	assert.Less(t, actual.medianHalfWidth, 0.8*asExactTimes.medianHalfWidth)
 }
 
 func TestTransitsAreInterpreted(t *testing.T) {
@@ -114,25 +78,4 @@ func TestTransitsWithTwoAnnouncementsWidenBounds(t *testing.T) {
 	stalled := append(slices.Repeat([]float64{44}, 10), append(slices.Repeat([]float64{630}, 20), 3000, 9000)...)
 	assert.Less(t, calculator.interpretTransits(stalled, 1).Upper, 100.0, "two stalls among 32 transits")
 	assert.Less(t, calculator.interpretTransits([]float64{44, 45, 630, 631, 18000, 18500}, 1).Upper, 100.0, "stalls above any link's announcement")
-}
-
-// Every marker takes a fast hidden path beside its link, which only the timed receipts cross.
-func TestBoundsCoverSlowLinkBesideHiddenPath(t *testing.T) {
-	const linkDelay, relayAt = 700, 4_300_000
-	model := newSweepModel()
-	model.announcedShare = 0.5
-	sweep := generateSweep(model, 1)
-	proof := sweep.links[0][0]
-	require.Less(t, sweep.estimateDelays(t)[0].Upper, float64(linkDelay))
-	for index, transitMs := range []measurement.Microseconds{linkDelay + 300, linkDelay - 600, linkDelay + 20} { // the second echo is late
-		batch := *sweep.results[len(sweep.results)-1].Batch
-		batch.ID, batch.Plan = measurement.BatchID(1_000_000+index), measurement.Plan{Receipts: &measurement.ReceiptPlan{}}
-		sweep.results = append(sweep.results, &measurement.Result{Batch: &batch, Observations: []*measurement.Observation{{
-			Peers: []measurement.PeerRecord{{Peer: proof.Source, EchoAt: 1}, {Peer: proof.Sink, EchoAt: relayAt, RoundTrip: 1}},
-			TimedReceipts: []measurement.TimedReceipt{{
-				Answer: measurement.ReceiptRecord{Peer: proof.Source, Received: []measurement.PeerIndex{proof.Sink}}, At: relayAt + 1000*transitMs,
-			}},
-		}}})
-	}
-	require.InDelta(t, linkDelay+20, sweep.estimateDelays(t)[0].Upper, 1)
 }

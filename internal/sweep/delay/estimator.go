@@ -44,18 +44,15 @@ type Estimator struct {
 	maxJitter float64
 	// instants is in ascending order.
 	instants []time.Time
-	// directTransits holds the results of measurement.Result.CollectDirectTransits.
-	directTransits map[[2]measurement.PeerIndex][]time.Duration
 }
 
 // NewEstimator returns an estimator without data.
 func NewEstimator(settings measurement.Settings) *Estimator {
 	return &Estimator{
-		settings:       settings,
-		maxJitter:      math.Inf(1),
-		registry:       registry{clockIndexes: map[clockKey]int32{}},
-		directTransits: map[[2]measurement.PeerIndex][]time.Duration{},
-		batchIndexes:   map[measurement.BatchID]int32{},
+		settings:     settings,
+		maxJitter:    math.Inf(1),
+		registry:     registry{clockIndexes: map[clockKey]int32{}},
+		batchIndexes: map[measurement.BatchID]int32{},
 	}
 }
 
@@ -66,7 +63,7 @@ func (e *Estimator) AddResult(result *measurement.Result) {
 		return
 	}
 	builder := batchBuilder{registry: &e.registry, batch: &batchReadings{
-		ordinaryLayerCount: result.Batch.CountOrdinaryLayers(), hasDeferredLayers: result.Batch.HasDeferredLayers(), isExclusive: result.Batch.Members != nil, hasDelayedRelease: result.Batch.Receipts != nil,
+		ordinaryLayerCount: result.Batch.CountOrdinaryLayers(), hasDeferredLayers: result.Batch.HasDeferredLayers(), isExclusive: result.Batch.Members != nil,
 		releasedAt: result.Batch.ReleasedAt, unconfirmed: slices.Clone(result.Batch.Unconfirmed),
 		releaseLag: computeReleaseLag(result.Observations),
 		peerCount:  int32(result.Batch.PeerCount), echoes: make([]echo, result.Batch.PeerCount),
@@ -80,9 +77,6 @@ func (e *Estimator) AddResult(result *measurement.Result) {
 	}
 	if changes := builder.roundTripChanges; len(changes) > 0 {
 		e.roundTripChanges = append(e.roundTripChanges, summarizeChanges(changes))
-	}
-	for pair, transit := range result.CollectDirectTransits() {
-		e.directTransits[pair] = append(e.directTransits[pair], transit)
 	}
 	e.batchIndexes[result.Batch.ID] = int32(len(e.batches))
 	e.batches = append(e.batches, builder.batch)

@@ -59,8 +59,6 @@ type batchReadings struct {
 	releasedAt                     time.Time
 	ordinaryLayerCount             int
 	isExclusive, hasDeferredLayers bool
-	// hasDelayedRelease is true if the release does not travel with the markers.
-	hasDelayedRelease bool
 	// releaseLag is the result of computeReleaseLag.
 	releaseLag float64
 	// epochs holds Observation.Epoch, relative to clock.origin, by clock index.

@@ -70,7 +70,6 @@ func (e *Estimator) EstimateLinks(links [][]Transit, instant time.Time) (*Result
 			if link := &result.Links[index]; len(fit.links[index].samples) > 0 {
 				link.Delay, link.Status = estimateLink(index)
 				link.Delay = fit.coverRouteChanges(&fit.links[index], link.Delay, minRouteChange)
-				link.Delay = e.coverDirectTransits(links[index][0], link.Delay)
 			}
 		}
 	})

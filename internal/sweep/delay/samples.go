@@ -96,10 +96,9 @@ func (e *Estimator) findSample(transit Transit) (sample, bool) {
 		return sampleEnd{echo: index, isExact: batch.echoes[index][0].isExact(), hasTwoReadings: batch.echoes[index][1].exists()}
 	}
 	_, isUnconfirmed := slices.BinarySearch(batch.unconfirmed, transit.Source)
-	wasStaged := batch.hasDelayedRelease && batch.wasMarkerStaged(int32(transit.Sink), sinkEcho)
 	return sample{
 		source: newEnd(sourceEcho), sink: newEnd(sinkEcho), batch: batchIndex, class: class,
-		episodeLevel: 1, isUpperBound: isUnconfirmed && class == waveClass || wasStaged,
+		episodeLevel: 1, isUpperBound: isUnconfirmed && class == waveClass,
 	}, true
 }
 

@@ -116,7 +116,7 @@ func (s *State) findReturn(history *History) *batch {
 		}
 		return nil
 	}
-	rule := observationRule{exclusiveOnly: s.isRelayDetected || s.settings.ExclusiveChannels || s.settings.Receipts}
+	rule := observationRule{exclusiveOnly: s.isRelayDetected || s.settings.ExclusiveChannels}
 	returned := s.findFirstPass(&history.current, rule)
 	for index := 1; index < len(history.failedRuns) && returned == nil; index++ {
 		returned = s.findFirstPass(&history.failedRuns[index].run, rule)

@@ -22,7 +22,7 @@ type pendingBatch struct {
 // reveal a hidden relay, all candidate links count too.
 func (s *State) CountUnconfirmedPairs() int64 {
 	var count int64
-	if s.isRelaySuspected && !s.settings.Receipts {
+	if s.isRelaySuspected {
 		count = int64(s.openPairCount)
 	}
 	for _, pending := range s.pending {

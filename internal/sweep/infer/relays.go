@@ -49,7 +49,7 @@ func (s *State) GetRequiredFirstStatus() ProofStatus {
 // CountFollowUps returns the number of further probes of a refuted pair that would tell
 // a closed link, which does not pass again, from a path through a hidden relay.
 func (s *State) CountFollowUps(refuted *History) int {
-	if s.isRelayDetected || s.settings.Receipts || len(refuted.failedRuns) == 0 || s.IsIntermittent(refuted, true) {
+	if s.isRelayDetected || len(refuted.failedRuns) == 0 || s.IsIntermittent(refuted, true) {
 		return 0
 	}
 	return max(0, ClosedAbsenceCount-int(refuted.absenceCount))

@@ -45,10 +45,6 @@ func (r *Run) executeBatch(batch *measurement.Batch) *measurement.Result {
 			pools[position].isSilent = pools[position].isSilent || !isMember && (!r.network.Peers[position].KeepsChannels || isPaired && use.IsControl == r.network.Peers[position].LacksFills)
 		}
 	}
-	if batch.Receipts != nil {
-		delayReleases(pools, staged, origins)
-		origins = staged
-	}
 	spreadRelease(pools, origins, proberLeg, r.random)
 	spreadRelease(pools, staged, injectionDelay, r.random)
 	result := newResult(batch, r.Elapsed)
@@ -56,9 +52,6 @@ func (r *Run) executeBatch(batch *measurement.Batch) *measurement.Result {
 		for _, prober := range [2]int{position % proberCount, (position + 1) % proberCount} {
 			observePool(result.Observations[prober], &pools[position], position, indexes)
 		}
-	}
-	if batch.Receipts != nil {
-		r.queryReceipts(result, pools)
 	}
 	r.queryHorizons(result, pools)
 	unavailable := r.listUnavailable(r.Elapsed)

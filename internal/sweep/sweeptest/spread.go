@@ -55,8 +55,6 @@ type pool struct {
 	versions   []version
 	releasedAt time.Duration
 	isSilent   bool
-	// delayedUntil is the earliest time at which the peer processes a frame.
-	delayedUntil time.Duration
 	// links holds the peer's open links, with the other end in B.
 	links []Link
 }
@@ -65,14 +63,14 @@ type pool struct {
 func spreadRelease(pools []pool, origins []int, start time.Duration, random *rand.Rand) {
 	queue := &frameQueue{}
 	for _, origin := range origins {
-		heap.Push(queue, frame{arrival: max(start, pools[origin].delayedUntil), receiver: origin})
+		heap.Push(queue, frame{arrival: start, receiver: origin})
 	}
 	for queue.Len() > 0 {
 		received := heap.Pop(queue).(frame)
 		if receiver := &pools[received.receiver]; receiver.storeFrame(received) && !receiver.isSilent {
 			for _, link := range receiver.links {
 				jitter := time.Duration(random.ExpFloat64() * float64(meanJitter))
-				heap.Push(queue, frame{arrival: max(received.arrival+link.Delay+jitter, pools[link.B].delayedUntil), receiver: link.B, versions: receiver.versions})
+				heap.Push(queue, frame{arrival: received.arrival + link.Delay + jitter, receiver: link.B, versions: receiver.versions})
 			}
 		}
 	}
