@@ -214,3 +214,17 @@ func TestProgressEstimatesRemainingTime(t *testing.T) {
 		require.WithinDuration(t, record.EndedAt, end, time.Minute)
 	}
 }
+
+// Such a relay loses an origin's version whenever it has the delayed class, and so fakes single proofs.
+func TestHiddenRelaysThatRejectGapsFakeNoLink(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		b := newTestbed(t, seed, 60, 20, 12)
+		b.addParallelRelays(10, ClientRejectsGap)
+		for _, node := range b.hidden {
+			node.Client = ClientRejectsGap
+		}
+		result := b.mapNetwork()
+		require.Zero(t, result.missedCount)
+		require.Positive(t, result.Coverage.ExpectedFalseLinks)
+	})
+}
