@@ -25,7 +25,8 @@ var ErrCostLimit = errors.New("cost limit reached")
 // RoundPreparer is implemented by the Preparer.
 type RoundPreparer interface {
 	// PrepareRound removes the messages of the previous round from the network, whichever of them were written, and returns
-	// the preparation of the next round. A peer must accept no message of that round while it holds one of the previous round.
+	// the preparation of the next round. A peer must relay no message of that round while it holds one of the previous round.
+	// It may reject them for a few seconds, except for gossip.CutTest.
 	//
 	// previous is the latest saved result of PrepareSweep or PrepareRound. The result replaces it, also as the argument of
 	// RecordUsage and ResumeSweep, and is saved before the round's first message. A new leader can repeat a call.

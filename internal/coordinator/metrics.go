@@ -38,7 +38,7 @@ func newMetrics(c *Coordinator, registerer prometheus.Registerer) *metrics {
 
 func (m *metrics) countEvent(event measurement.Event) {
 	if event.Result != nil {
-		m.layers.Add(float64(len(event.Result.Batch.Layers)))
+		m.layers.Add(float64(event.Result.Batch.CountLayers()))
 	}
 }
 

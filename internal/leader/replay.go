@@ -152,5 +152,5 @@ func (s *replayedSweep) applyEvent(event measurement.Event) {
 
 func countResult(record *measurement.Sweep, result *measurement.Result) {
 	record.BatchCount++
-	record.LayerCount += len(result.Batch.Layers)
+	record.LayerCount += result.Batch.CountLayers()
 }

@@ -77,7 +77,7 @@ func (n *Node) addMessage(message gossip.Message) {
 	n.network.lastRound = max(n.network.lastRound, decoded.Round)
 	held, hasConflict := n.held[getKey(message)]
 	switch {
-	case n.isDown || decoded.Round <= n.network.settledRound || n.network.GetTime() < n.acceptsAt || held == message || n.isRejected[message]:
+	case n.isDown || decoded.Round <= n.network.settledRound || n.network.GetTime() < n.acceptsAt && decoded.Kind != gossip.CutTest || held == message || n.isRejected[message]:
 		return
 	case n.Client == ClientRejectsAll || n.Client == ClientRejectsGap && n.hasGapBefore(message):
 		return

@@ -25,6 +25,7 @@ func TestMapIsExactDespiteParallelRelays(t *testing.T) {
 		require.Zero(t, result.missedCount)
 		require.LessOrEqual(t, len(result.UndecidedPairs), 10, "only the pairs with parallel relays")
 		require.LessOrEqual(t, result.record.BatchCount, 6)
+		require.Equal(t, 3*result.record.BatchCount, result.record.LayerCount)
 		require.EqualValues(t, RoundCost*result.record.BatchCount, result.record.Cost)
 		require.GreaterOrEqual(t, result.coverage, 0.95)
 		require.Zero(t, result.Coverage.ExpectedFalseLinks)
@@ -183,6 +184,17 @@ func TestJoinerIsMappedOnlyBeforeInstant(t *testing.T) {
 	require.Equal(t, []snapshot.PeerStatus{snapshot.StatusMeasured, snapshot.StatusUnknown}, []snapshot.PeerStatus{result.Peers[20].Status, result.Peers[21].Status})
 }
 
+func TestFirstRoundWaitsForLateConnections(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t, 1, 20, 2, 6)
+	for _, node := range b.listed[:8] {
+		node.Restart(30 * time.Second)
+	}
+	result := b.mapNetwork()
+	require.Zero(t, result.Coverage.UndecidedPairCount)
+	require.Equal(t, 4, result.record.BatchCount)
+}
+
 func TestCostLimitRefusesSweepAndNextOneMaps(t *testing.T) {
 	t.Parallel()
 	b := newTestbed(t, 1, 20, 2, 6)
@@ -219,7 +231,6 @@ func TestProgressEstimatesRemainingTime(t *testing.T) {
 func TestHiddenRelaysThatRejectGapsFakeNoLink(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		b := newTestbed(t, seed, 60, 20, 12)
-		b.addParallelRelays(10, ClientRejectsGap)
 		for _, node := range b.hidden {
 			node.Client = ClientRejectsGap
 		}

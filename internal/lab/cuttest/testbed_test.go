@@ -3,6 +3,7 @@ package cuttest
 import (
 	"flag"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -77,20 +78,24 @@ func (b *testbed) drawDelay() time.Duration {
 	return time.Duration(delayMs) * time.Millisecond
 }
 
+func (b *testbed) drawUnlinkedPair() [2]*Node {
+	for {
+		if ends := [2]*Node{b.drawNode(b.listed), b.drawNode(b.listed)}; ends[0] != ends[1] && b.FindLink(ends[0], ends[1]) == nil {
+			return ends
+		}
+	}
+}
+
 // addParallelRelays joins count unlinked pairs by two hidden nodes, each 5 ms from one end and 2.5 s from the other.
 func (b *testbed) addParallelRelays(count int, client Client) {
-	for count > 0 {
-		ends := [2]*Node{b.drawNode(b.listed), b.drawNode(b.listed)}
-		if ends[0] == ends[1] || b.FindLink(ends[0], ends[1]) != nil {
-			continue
-		}
+	for range count {
+		ends := b.drawUnlinkedPair()
 		for side := range 2 {
 			relay := b.AddNode()
 			relay.Client = client
 			b.OpenLink(relay, ends[side], 5*time.Millisecond)
 			b.OpenLink(relay, ends[1-side], 2500*time.Millisecond)
 		}
-		count--
 	}
 }
 
@@ -156,13 +161,23 @@ type outcome struct {
 	*snapshot.Snapshot
 	record measurement.Sweep
 	// stableCount is the number of links between standard listed nodes that were open in the whole window.
-	stableCount, missedCount int
+	stableCount, missedCount  int
+	falseLinks, falseAbsences [][2]string
 	// coverage is the share of the links whose bounds contain their delay.
 	coverage float64
 }
 
-// mapNetwork requires a map that verifies, has no false link or absence at its instant, and keeps the budget.
+// mapNetwork is publishMap, and also requires that the map has no false link or absence at its instant.
 func (b *testbed) mapNetwork() outcome {
+	b.t.Helper()
+	result := b.publishMap()
+	require.Empty(b.t, result.falseLinks, "false links")
+	require.Empty(b.t, result.falseAbsences, "false absences")
+	return result
+}
+
+// publishMap requires a map that verifies, from a sweep that keeps the budget.
+func (b *testbed) publishMap() outcome {
 	b.t.Helper()
 	record := b.runSweep()
 	require.Equal(b.t, measurement.OutcomePublished, record.Outcome, record.Reason)
@@ -205,7 +220,9 @@ func (b *testbed) compareWithTruth(published *snapshot.Snapshot) outcome {
 		ends, delayMs := newKey(link.Ends[0].ID, link.Ends[1].ID), link.Delay.Seconds()*1000
 		delay, isPublished := unmatched[ends]
 		delete(unmatched, ends)
-		require.True(b.t, isPublished || isUndecided[ends] || !isDecided[ends[0]] || !isDecided[ends[1]], "false absence %v", ends)
+		if !isPublished && !isUndecided[ends] && isDecided[ends[0]] && isDecided[ends[1]] {
+			result.falseAbsences = append(result.falseAbsences, ends)
+		}
 		if isPublished && delay.Lower <= delayMs && delayMs <= delay.Upper {
 			result.coverage += 1 / float64(len(published.Links))
 		}
@@ -215,6 +232,6 @@ func (b *testbed) compareWithTruth(published *snapshot.Snapshot) outcome {
 			}
 		}
 	}
-	require.Empty(b.t, unmatched, "false links")
+	result.falseLinks = slices.Collect(maps.Keys(unmatched))
 	return result
 }

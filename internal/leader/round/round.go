@@ -53,6 +53,7 @@ type peer struct {
 	unavailableTime time.Duration
 	triggerAt       time.Time
 	triggerCount    uint32
+	testCount       int
 
 	// answeredBy holds the probers that have a valid receipt answer in each layer, and failedQueries the layers that get no further query.
 	answeredBy    [gossip.MaxCutLayerCount][]*fleet.Prober

@@ -23,7 +23,8 @@ const (
 	// stepInterval is how often the peers of a round are advanced.
 	stepInterval = 50 * time.Millisecond
 	// connectionTimeout is how long the planning of a round waits for a peer's second connection, or for a participant of the previous round.
-	connectionTimeout = 10 * time.Second
+	// The first round of a leader waits for firstConnectionTimeout, because a peer can accept only one connection in 30 s from an address.
+	connectionTimeout, firstConnectionTimeout = 10 * time.Second, 35 * time.Second
 	// maxVoidRoundCount consecutive rounds without two participants refuse the sweep.
 	maxVoidRoundCount = 3
 )
@@ -50,7 +51,8 @@ type Runner struct {
 	result  *measurement.Result
 	refusal *measurement.RefusalError
 	// previousPeers holds the participants of the latest round.
-	previousPeers []measurement.PeerIndex
+	previousPeers   []measurement.PeerIndex
+	hasStartedRound bool
 	// stableAt is since when the runner is idle and the placement stable, or zero.
 	stableAt, steppedAt time.Time
 	voidRoundCount      int
@@ -75,13 +77,25 @@ func (r *Runner) GetConstraints(now time.Time) *measurement.Constraints {
 		if r.canParticipate(peer) {
 			continue
 		}
-		_, hasParticipated := slices.BinarySearch(r.previousPeers, peer)
-		if (hasParticipated || r.Placement.IsAvailable(peer)) && !r.calibrator.isExcluded(peer) && now.Sub(r.stableAt) < connectionTimeout {
+		if r.isAwaited(peer, now.Sub(r.stableAt)) {
 			return nil
 		}
 		constraints.Unavailable = append(constraints.Unavailable, peer)
 	}
 	return constraints
+}
+
+// isAwaited reports whether the planning still waits, after waitTime, for a peer that cannot participate.
+func (r *Runner) isAwaited(peer measurement.PeerIndex, waitTime time.Duration) bool {
+	_, hasParticipated := slices.BinarySearch(r.previousPeers, peer)
+	switch isConnected := r.Placement.IsAvailable(peer); {
+	case !r.Placement.Roster.Listed[peer] || r.calibrator.isExcluded(peer):
+		return false
+	case r.hasStartedRound:
+		return (isConnected || hasParticipated) && waitTime < connectionTimeout
+	default:
+		return (isConnected || r.calibrator.hasVerdict(peer) || !r.calibrator.hasPassedPeer) && waitTime < firstConnectionTimeout
+	}
 }
 
 // canParticipate requires two connections, because a peer echoes nothing to the one that has written it.
@@ -92,7 +106,7 @@ func (r *Runner) canParticipate(peer measurement.PeerIndex) bool {
 // StartRound runs plan. number must be saved, so that no other round gets it.
 func (r *Runner) StartRound(plan *measurement.CutPlan, number uint32, parameters []byte, now time.Time) {
 	r.calibrator.findAliases()
-	r.current = newRound(r, plan, number, parameters, now)
+	r.current, r.hasStartedRound = newRound(r, plan, number, parameters, now), true
 }
 
 // Step advances the round, and queues the resulting commands. While isSuspended is true, it starts no task and its timeouts do not run.

@@ -17,6 +17,8 @@ const (
 	scheduleTime = 2 * time.Second
 	// maxStartLateness is how long after that moment such a task may still write.
 	maxStartLateness = protocol.WithholdSetupTime + 500*time.Millisecond
+	// maxTestCount limits the writes to a peer that rejects the staging test.
+	maxTestCount = 3
 	// queriesPerLayer is the number of probers that ask each peer, so that any two proofs of a link can cite different ones.
 	queriesPerLayer = 2
 )
@@ -62,7 +64,7 @@ var (
 // listSteps returns the steps of a round. docs/cut-layers.md has the reasons.
 func listSteps(plan *measurement.CutPlan) []*step {
 	steps := []*step{
-		{name: "test staging", isTest: true, isRequired: true, newTask: newStagingTest, applyAnswer: confirmStored},
+		{name: "test staging", isTest: true, isRequired: true, newTask: newStagingTest, applyAnswer: applyStagingTest},
 		{name: "test conflict", isTest: true, isRequired: true, newTask: newConflictTest, applyAnswer: applyConflictTest},
 		{name: "test receipts", isTest: true, isRequired: true, newTask: newReceiptTest, applyAnswer: applyReceiptTest},
 		{name: "versions", isRequired: true, newTask: newVersionWrite, applyAnswer: confirmStored},
@@ -100,6 +102,12 @@ func (r *round) newTest(number uint32) gossip.CutMessage {
 
 func newStagingTest(r *round, _ *peer) *task {
 	return newWrite([]gossip.CutMessage{r.newTest(0)}, []gossip.CutMessage{r.newTest(0)})
+}
+
+func applyStagingTest(r *round, p *peer, a answer) bool {
+	p.testCount++
+	p.isDropped = !confirmStored(r, p, a) && p.testCount == maxTestCount
+	return p.isConfirmed
 }
 
 func newConflictTest(r *round, _ *peer) *task {
