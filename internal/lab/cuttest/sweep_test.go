@@ -150,6 +150,17 @@ func TestNetworkWithoutUsableNodeIsRefused(t *testing.T) {
 	require.Equal(t, calibrate.RefusalStaging, b.runSweep().ReasonCode)
 }
 
+func TestLossOfManyNodesTripsCircuitBreaker(t *testing.T) {
+	t.Parallel()
+	b := newTestbed(t, 1, 30, 0, 6)
+	b.ScheduleAfter(time.Minute, func() {
+		for _, node := range b.listed[:14] {
+			node.Restart(time.Hour)
+		}
+	})
+	require.Equal(t, calibrate.RefusalCircuitBreaker, b.runSweep().ReasonCode)
+}
+
 func TestSmallBudgetUsesFewerLayers(t *testing.T) {
 	t.Parallel()
 	for _, budget := range []string{"3", "6"} {

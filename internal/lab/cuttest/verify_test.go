@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/internal/evidence"
 	"gossipmap/internal/measurement"
-	"gossipmap/internal/platform/codec"
 	"gossipmap/internal/sweep/sweeptest"
 	"gossipmap/internal/verify"
 	"gossipmap/snapshot"
@@ -103,18 +103,22 @@ func TestVerifierRejectsTamperedMap(t *testing.T) {
 	result := b.mapNetwork()
 	document, err := snapshot.Encode(result.Snapshot)
 	require.NoError(t, err)
-	var events []measurement.Event
+	var keptEvents [][]byte
 	for event, err := range b.cluster.Store.ReadEvents(t.Context(), result.Sweep, 0) {
 		require.NoError(t, err)
-		events = append(events, event)
+		kept, err := evidence.EncodeEvent(evidence.ReduceEvent(event))
+		require.NoError(t, err)
+		keptEvents = append(keptEvents, kept)
 	}
-	encodedEvents, err := codec.Marshal(events)
-	require.NoError(t, err)
 	for expectedError, edit := range listTamperings() {
 		var tampered archive
 		tampered.Snapshot, err = snapshot.Decode(document)
 		require.NoError(t, err)
-		require.NoError(t, codec.Unmarshal(encodedEvents, &tampered.events))
+		for _, kept := range keptEvents {
+			event, err := evidence.DecodeEvent(kept)
+			require.NoError(t, err)
+			tampered.events = append(tampered.events, event)
+		}
 		require.NoError(t, verify.CheckSnapshot(tampered.Snapshot, sweeptest.ListEvents(tampered.events)))
 		edit(&tampered)
 		require.ErrorContains(t, verify.CheckSnapshot(tampered.Snapshot, sweeptest.ListEvents(tampered.events)), expectedError)

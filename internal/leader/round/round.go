@@ -1,6 +1,7 @@
 package round
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -170,7 +171,7 @@ func (r *round) advance(elapsed time.Duration, now time.Time) bool {
 		}
 	}
 	isWaiting := current.waitsFor != "" && now.Sub(r.stepStartedAt) < r.runner.Sweep.Settings.AbsenceHorizon
-	if r.isVoid || isWaiting || pendingCount > 0 && r.idleTime < stragglerTimeout && r.stepTime < maxStepDuration {
+	if r.isVoid || isWaiting || pendingCount > 0 && r.idleTime < stragglerTimeout && r.stepTime < cmp.Or(current.maxDuration, maxStepDuration) {
 		return r.isVoid
 	}
 	r.runner.Logger.Info("round step ended", "round", r.Number, "step", current.name, "seconds", r.stepTime.Round(100*time.Millisecond).Seconds(), "straggler_count", pendingCount)

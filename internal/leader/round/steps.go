@@ -28,6 +28,8 @@ type step struct {
 	name string
 	// isTest limits the step to the peers without a verdict. isRequired drops the peers that it does not confirm.
 	isTest, isRequired bool
+	// maxDuration, unless 0, replaces maxStepDuration.
+	maxDuration time.Duration
 	// waitsFor, unless empty, makes the step last for Settings.AbsenceHorizon.
 	waitsFor string
 	enter    func(r *round, now time.Time)
@@ -82,7 +84,7 @@ func listSteps(plan *measurement.CutPlan) []*step {
 		&step{name: "check delayed peers", newTask: newReleaseQuery, applyAnswer: applyReleaseQuery, enter: endLead},
 		newReleaseStep("delayed release", gossip.CutDelayedRelease, func(p *peer) layerMask { return p.delayed }, recordDelayedPeers),
 		&step{name: "horizon", waitsFor: "the versions to cross slow links", enter: startHorizon},
-		&step{name: "receipts", newTask: newReceiptQuery, applyAnswer: applyReceipts, enter: startQueries},
+		&step{name: "receipts", maxDuration: protocol.ReceiptLifetime, newTask: newReceiptQuery, applyAnswer: applyReceipts, enter: startQueries},
 	)
 }
 
