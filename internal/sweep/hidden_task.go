@@ -56,7 +56,7 @@ func (t *hiddenTask) getStatus(e *Engine) snapshot.InferenceStatus {
 	switch mode := e.record.Settings.HiddenPeers; {
 	case mode == "" || mode == measurement.HiddenPeersOff:
 		return snapshot.InferenceOff
-	case e.pairs == nil || e.record.Settings.Receipts || e.record.Settings.RelayModel == delay.RelayPushOrAnnounce:
+	case e.pairs == nil || e.record.Settings.RelayModel == delay.RelayPushOrAnnounce:
 		return snapshot.InferenceUnsupported
 	case t.hasOptOuts && mode != measurement.HiddenPeersOn:
 		return snapshot.InferenceOptOut

@@ -50,7 +50,8 @@ func (e *Engine) BuildSnapshot(end time.Time) (*snapshot.Snapshot, error) {
 		},
 		Coverage: snapshot.Coverage{
 			ExpectedFalseLinks: relayRisk + reopeningRisk, EstimatedHiddenRelays: float64(relayCount), HiddenRelayBounds: &snapshot.CountBounds{Lower: relayCount},
-			AbsenceHorizonMs: float64(e.record.Settings.AbsenceHorizon) / float64(time.Millisecond),
+			HiddenPeerInference: &snapshot.Inference{Status: snapshot.InferenceUnsupported},
+			AbsenceHorizonMs:    float64(e.record.Settings.AbsenceHorizon) / float64(time.Millisecond),
 		},
 		Peers: draft.BuildPeers(&e.roster, func(peer measurement.PeerIndex) *measurement.PeerCalibration { return e.calibrations[peer] }),
 		Links: make([]snapshot.Link, len(links)),
