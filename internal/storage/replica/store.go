@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -72,8 +73,27 @@ func newPebbleOptions(fs vfs.FS) *pebble.Options {
 	}
 	options.Levels[0].BlockSize = tableBlockBytes
 	options.TargetFileSizes[0] = 8 << 20
+	options.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{}, getKeyGroupEnd(start), nil
+	}
 	options.EnsureDefaults()
 	return options
+}
+
+// getKeyGroupEnd returns the key at which a table that starts at key must end: that of its one-byte prefix or, in the caller's
+// data, of the prefix up to its first slash. Most groups only grow at their end, so a new table then overlaps no earlier one,
+// and compactions rewrite a third as much (journal/map-storage.md).
+func getKeyGroupEnd(key []byte) []byte {
+	switch slashIndex := bytes.IndexByte(key, '/'); {
+	case len(key) == 0:
+		return []byte(keyApplied)
+	case !bytes.HasPrefix(key, []byte(prefixData)):
+		return getPrefixEnd(key[:1])
+	case slashIndex >= 0:
+		return getPrefixEnd(key[:slashIndex+1])
+	default:
+		return append(bytes.Clone(key), 0)
+	}
 }
 
 // runUnlessFailed returns the result of operation, or abandons it when the store fails.
