@@ -15,7 +15,7 @@ import (
 
 // Each of these releases made one map of 14 peers under its default settings, with one coordinator.
 // observations.json has those that the map cites. Never rewrite the files.
-var defaultReleases = []release{{directory: "testdata/07b5534"}}
+var defaultReleases = []release{{directory: "testdata/8c0d70b"}, {directory: "testdata/07b5534"}}
 
 // requireDefaultMap opens the store that install creates, ends the retention period of its sweep, and returns the store.
 func (r release) requireDefaultMap(t *testing.T, install func(dataDirectory string) error) *archive.Archive {
