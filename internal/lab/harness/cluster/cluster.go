@@ -25,6 +25,9 @@ type Config struct {
 	// LogDirectory gets NAME.log for each process, and StateDirectory its disk.
 	// Both must exist.
 	LogDirectory, StateDirectory string
+	// OmitsProxies connects the mapper's processes directly, so that a pause of this process does not reach them.
+	// Their connections then have no delay, partition or byte count.
+	OmitsProxies bool
 }
 
 // Launch describes how processes are started.

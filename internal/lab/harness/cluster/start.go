@@ -150,7 +150,7 @@ func (c *Cluster) routeToCoordinators(source *node, targetAddresses []string, de
 	var addresses []string
 	for index, target := range c.listNodes(RoleCoordinator) {
 		address := targetAddresses[index]
-		if target != source {
+		if target != source && !c.config.OmitsProxies {
 			route, err := proxy.Start(proxy.Config{TargetAddress: address, Delay: delay, Gates: []*proxy.Gate{&source.gate, &target.gate}, ByteCount: byteCount})
 			if err != nil {
 				return nil, err
