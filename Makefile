@@ -61,7 +61,7 @@ GETH_FLAGS ?=
 test-geth:
 	mkdir -p out/geth
 	for seed in $(GETH_SEEDS); do \
-		$(GO) -C geth test ./cmd/gossipmap-geth -v -count=1 -timeout=90m -run='^TestSweepMapsNetwork$$' -artifacts -outputdir="$(CURDIR)/out/geth" \
+		CGO_ENABLED=1 $(GO) -C geth test ./cmd/gossipmap-geth -v -count=1 -timeout=90m -run='^TestSweepMapsNetwork$$' -artifacts -outputdir="$(CURDIR)/out/geth" \
 			-seed=$$seed -listed-nodes=$(GETH_NODES) -hidden-nodes=$$(($(GETH_NODES) / 10)) -mean-degree=30 -transfers-per-second=1 \
 			-default-settings -drop-peers $(GETH_FLAGS) || exit; \
 	done

@@ -156,7 +156,7 @@ func (d *deployment) startCluster(t *testing.T, secret string, coordinatorFlags 
 		flags = append(flags, "--max-link-stall=0")
 	}
 	processes, ctx, err := cluster.New(t.Context(), cluster.Config{
-		Scenario: d.config.Scenario, LogDirectory: t.ArtifactDir(), StateDirectory: cmp.Or(d.stateDirectory, t.TempDir()),
+		Scenario: d.config.Scenario, LogDirectory: t.ArtifactDir(), StateDirectory: cmp.Or(d.stateDirectory, t.TempDir()), OmitsProxies: true,
 		Launch: cluster.Launch{
 			Programs:         cluster.Programs{Mapper: writeProgram(t, d.genesisPath, secret)},
 			CoordinatorFlags: append(flags, coordinatorFlags...),
