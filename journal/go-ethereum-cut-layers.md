@@ -1,6 +1,6 @@
 # Cut layers on go-ethereum: experiments, and what the leader needs
 
-Cut layers are not built yet. A layer uses three nonces of one account, all at `--min-tip`:
+These experiments preceded [the connector](go-ethereum-connector.md), which replaced their tests. A layer uses three nonces of one account, all at `--min-tip`:
 
 | Nonce | Origin | Delayed node |
 |---|---|---|
