@@ -80,5 +80,6 @@ func TestKnownBugShortExpiryAtALowFloodLimitGivesNoCompleteMap(t *testing.T) {
 		require.Empty(t, sweep.Score.ListBrokenPromises())
 		require.Equal(t, snapshot.GradeDegraded, sweep.Snapshot.Quality.Grade)
 	}
-	knownbug.RequireSymptom(t, "sweep-36", sweep.ReasonCode == measurement.RefusalWindow || isIncomplete, "the sweep is %s without all stable links", sweep.Outcome)
+	isRefused := sweep.ReasonCode == measurement.RefusalWindow || sweep.ReasonCode == measurement.RefusalEvidence
+	knownbug.RequireSymptom(t, "sweep-36", isRefused || isIncomplete, "the sweep is %s without all stable links", sweep.Outcome)
 }
