@@ -25,13 +25,15 @@ const (
 	// initialPassLayerCount is the assumed length of a pass until the degrees are known, unless the peers are fewer than twice that.
 	initialPassLayerCount = 90
 	// Above amplePairCount, whose fills and renewals slow every batch, the supply has only scarceFactor times that estimate.
-	amplePairCount, scarceFactor = 112, 0.8
+	amplePairCount, scarceFactor = 96, 0.8
 	// maxOpenLayerCount open layers suffice for the count of hidden peers.
 	maxOpenLayerCount = 180
 	// usualPeriod is the time between two batches on a network without slow links.
 	usualPeriod = 1250 * time.Millisecond
 	// refreshedAge is the age from which a refresh repeats an absence.
 	refreshedAge = time.Minute
+	// A late refresh repeats no absence if under maxUnrefreshedShare of the links have been replaced since the start of the sweep.
+	maxUnrefreshedShare = 0.02
 	// A joiner is a member of an exclusive channel joinerAge after its listing.
 	joinerAge = gossip.ChannelExpiry + 20*time.Second
 	// A refresh takes refreshPassFactor times as long as a pass, and the screening of its new links lateScreeningTime.
@@ -254,8 +256,18 @@ func listPairWaitDemand(s *sequencer) demand {
 func enterPairRefresh(s *sequencer) {
 	now := clock.GetLater(s.state.GetTime(), s.pairs.GetSupply().At) // the wait ends only with a supply
 	s.surveyor.corePeerCount = max(s.surveyor.corePeerCount, s.state.CountPeersListedBy(now.Add(-joinerAge)))
-	startPairRediscovery(s, now.Add(-refreshedAge))
+	since := now.Add(-refreshedAge)
+	if canKeepAbsences(s, now) {
+		since = s.record.StartedAt
+	}
+	startPairRediscovery(s, since)
 	restartSurvey(s)
+}
+
+// canKeepAbsences reports whether repeating the absences would delay the control pass by a long time, to find few new links.
+func canKeepAbsences(s *sequencer, now time.Time) bool {
+	return getControlDelay(s) <= 0 && estimatePairPassTime(s) > refreshedAge &&
+		estimateChurnRates(s.Engine, true).closureRate*now.Sub(s.record.StartedAt).Seconds() < maxUnrefreshedShare
 }
 
 func startPairRediscovery(s *sequencer, since time.Time) {
