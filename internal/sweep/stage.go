@@ -195,7 +195,9 @@ func (s *sequencer) applySavedStage(saved measurement.Stage) {
 			enterPairWait(s)
 		}
 	case measurement.StageBracket:
-		s.pairs.bracket.isOpen = s.pairs.bracket.isOpen || !s.hasInstant()
+		if !s.hasInstant() && s.pairs.bracket.linkCount == 0 { // the saved stage does not show whether one side suffices
+			s.pairs.bracket.isOpen = true
+		}
 	case measurement.StageProve:
 		s.pairs.bracket.isOpen = false
 	default:
