@@ -1,6 +1,7 @@
 package sweep
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -75,6 +76,8 @@ type pairProofs struct {
 	bracket               bracketState
 	// controlTimes holds the release times of the control batches since the latest wait.
 	controlTimes []time.Time
+	// firstPeerCount is the roster length of the first batch. Later peers may lack the control channels.
+	firstPeerCount int
 	// variedBatchCount counts the results with varied origins.
 	variedBatchCount int
 	// openLayerCount counts the layers of the open batches. passLayerCount caches estimateLinkPassLayerCount until the next result, unless it is 0.
@@ -90,6 +93,7 @@ type pairProofs struct {
 func (p *pairProofs) addResult(result *measurement.Result, table *pairs.Table, probingTime time.Duration) {
 	p.AddResult(result.Batch)
 	p.transits.AddResult(result)
+	p.firstPeerCount = cmp.Or(p.firstPeerCount, result.Batch.PeerCount)
 	if result.Batch.OriginRule == measurement.OriginsVaried {
 		if p.variedBatchCount++; p.variedBatchCount == minScreeningBatchCount {
 			p.unstableRiskExpiresAt = 0
@@ -206,13 +210,14 @@ func enterScreening(s *sequencer) {
 	restartSurvey(s)
 }
 
-// hasScreeningTime reports whether a further batch of the screening is among the first, or takes neither time nor gossip from the next stage.
-func hasScreeningTime(s *sequencer) bool {
+// isScreeningWorthwhile reports whether a further batch of the screening is among the first, gives joiners their first proofs,
+// or takes neither time nor gossip from the next stage.
+func isScreeningWorthwhile(s *sequencer) bool {
 	if s.pairs.variedBatchCount < minScreeningBatchCount {
 		return true
 	}
 	if s.pairs.isRefreshed {
-		return getControlDelay(s) > 0 && hasSpareGossip(s, 1)
+		return getControlDelay(s) > 0 && hasSpareGossip(s, 1) || float64(s.work.joinerLinkCount) > unscreenedShare*float64(s.work.linkCount)
 	}
 	return getRefreshDelay(s) > 0
 }
@@ -225,7 +230,7 @@ func hasSpareGossip(s *sequencer, passCount int) bool {
 
 // isScreeningOver leaves the gossip that the refresh needs. The last few links do not delay the control pass.
 func isScreeningOver(s *sequencer) bool {
-	if !s.pairs.isRefreshed && !hasSpareGossip(s, 2) || !needsScreening(s) && !hasScreeningTime(s) {
+	if !s.pairs.isRefreshed && !hasSpareGossip(s, 2) || !needsScreening(s) && !isScreeningWorthwhile(s) {
 		return true
 	}
 	allowedCount := unscreenedShare * float64(s.work.linkCount)

@@ -1,6 +1,9 @@
 package sweep
 
 import (
+	"slices"
+	"time"
+
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/infer"
 	"gossipmap/internal/sweep/plan"
@@ -12,6 +15,8 @@ const (
 	retestPassCount = 12
 	// maxControlAttemptCount limits the pairs that one link can use.
 	maxControlAttemptCount = 6
+	// After promptAttemptCount attempts, a voided pass is repeated only every voidedRetryDelay. A vanished peer stays a member for an expiry.
+	promptAttemptCount, voidedRetryDelay = 2, 20 * time.Second
 	// maxReplayCount limits the replays of a link whose transits differ. Each gives two paths another chance to agree.
 	maxReplayCount = 3
 	// gapProofWeight lets the links of a joiner start first, because it must be the sink of each.
@@ -71,6 +76,10 @@ func (s *linkSurvey) surveyScreening(link *infer.History, hasFirstProof bool) (i
 	missingCount = max(1, missingCount)
 	needed := request{Proof: newReversedProof(link, false), probeCount: uint8(missingCount), needsExclusiveBatch: true}
 	needed.Weight = float32(missingCount)
+	if !hasFirstProof && int(link.B) >= s.pairs.firstPeerCount && s.isAwaited(needed.Probe) {
+		needed.Weight *= firstProofWeight
+		s.joinerLinkCount++
+	}
 	s.requests = append(s.requests, needed)
 	if s.isAwaited(needed.Probe) {
 		s.unfinishedCount += missingCount
@@ -95,7 +104,7 @@ func (s *linkSurvey) surveyControlPass(link *infer.History, hasFirstProof, isOpt
 	switch {
 	case attemptCount >= maxControlAttemptCount, hasGapSource && hasGapSink, (hasGapSource || hasGapSink) && !hasFirstProof:
 		return false
-	case s.missing.Contains(link.A) || s.missing.Contains(link.B):
+	case s.missing.Contains(link.A) || s.missing.Contains(link.B), attemptCount >= promptAttemptCount && s.hasRecentVoidedPass(link):
 		s.countUnfinished(probe)
 		return false
 	case !s.canTakeRole(link.A) || !s.canTakeRole(link.B) || p.unavailable.Contains(link.A) || p.unavailable.Contains(link.B):
@@ -111,6 +120,13 @@ func (s *linkSurvey) surveyControlPass(link *infer.History, hasFirstProof, isOpt
 	}
 	s.addRequest(request{Proof: proof, probeCount: 1, needsExclusiveBatch: true, needsControlChannel: true, isOptional: isOptional})
 	return false
+}
+
+// hasRecentVoidedPass reports whether the latest pass of link on a control channel is not in s.proofs, and younger than voidedRetryDelay.
+func (s *linkSurvey) hasRecentVoidedPass(link *infer.History) bool {
+	releasedAt, exists := link.FindControlPass()
+	return exists && s.state.GetTime().Sub(releasedAt) < voidedRetryDelay &&
+		!slices.ContainsFunc(s.proofs, func(proof infer.Proof) bool { return proof.GetReleaseTime().Equal(releasedAt) })
 }
 
 // newControlProof leaves the direction of a star to the planner. Few links between hubs fit into a layer, so they start first.

@@ -69,6 +69,8 @@ type linkWork struct {
 	unfinishedCount, expectedCount, unconfirmedCount int
 	// lateCount counts the awaited links without a first proof, unless they opened during the sweep.
 	lateCount int
+	// joinerLinkCount counts the awaited links of joiners without a first proof, which no control channel can give them.
+	joinerLinkCount int
 	// unprovedCount and notProvedTwiceCount count among all surveyed links.
 	unprovedCount, notProvedTwiceCount int
 	// isRequired is true if some of the work must not be left over.
@@ -92,6 +94,7 @@ func (w *linkWork) addWork(other *linkWork) {
 	w.expectedCount += other.expectedCount
 	w.unconfirmedCount += other.unconfirmedCount
 	w.lateCount += other.lateCount
+	w.joinerLinkCount += other.joinerLinkCount
 	w.unprovedCount += other.unprovedCount
 	w.notProvedTwiceCount += other.notProvedTwiceCount
 	w.isRequired = w.isRequired || other.isRequired

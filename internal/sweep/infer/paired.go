@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"time"
 
 	"gossipmap/internal/measurement"
 )
@@ -200,9 +201,20 @@ func (s *State) countTrustedPasses() int {
 	return ScreenedPassCount
 }
 
-// HasDirectControlPass reports whether the pair has passed on a control channel since its latest absence verdict.
+// FindControlPass returns the release time of the pair's latest pass on a control channel since its latest absence verdict.
+func (h *History) FindControlPass() (releasedAt time.Time, exists bool) {
+	for _, pass := range slices.Backward(h.current.trials) {
+		if pass.isDirect && pass.layer.batch.pairUse.IsControl {
+			return pass.layer.batch.releasedAt, true
+		}
+	}
+	return time.Time{}, false
+}
+
+// HasDirectControlPass reports whether FindControlPass has a result.
 func (h *History) HasDirectControlPass() bool {
-	return slices.ContainsFunc(h.current.trials, func(pass trial) bool { return pass.isDirect && pass.layer.batch.pairUse.IsControl })
+	_, exists := h.FindControlPass()
+	return exists
 }
 
 // SumControlSeconds returns the time for which all open pairs together have been observed since their first trials on a control channel.
