@@ -88,7 +88,7 @@ func New(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (*E
 		e.sequencer.channelWait = gossip.ChannelExpiry
 	}
 	if record.Settings.ExclusiveChannels && record.Settings.ReusedChannels {
-		e.pairs = &pairProofs{}
+		e.pairs = &pairProofs{readmissionCounts: map[measurement.PeerIndex]int{}}
 	}
 	return e, nil
 }

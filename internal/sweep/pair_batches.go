@@ -10,6 +10,9 @@ import (
 
 // This file decides which channel pairs the next batch can use, and plans that batch.
 
+// A peer that control channels lack after maxReadmissionCount returns has lost them.
+const maxReadmissionCount = 2
+
 // dueProbes counts the requests for a control channel that no batch in flight serves.
 type dueProbes struct {
 	// memberCount omits those with a gap peer, and requiredCount also the optional ones.
@@ -118,6 +121,22 @@ func (e *Engine) planPairBatch(slot batchSlot) (planned plannedBatch, isUseful b
 		p.AddPlan(slot.Batch, use, planned.plan)
 	}
 	return planned, isUseful
+}
+
+// readmitPeers removes from p.unavailable the peers that another channel can use, and reports whether there were any. Their
+// links request no control batch, so no later offer would show that their probers are back.
+func (p *pairProofs) readmitPeers(constraints *measurement.Constraints) (hasReadmitted bool) {
+	if constraints.PairUse != nil && constraints.PairUse.IsControl {
+		return false
+	}
+	for _, peer := range slices.Collect(p.unavailable.All()) {
+		if p.readmissionCounts[peer] < maxReadmissionCount && !slices.Contains(constraints.Unavailable, peer) {
+			p.unavailable.Remove(peer)
+			p.readmissionCounts[peer]++
+			hasReadmitted = true
+		}
+	}
+	return hasReadmitted
 }
 
 func (e *Engine) planControlBatch(slot batchSlot) measurement.Plan {

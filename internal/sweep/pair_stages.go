@@ -65,6 +65,8 @@ type pairProofs struct {
 	hasWaitedAgain bool
 	// unavailable and gapPeers are those of the latest offer of a control channel.
 	unavailable, gapPeers pairs.Set
+	// readmissionCounts holds the times that each peer has left unavailable without such an offer.
+	readmissionCounts map[measurement.PeerIndex]int
 	// isOfferDeclined is true if that offer got no plan, until the next event.
 	isOfferDeclined bool
 	// screeningStart is the number of results before the latest screening.
@@ -319,7 +321,10 @@ func needsAnotherWait(s *sequencer) bool {
 	return dueShare > maxLostShare && !s.pairs.hasWaitedAgain && (!s.hasInstant() || s.rejectionCount == 0) && hasSpareTime(s)
 }
 
-func listControlDemand(*sequencer) demand { return demand{isPaused: true} }
+// listControlDemand gives the windows without a usable pair to the first proofs of joiners.
+func listControlDemand(s *sequencer) demand {
+	return demand{requests: s.work.requests, canIdle: true, isPaused: float64(s.work.joinerLinkCount) <= leftoverShare*float64(s.work.linkCount)}
+}
 
 // enterPairProofs starts the rediscovery at once, unless it must follow stars to be their rechecks.
 func enterPairProofs(s *sequencer) {

@@ -40,6 +40,8 @@ func (s *linkSurvey) surveyPairedLink(link *infer.History) (isFinished bool) {
 		return false
 	case s.hasInstant():
 		return s.surveyFilledProof(link, hasFirstProof)
+	case stage == measurement.StageControl && !hasFirstProof && s.pairs.gapPeers.Contains(link.A) != s.pairs.gapPeers.Contains(link.B):
+		return s.surveyScreening(link, false)
 	case stage == measurement.StageControl:
 		return s.surveyControlPass(link, hasFirstProof, false)
 	case !link.HasExclusiveTrial():
@@ -91,8 +93,9 @@ func (s *linkSurvey) surveyScreening(link *infer.History, hasFirstProof bool) (i
 // A probe at a sink with a gap has no echo, so such a link needs its first proof from another channel.
 func (s *linkSurvey) surveyControlPass(link *infer.History, hasFirstProof, isOptional bool) (isFinished bool) {
 	p, probe := s.pairs, getProbe(link)
+	needsStrictProof := !s.hasInstant() && !p.gapPeers.Contains(link.A) && !p.gapPeers.Contains(link.B) && s.lacksProofSinceOutage(link)
 	for id := range s.state.ControlPasses(link, s.proofs) {
-		if p.AwaitsReplay(id) {
+		if p.AwaitsReplay(id) && !needsStrictProof {
 			if s.hasInstant() {
 				s.addNeededPair(id)
 				s.countUnfinished(probe)
@@ -104,14 +107,14 @@ func (s *linkSurvey) surveyControlPass(link *infer.History, hasFirstProof, isOpt
 	switch {
 	case attemptCount >= maxControlAttemptCount, hasGapSource && hasGapSink, (hasGapSource || hasGapSink) && !hasFirstProof:
 		return false
-	case s.missing.Contains(link.A) || s.missing.Contains(link.B), attemptCount >= promptAttemptCount && s.hasRecentVoidedPass(link):
+	case s.missing.Contains(link.A) || s.missing.Contains(link.B), attemptCount >= promptAttemptCount && hasFirstProof && !needsStrictProof && s.hasRecentVoidedPass(link):
 		s.countUnfinished(probe)
 		return false
 	case !s.canTakeRole(link.A) || !s.canTakeRole(link.B) || p.unavailable.Contains(link.A) || p.unavailable.Contains(link.B):
 		return false
 	}
 	proof := s.newControlProof(link)
-	proof.HasFailed = attemptCount > 0
+	proof.Strict, proof.HasFailed = proof.Strict || needsStrictProof, attemptCount > 0
 	if hasGapSource || hasGapSink {
 		if proof.Probe, proof.Direction, proof.Strict = probe, plan.DirectionRequired, true; hasGapSource {
 			proof.Source, proof.Sink = link.B, link.A
@@ -122,9 +125,21 @@ func (s *linkSurvey) surveyControlPass(link *infer.History, hasFirstProof, isOpt
 	return false
 }
 
-// hasRecentVoidedPass reports whether the latest pass of link on a control channel is not in s.proofs, and younger than voidedRetryDelay.
+// lacksProofSinceOutage reports whether an end of link may have been offline since the latest strict proof in s.proofs. A snapshot cannot cite that one.
+func (s *linkSurvey) lacksProofSinceOutage(link *infer.History) bool {
+	var provedAt time.Time
+	for _, proof := range s.proofs {
+		if proof.IsStrict() && proof.IsExclusive() {
+			provedAt = proof.GetReleaseTime()
+		}
+	}
+	return s.state.WasInterrupted(link.A, provedAt, s.state.GetTime()) || s.state.WasInterrupted(link.B, provedAt, s.state.GetTime())
+}
+
+// hasRecentVoidedPass reports whether the latest pass of link on a control channel had one holder, is not in s.proofs,
+// and is younger than voidedRetryDelay.
 func (s *linkSurvey) hasRecentVoidedPass(link *infer.History) bool {
-	releasedAt, exists := link.FindControlPass()
+	releasedAt, exists := link.FindSoleControlPass()
 	return exists && s.state.GetTime().Sub(releasedAt) < voidedRetryDelay &&
 		!slices.ContainsFunc(s.proofs, func(proof infer.Proof) bool { return proof.GetReleaseTime().Equal(releasedAt) })
 }

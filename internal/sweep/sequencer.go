@@ -158,6 +158,9 @@ func (s *sequencer) applyConstraints(constraints *measurement.Constraints) {
 	if isFirst := s.pairs != nil && s.pairs.GetSupply() == nil; s.pairs != nil && (s.pairs.SetSupply(constraints.Supply) || isFirst) {
 		s.work, s.needsFullSurvey = nil, true
 	}
+	if s.pairs != nil && s.pairs.readmitPeers(constraints) {
+		s.work = nil
+	}
 	if !s.hasInstant() || s.pairs != nil {
 		s.advanceStage()
 	}

@@ -201,20 +201,19 @@ func (s *State) countTrustedPasses() int {
 	return ScreenedPassCount
 }
 
-// FindControlPass returns the release time of the pair's latest pass on a control channel since its latest absence verdict.
-func (h *History) FindControlPass() (releasedAt time.Time, exists bool) {
+// FindSoleControlPass returns the release time of the pair's latest trial on a control channel, if its sink was the marker's only holder.
+func (h *History) FindSoleControlPass() (releasedAt time.Time, exists bool) {
 	for _, pass := range slices.Backward(h.current.trials) {
-		if pass.isDirect && pass.layer.batch.pairUse.IsControl {
-			return pass.layer.batch.releasedAt, true
+		if pass.layer.batch.pairUse.IsControl {
+			return pass.layer.batch.releasedAt, pass.isSoleHolder
 		}
 	}
 	return time.Time{}, false
 }
 
-// HasDirectControlPass reports whether FindControlPass has a result.
+// HasDirectControlPass reports whether the pair has passed on a control channel since its latest absence verdict.
 func (h *History) HasDirectControlPass() bool {
-	_, exists := h.FindControlPass()
-	return exists
+	return slices.ContainsFunc(h.current.trials, func(pass trial) bool { return pass.isDirect && pass.layer.batch.pairUse.IsControl })
 }
 
 // SumControlSeconds returns the time for which all open pairs together have been observed since their first trials on a control channel.
