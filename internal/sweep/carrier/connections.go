@@ -59,8 +59,12 @@ func (t *Tracker) ApplyConnections(result *measurement.Result) {
 		clear(steadyProbers)
 	}
 	for peer, ids := range current {
+		witnesses := steadyProbers
+		if slices.ContainsFunc(ids, func(id connectionID) bool { return earlierCounts[id.incarnation] == 0 }) {
+			witnesses = nil // the leader has moved the peer to a prober that has joined, and so has closed its connections
+		}
 		if len(ids) > 0 || result.Batch.Members.Contains(measurement.PeerIndex(peer)) {
-			t.peers[peer].connections.addBatch(ids, steadyProbers, result.Batch.ReleasedAt)
+			t.peers[peer].connections.addBatch(ids, witnesses, result.Batch.ReleasedAt)
 		}
 	}
 }

@@ -70,3 +70,19 @@ func TestReplacedConnectionShowsNoLaterInterruption(t *testing.T) {
 	history.addBatch([]connectionID{{1, 3}}, map[uint64]bool{1: true}, start.Add(3*time.Second))
 	assert.Len(t, history.interruptions, 1)
 }
+
+func TestMoveToAProberThatHasJoinedIsNoInterruption(t *testing.T) {
+	start, tracker := time.Unix(0, 0), Tracker{}
+	tracker.ApplyRosterChange(&measurement.RosterChange{Joined: make([]gossip.DirectoryEntry, 4)})
+	for index, observations := range [][]*measurement.Observation{
+		{{Incarnation: 1, Peers: []measurement.PeerRecord{{Peer: 0, Connection: 1}, {Peer: 1, Connection: 1}, {Peer: 2, Connection: 1}, {Peer: 3, Connection: 1}}}},
+		{
+			{Incarnation: 1, Peers: []measurement.PeerRecord{{Peer: 1, Connection: 2}, {Peer: 2, Connection: 1}, {Peer: 3, Connection: 1}}},
+			{Incarnation: 2, Peers: []measurement.PeerRecord{{Peer: 0, Connection: 1}}},
+		},
+	} {
+		tracker.ApplyConnections(&measurement.Result{Batch: &measurement.Batch{PeerCount: 4, ReleasedAt: start.Add(time.Duration(index) * 10 * time.Second)}, Observations: observations})
+	}
+	assert.False(t, tracker.WasInterrupted(0, start.Add(time.Second), start.Add(5*time.Second)))
+	assert.True(t, tracker.WasInterrupted(1, start.Add(time.Second), start.Add(5*time.Second)))
+}
