@@ -26,7 +26,7 @@ const (
 	// initialPassLayerCount is the assumed length of a pass until the degrees are known, unless the peers are fewer than twice that.
 	initialPassLayerCount = 90
 	// Above amplePairCount, whose fills and renewals slow every batch, the supply has only scarceFactor times that estimate.
-	amplePairCount, scarceFactor = 96, 0.8
+	amplePairCount, scarceFactor = 112, 0.8
 	// maxOpenLayerCount open layers suffice for the count of hidden peers.
 	maxOpenLayerCount = 180
 	// usualPeriod is the time between two batches on a network without slow links.
