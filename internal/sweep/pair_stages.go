@@ -33,8 +33,6 @@ const (
 	usualPeriod = 1250 * time.Millisecond
 	// refreshedAge is the age from which a refresh repeats an absence.
 	refreshedAge = time.Minute
-	// A late refresh repeats no absence if under maxUnrefreshedShare of the links have been replaced since the start of the sweep.
-	maxUnrefreshedShare = 0.02
 	// A joiner is a member of an exclusive channel joinerAge after its listing.
 	joinerAge = gossip.ChannelExpiry + 20*time.Second
 	// A refresh takes refreshPassFactor times as long as a pass, and the screening of its new links lateScreeningTime.
@@ -263,18 +261,8 @@ func listPairWaitDemand(s *sequencer) demand {
 func enterPairRefresh(s *sequencer) {
 	now := clock.GetLater(s.state.GetTime(), s.pairs.GetSupply().At) // the wait ends only with a supply
 	s.surveyor.corePeerCount = max(s.surveyor.corePeerCount, s.state.CountPeersListedBy(now.Add(-joinerAge)))
-	since := now.Add(-refreshedAge)
-	if canKeepAbsences(s, now) {
-		since = s.record.StartedAt
-	}
-	startPairRediscovery(s, since)
+	startPairRediscovery(s, now.Add(-refreshedAge))
 	restartSurvey(s)
-}
-
-// canKeepAbsences reports whether repeating the absences would delay the control pass by a long time, to find few new links.
-func canKeepAbsences(s *sequencer, now time.Time) bool {
-	return getControlDelay(s) <= 0 && estimatePairPassTime(s) > refreshedAge &&
-		estimateChurnRates(s.Engine, true).closureRate*now.Sub(s.record.StartedAt).Seconds() < maxUnrefreshedShare
 }
 
 func startPairRediscovery(s *sequencer, since time.Time) {
