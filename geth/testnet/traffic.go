@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/txpool"
+	"github.com/ethereum/go-ethereum/core/txpool/legacypool"
 	"github.com/ethereum/go-ethereum/crypto"
 	"golang.org/x/sync/errgroup"
 )
@@ -37,7 +39,9 @@ func (n *Network) RunTraffic(ctx context.Context, senders []*ecdsa.PrivateKey, t
 		return repeatAction(ctx, time.Duration(float64(time.Second)/transfersPerSecond), func() error {
 			index := random.IntN(len(senders))
 			err := n.GetNode(index%len(n.members)).Transfer(senders[index], crypto.PubkeyToAddress(senders[0].PublicKey), 1)
-			if err != nil && !errors.Is(err, txpool.ErrAlreadyKnown) { // the pool gave the nonce of the previous transfer again
+			// The pool can give the nonce of the previous transfer again, or be full.
+			isExpected := slices.ContainsFunc([]error{txpool.ErrAlreadyKnown, txpool.ErrUnderpriced, legacypool.ErrTxPoolOverflow}, func(target error) bool { return errors.Is(err, target) })
+			if err != nil && !isExpected {
 				return fmt.Errorf("transfer of sender %d: %w", index, err)
 			}
 			return nil
