@@ -61,8 +61,8 @@ The estimate is (pairs that passed on C and then failed) times (the chance that 
 
 A hard limit on the change of the transit loses true links: one beside a faster path through an old relay differs on every pair. So a slower replay alone withholds a link only if the census has a hit.
 
-**Still too high.** At 180% link churn an hour the census counts new links and the failures are closures. Their product is the risk of reopened links a second time, 0.11, and the map has 71% of the instant's links.
-A control probe of each census hit would tell the two apart.
+**Too high at first.** At 180% link churn an hour the census counted new links and the failures were closures. Their product was the risk of reopened links a second time, 0.11, and the map had 71% of the instant's links.
+A [control probe of each hit](main-job-table.md) now tells the two apart.
 
 ## Links that reopen
 
