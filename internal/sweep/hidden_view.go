@@ -11,15 +11,13 @@ import (
 
 // knownGraph is what the sweep knows of the reachable peers. Its slices and its map are never modified, so a copy is an immutable hidden.View.
 type knownGraph struct {
-	isWaveLagging bool
-	isListed      []bool
+	isListed []bool
 	// neighbors is nil until buildView needs it.
 	neighbors [][]measurement.PeerIndex
 	delays    map[[2]measurement.PeerIndex]float32
 }
 
 func (*knownGraph) IsRelayDetected() bool                      { return true } // otherwise the task has no worker
-func (g *knownGraph) IsWaveLagging() bool                      { return g.isWaveLagging }
 func (g *knownGraph) IsListed(peer measurement.PeerIndex) bool { return g.isListed[peer] }
 
 func (g *knownGraph) GetNeighbors(peer measurement.PeerIndex) []measurement.PeerIndex {
@@ -40,7 +38,7 @@ func (g *knownGraph) buildView(e *Engine) hidden.View {
 			g.neighbors[peer] = slices.Clone(table.GetNeighbors(measurement.PeerIndex(peer)))
 		}
 	}
-	g.isWaveLagging, g.isListed = e.timingTask.lag.IsWaveLagging(), slices.Clone(e.state.GetRoster().Listed)
+	g.isListed = slices.Clone(e.state.GetRoster().Listed)
 	return new(*g)
 }
 

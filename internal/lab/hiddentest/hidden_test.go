@@ -53,8 +53,11 @@ func TestMapsHiddenPeers(t *testing.T) {
 			"network.peer_classes=[{share: 0.2, replace_bump_percent: 25}]", "network.silent_fraction=0.03", "network.directory.dead_fraction=0.1",
 			"network.churn={links_per_hour: 0.2, peers_per_hour: 0.1}",
 		}},
-		{name: "behind NAT", minRecall: 0.2, maxHalfWidthMs: 10, overrides: []string{
+		{name: "behind NAT", minRecall: 0.6, maxHalfWidthMs: 10, overrides: []string{
 			"network.peers=900", "network.links=6000", "network.unreachable_fraction=0.5", "network.unreachable_outbound_links=8",
+		}},
+		{name: "with many links between hidden peers", minRecall: 0.15, maxHalfWidthMs: 10, overrides: []string{
+			"network.peers=1200", "network.links=8400", "network.unreachable_fraction=0.5",
 		}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -64,7 +67,7 @@ func TestMapsHiddenPeers(t *testing.T) {
 			s.handleResult = func(result *measurement.Result) { results[result.Batch.ID] = result }
 			s.mapNetwork()
 			built, accuracy := s.scoreMap(s.network.BuildTruth())
-			t.Logf("%d batches, estimated precision %.4f: %+v", s.batchCount, built.Precision, accuracy)
+			t.Logf("%d batches, estimated precision %.4f, %d withheld: %+v", s.batchCount, built.Precision, built.WithheldLinkCount, accuracy)
 			assert.GreaterOrEqual(t, getShare(accuracy.Recall), test.minRecall)
 			// False links come in groups, and a small map has few, so the limit includes one standard deviation.
 			expectedFalseCount := (1 - hidden.MinPrecision) * float64(accuracy.Precision.Total)

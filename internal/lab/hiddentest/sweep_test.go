@@ -27,19 +27,18 @@ const (
 
 // knownGraph is the hidden.View of a sweep that mapped the observable peers at its start. It misses all later changes of links.
 type knownGraph struct {
-	hasRelay, isLagging bool
-	ids                 []string
-	indexes             map[string]measurement.PeerIndex
-	isListed            []bool
-	rules               []gossip.Rules
-	neighbors           [][]measurement.PeerIndex
-	delays              map[measurement.Probe]float32
+	hasRelay  bool
+	ids       []string
+	indexes   map[string]measurement.PeerIndex
+	isListed  []bool
+	rules     []gossip.Rules
+	neighbors [][]measurement.PeerIndex
+	delays    map[measurement.Probe]float32
 	// observable holds the peers that answered and echoed at the start.
 	observable []measurement.PeerIndex
 }
 
 func (g *knownGraph) IsRelayDetected() bool                    { return g.hasRelay }
-func (g *knownGraph) IsWaveLagging() bool                      { return g.isLagging }
 func (g *knownGraph) IsListed(peer measurement.PeerIndex) bool { return g.isListed[peer] }
 func (g *knownGraph) GetNeighbors(peer measurement.PeerIndex) []measurement.PeerIndex {
 	return g.neighbors[peer]
@@ -66,8 +65,8 @@ func startSweep(t testing.TB, config *scenario.Scenario, lag lagModel) *sweep {
 	network, err := virtual.New(config)
 	require.NoError(t, err)
 	s := &sweep{
-		config: config, network: network, fleet: newFleet(network, config, lag), layerCount: 6,
-		graph: &knownGraph{isLagging: lag.machines.PacketRate > 0, indexes: map[string]measurement.PeerIndex{}, delays: map[measurement.Probe]float32{}},
+		config: config, network: network, fleet: newFleet(network, config, lag), layerCount: 5,
+		graph: &knownGraph{indexes: map[string]measurement.PeerIndex{}, delays: map[measurement.Probe]float32{}},
 	}
 	s.readDirectory()
 	s.mapKnownLinks(network.BuildTruth())

@@ -1,9 +1,18 @@
 package hidden
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
-// A star probably copies its nearest origin if that is at most maxParentLead, in ms, slower than its nearest neighbor of all.
-const maxParentLead = 15
+const (
+	// noEntry is the entry of an activation whose marker came over none of the star's links.
+	noEntry = -1
+	// A burst that leads all others by parentLeadShare of the tolerance is the one that a star copies.
+	parentLeadShare = 0.4
+	// A peer within centerShare of the tolerance of a star may be the branch point itself.
+	centerShare = 0.6
+)
 
 // outcome compares a cell with a marker that is due at its peer.
 type outcome uint8
@@ -19,122 +28,141 @@ const (
 type support uint8
 
 const (
-	// supportRefuted means that another sink of the layer failed.
 	supportRefuted support = iota
 	supportNone
-	// supportLikely means that the source was the nearest origin of the star, or that one other sink passed. That
-	// is no verification, because a hidden peer that has copied a decoy holds a marker only in one layer.
+	// A true link fails up to a quarter of the activations with supportLikely, and about 1% of those with supportVerified.
 	supportLikely
 	supportVerified
 )
 
 // activation is a probe whose marker a star seems to have relayed.
 type activation struct {
-	probe  probeIndex
-	batch  int32
-	source peerIndex
+	probe probeIndex
+	batch int32
 	slot
+	// entry is the index of the link over which the marker reached the star, or noEntry. Its peer is the source or a sink.
+	entry int
 	// relayedAt is when the hidden peer relayed the marker.
 	relayedAt float32
-	// isDirect is true if the source is linked to the star, and that link explains relayedAt.
-	isDirect bool
-	// isPredicted is true if no known link brings the star an earlier burst than that of the source.
+	// isPlausible is true if there is an entry, and the star may have copied a decoy that the marker replaces.
+	isPlausible bool
+	// isPredicted is true if the source's burst reached the star clearly before all others.
 	isPredicted bool
-	// passCounts and failureCounts count the star's sinks in each layer.
-	passCounts, failureCounts [maxLayerCount]uint16
-	// sourceBit and passBits hold the partnerBit of the source, and of the sinks that passed.
-	sourceBit, passBits uint64
+	// isAmbiguous is true if a sink passed that may be the branch point.
+	isAmbiguous bool
+	// passWeight and failureWeight add up the weights of the star's sinks.
+	passWeight, failureWeight int32
 }
 
 // classifyCell returns the outcome at a peer whose link to the star has the given delay.
 func (a *activation) classifyCell(c *cell, delay float32, w window) outcome {
 	switch lateness := c.hitAt - a.relayedAt - delay; {
-	case c.kind != kindSink || !a.canReplace(c.slot):
+	case c.kind < kindSink || !a.canReplace(c.slot):
 		return outcomeNone
 	case lateness > w.timeout:
 		return outcomeFailure
-	case c.probe == a.probe && lateness <= w.tolerance && lateness >= -w.tolerance:
+	case c.kind == kindHit && c.probe == a.probe && lateness <= w.tolerance && lateness >= -w.tolerance:
 		return outcomePass
 	default:
 		return outcomeNone
 	}
 }
 
-// getSupport omits own, which is the outcome that the counts have for the sink in question.
-func (a *activation) getSupport(sink slot, own outcome) support {
-	passCounts, failureCounts, index := a.passCounts, a.failureCounts, sink.getFirstLayer()
+// getSupport omits own, which is the outcome that the sums have, with ownWeight, for the sink in question.
+// A plausible entry counts as much as a pass of the core, and so does a prediction.
+func (a *activation) getSupport(own outcome, ownWeight int32) support {
+	passWeight, failureWeight := a.passWeight, a.failureWeight
 	switch own {
 	case outcomePass:
-		passCounts[index]--
+		passWeight -= ownWeight
 	case outcomeFailure:
-		failureCounts[index]--
+		failureWeight -= ownWeight
 	}
-	var passCount, failureCount, passedLayerCount uint16
-	for other, count := range passCounts {
-		passCount, failureCount, passedLayerCount = passCount+count, failureCount+failureCounts[other], passedLayerCount+min(1, count)
+	weight := passWeight - 2*failureWeight
+	if a.isPlausible {
+		weight += coreWeight
+	}
+	if a.isPredicted {
+		weight += coreWeight
 	}
 	switch {
-	case passedLayerCount >= 2 && passCount > 2*failureCount:
+	case weight >= 3*coreWeight:
 		return supportVerified
-	case passCounts[index] > 1+failureCounts[index] || passCounts[index] == 1 && failureCount == 0 && a.isDirect:
-		return supportVerified
-	case failureCounts[index] > 0:
-		return supportRefuted
-	case ((passCount > 0 || a.isPredicted) && failureCount == 0 || passCounts[index] > 0) && a.isDirect:
+	case weight >= 2*coreWeight:
 		return supportLikely
-	default:
+	case weight > 0 || a.isPlausible && failureWeight-passWeight < coreWeight:
 		return supportNone
+	default:
+		return supportRefuted
 	}
 }
 
-// isRefuted reports whether failures are at least as many as passes in every layer.
-func (a *activation) isRefuted() bool {
-	for index, count := range a.passCounts {
-		if count > a.failureCounts[index] {
-			return false
-		}
-	}
-	return a.failureCounts != [maxLayerCount]uint16{}
-}
+func (w window) isAtCenter(l *link) bool { return l.delay <= centerShare*w.tolerance }
 
-// arrival is a hit at a neighbor of a star.
+// arrival is a marker that the peer of a link echoed as a sink.
 type arrival struct {
 	probe probeIndex
-	// relayedAt is when the star relayed the marker, if it did.
-	relayedAt float32
+	link  int32
+	// relayedAt is when the star relayed the marker, if it sent it to the peer. forwardedAt is that time if it got it from the peer.
+	relayedAt, forwardedAt float32
+}
+
+// column holds what the peers of a star's links showed in one batch.
+type column struct {
+	arrivals []arrival
+	// predicted is the probe of the source whose burst the star has probably copied, or 0.
+	predicted probeIndex
+	// coreBurstAt is when the first burst over a link of the core reached the star.
+	coreBurstAt float32
 }
 
 // findActivations returns the activations of the star of links from firstBatch on. The result is valid until the next call.
 func (w *workspace) findActivations(links []link, firstBatch int) []activation {
 	w.activations, w.rows = w.activations[:0], w.rows[:0]
-	minDelay := never
 	for index := range links {
-		minDelay = min(minDelay, links[index].delay)
-		w.rows, w.linkNumbers[links[index].peer] = append(w.rows, w.table.rows[links[index].peer]), int32(index+1)
+		w.rows = append(w.rows, w.table.rows[links[index].peer])
 	}
+	defer w.numberLinks(links)()
 	for batch := firstBatch; batch < w.table.getBatchCount(); batch++ {
-		arrivals, predicted, parentDelay := w.arrivals[:0], probeIndex(0), minDelay+maxParentLead
-		for index, row := range w.rows {
-			if c := &row[batch]; c.isHit() {
-				arrivals = append(arrivals, arrival{c.probe, c.hitAt - links[index].delay})
-			} else if c.kind != kindSink && c.kind != kindBlocker && links[index].delay < parentDelay {
-				predicted, parentDelay = c.probe, links[index].delay
-			}
-		}
+		w.readColumn(links, batch)
+		arrivals, predicted := w.column.arrivals, w.column.predicted
 		if predicted != 0 && !slices.ContainsFunc(arrivals, func(other arrival) bool { return other.probe == predicted }) {
-			w.addActivation(links, predicted, nil, true)
+			w.addActivation(links, predicted, nil)
 		}
-		for w.arrivals = arrivals; len(arrivals) > 0; {
-			groupSize := groupArrivals(arrivals)
-			w.addActivation(links, arrivals[0].probe, arrivals[:groupSize], arrivals[0].probe == predicted)
+		for len(arrivals) > 0 {
+			groupSize, marker := groupArrivals(arrivals), arrivals[0].probe
+			if groupSize > 1 || w.linkNumbers[w.table.probes[marker].source] != 0 {
+				w.addActivation(links, marker, arrivals[:groupSize])
+			}
 			arrivals = arrivals[groupSize:]
 		}
 	}
-	for index := range links {
-		w.linkNumbers[links[index].peer] = 0
-	}
-	w.stepCount += len(links) * (w.table.getBatchCount() + 4*len(w.activations))
+	w.stepCount += len(links) * (w.table.getBatchCount() - firstBatch + 4*len(w.activations))
 	return w.activations
+}
+
+func (w *workspace) readColumn(links []link, batch int) {
+	read := column{arrivals: w.column.arrivals[:0], coreBurstAt: never}
+	firstAt, secondAt, parent := never, never, &w.rows[0][batch]
+	for index, row := range w.rows {
+		c, l := &row[batch], &links[index]
+		if c.kind >= kindSink && c.probe != 0 {
+			read.arrivals = append(read.arrivals, arrival{c.probe, int32(index), c.hitAt - l.delay, c.hitAt + l.delay})
+		}
+		at := float32(c.burstTime) + l.delay
+		if l.isCore && at < read.coreBurstAt {
+			read.coreBurstAt = at
+		}
+		if at < firstAt {
+			firstAt, secondAt, parent = at, firstAt, c
+		} else if at < secondAt {
+			secondAt = at
+		}
+	}
+	if parent.kind == kindSource && secondAt-firstAt > parentLeadShare*w.window.tolerance {
+		read.predicted = parent.probe
+	}
+	w.column = read
 }
 
 // groupArrivals moves the arrivals of the first one's probe to the front, and returns their number.
@@ -149,55 +177,64 @@ func groupArrivals(arrivals []arrival) int {
 	return count
 }
 
-// addActivation adds the probe of arrivals if two of them agree on a time, or one agrees with the source's link.
-func (w *workspace) addActivation(links []link, index probeIndex, arrivals []arrival, isPredicted bool) {
-	marker := &w.table.probes[index]
-	a := activation{probe: index, isPredicted: isPredicted, batch: marker.batch, source: marker.source, slot: marker.slot}
-	bestCount := 1
-	if number := w.linkNumbers[marker.source]; number != 0 {
-		dueAt := marker.relayedAt + links[number-1].delay
-		if count, sum := sumArrivals(arrivals, dueAt, w.window.tolerance); count > 0 || isPredicted {
-			bestCount, a.relayedAt, a.isDirect = count+1, (sum+dueAt)/float32(count+1), true
+// addActivation adds the probe of arrivals if two links agree on the time at which the star relayed it, or if it is predicted.
+func (w *workspace) addActivation(links []link, index probeIndex, arrivals []arrival) {
+	sent := &w.table.probes[index]
+	a, tolerance := activation{probe: index, batch: sent.batch, slot: sent.slot}, w.window.tolerance
+	agreeing, source := mean{count: 1}, int(w.linkNumbers[sent.source])-1
+	if source >= 0 {
+		dueAt := sent.relayedAt + links[source].delay
+		agreeing, a.entry = averageArrivals(arrivals, dueAt, tolerance), source
+		agreeing.addValue(dueAt)
+	}
+	if int(agreeing.count) < len(arrivals) {
+		first := slices.MinFunc(arrivals, func(x, y arrival) int { return cmp.Compare(x.forwardedAt, y.forwardedAt) })
+		forwarded := averageArrivals(arrivals, first.forwardedAt, tolerance)
+		if getDistance(first.relayedAt, first.forwardedAt) > tolerance { // else the mean has that link
+			forwarded.addValue(first.forwardedAt)
+		}
+		if forwarded.count > agreeing.count {
+			agreeing, a.entry = forwarded, int(first.link)
 		}
 	}
-	for index := 0; index < len(arrivals) && bestCount < len(arrivals); index++ {
-		if count, sum := sumArrivals(arrivals, arrivals[index].relayedAt, w.window.tolerance); count > bestCount {
-			bestCount, a.relayedAt = count, sum/float32(count)
-			number := w.linkNumbers[marker.source]
-			a.isDirect = number != 0 && getDistance(a.relayedAt, marker.relayedAt+links[number-1].delay) <= w.window.tolerance
+	for other := 0; other < len(arrivals) && int(agreeing.count) < len(arrivals); other++ {
+		if relayed := averageArrivals(arrivals, arrivals[other].relayedAt, tolerance); relayed.count > agreeing.count {
+			agreeing, a.entry = relayed, noEntry
 		}
 	}
-	if bestCount < 2 && !a.isDirect {
-		return
+	if a.isPredicted = index == w.column.predicted && a.entry == source; agreeing.count > 1 || a.isPredicted {
+		a.relayedAt = agreeing.getValue()
+		w.weighOutcomes(links, &a)
+		w.activations = append(w.activations, a)
 	}
-	if a.sourceBit = getPartnerBit(len(links) + int(a.source)%otherPartnerCount); a.isDirect {
-		a.sourceBit = getPartnerBit(int(w.linkNumbers[a.source] - 1))
-	}
-	for index, row := range w.rows {
-		c := &row[a.batch]
-		switch a.classifyCell(c, links[index].delay, w.window) {
-		case outcomePass:
-			a.passCounts[c.getFirstLayer()]++
-			a.passBits |= getPartnerBit(index)
-		case outcomeFailure:
-			a.failureCounts[c.getFirstLayer()]++
-		}
-	}
-	w.activations = append(w.activations, a)
 }
 
-// otherPartnerCount is the number of bits that the sources outside a star share.
-const otherPartnerCount = 32
-
-// getPartnerBit returns the bit of the link at index in a set of partners. In a large star links share bits, which only lowers a count.
-func getPartnerBit(index int) uint64 { return 1 << (index % 64) }
-
-// sumArrivals returns the number and the sum of the times within tolerance of center.
-func sumArrivals(arrivals []arrival, center, tolerance float32) (count int, sum float32) {
-	for _, other := range arrivals {
-		if getDistance(other.relayedAt, center) <= tolerance {
-			count, sum = count+1, sum+other.relayedAt
+func (w *workspace) weighOutcomes(links []link, a *activation) {
+	for index, row := range w.rows {
+		c, l := &row[a.batch], &links[index]
+		if c.kind == kindBlocker || !a.canReplace(c.slot) {
+			continue
+		}
+		mayBeParent := float32(c.burstTime)+l.delay-w.window.tolerance <= w.column.coreBurstAt
+		if a.entry != noEntry && mayBeParent && (c.probe == a.probe || c.hitAt+l.delay >= a.relayedAt) {
+			a.isPlausible = true
+		}
+		switch result := a.classifyCell(c, l.delay, w.window); {
+		case index == a.entry:
+		case result == outcomePass:
+			a.passWeight, a.isAmbiguous = a.passWeight+l.getWeight(), a.isAmbiguous || w.window.isAtCenter(l)
+		case result == outcomeFailure:
+			a.failureWeight += l.getWeight()
 		}
 	}
-	return count, sum
+}
+
+// averageArrivals returns the mean of the relay times within tolerance of center.
+func averageArrivals(arrivals []arrival, center, tolerance float32) (average mean) {
+	for _, other := range arrivals {
+		if getDistance(other.relayedAt, center) <= tolerance {
+			average.addValue(other.relayedAt)
+		}
+	}
+	return average
 }

@@ -2,67 +2,54 @@ package hidden
 
 import "slices"
 
-const (
-	// minCandidateScore selects the links that are probed after the instant.
-	minCandidateScore = 5
-	// They are probed until they have requiredPartnerCount partners.
-	requiredPartnerCount = 3
-)
-
 // confirmation holds the outcomes of a link after the instant.
 type confirmation struct {
 	// firstPass and secondPass are an independent pair of passes around the instant, or 0.
 	firstPass, secondPass probeIndex
-	// isRefuted is true after a verified failure.
-	isRefuted bool
+	// isRefuted is true after a verified failure, and isRetested after a further outcome.
+	isRefuted, isRetested bool
+	// isIntermittent is true after a pass that follows the failure. A link that has closed has none.
+	isIntermittent bool
 }
 
-func (l *link) isConfirmed() bool { return l.secondPass != 0 && !l.isRefuted }
+func (l *link) isConfirmed() bool { return l.secondPass != 0 && l.isCore && !l.isRefuted }
 
-func (l *link) isCandidate() bool { return l.passCount > 0 && l.getScore() >= minCandidateScore }
+func (l *link) needsConfirmation() bool { return len(l.passes) > 0 && !l.isRefuted && !l.isConfirmed() }
 
-func (l *link) needsConfirmation() bool {
-	return l.isCandidate() && !l.isRefuted && (l.secondPass == 0 || l.countPartners() < requiredPartnerCount)
-}
+// needsRetest selects the control probes, which tell false links from closed ones.
+func (l *link) needsRetest() bool { return l.isCore && l.isRefuted && !l.isIntermittent }
 
 // confirmLinks applies the latest batch, which follows the instant.
 func (s *starSet) confirmLinks(t *table) {
 	s.prepare(t)
-	for _, tested := range s.stars {
-		activations := s.workspaces[0].findActivations(tested.links, t.getBatchCount()-1)
-		for index := range activations {
-			a := &activations[index]
-			for linkIndex := range tested.links {
-				if l := &tested.links[linkIndex]; l.peer == a.source {
-					l.addSourcePass(a, t.probes[a.probe].relayedAt, t.noise.window)
-				} else if l.isCandidate() {
-					t.confirmLink(l, a)
-				}
+	s.processStars(s.stars, func(w *workspace, index int) { w.confirmStar(s.stars[index]) })
+}
+
+func (w *workspace) confirmStar(tested *star) {
+	t := w.table
+	activations := w.findActivations(tested.links, t.getBatchCount()-1)
+	for index := range activations {
+		a := &activations[index]
+		for linkIndex := range tested.links {
+			l := &tested.links[linkIndex]
+			switch result, level := t.countOutcome(tested.links, linkIndex, a); {
+			case result != outcomeNone && l.isRefuted:
+				l.isRetested, l.isIntermittent = true, l.isIntermittent || result == outcomePass
+			case result == outcomePass:
+				t.citePass(l, a.probe)
+			case result == outcomeFailure && level == supportVerified:
+				l.isRefuted = true
 			}
 		}
 	}
-}
-
-func (t *table) confirmLink(l *link, a *activation) {
-	c := &t.rows[l.peer][a.batch]
-	result := a.classifyCell(c, l.delay, t.noise.window)
-	if result == outcomeNone {
-		return
-	}
-	switch level := a.getSupport(c.slot, result); {
-	case result == outcomeFailure && level == supportVerified:
-		l.isRefuted = true
-	case result == outcomeFailure && level == supportLikely:
-		l.likelyFailureCount++
-	case result == outcomePass && level != supportRefuted:
-		l.sourceBits |= a.sourceBit
-		t.citePass(l, a.probe)
+	if len(activations) > 0 {
+		w.markCore(tested.links)
 	}
 }
 
 // citePass pairs second with the latest pass before the instant that is independent of it, unless l has a pair.
 func (t *table) citePass(l *link, second probeIndex) {
-	for index := l.passCount - 1; index >= 0 && l.secondPass == 0; index-- {
+	for index := len(l.passes) - 1; index >= 0 && l.secondPass == 0; index-- {
 		first := l.passes[index]
 		_, isIndependent := t.selectSightings(l.peer, first, second)
 		if isIndependent {

@@ -46,7 +46,7 @@ type timing struct {
 // listTimings returns the passes of links whose source is among them too.
 func (t *table) listTimings(links []link, noise transitError) (timings []timing) {
 	for sink := range links {
-		for _, pass := range append(slices.Clip(links[sink].getOwnPasses()), links[sink].secondPass) {
+		for _, pass := range append(slices.Clip(links[sink].passes), links[sink].secondPass) {
 			marker := &t.probes[pass]
 			source := slices.IndexFunc(links, func(l link) bool { return l.peer == marker.source })
 			if pass == 0 || source < 0 {

@@ -1,7 +1,6 @@
 package hidden
 
 import (
-	"iter"
 	"math"
 	"math/bits"
 	"math/rand/v2"
@@ -12,54 +11,63 @@ import (
 )
 
 const (
-	levelCount = math.MaxUint8 + 1
+	// The marker window has turnCount turns of levelsPerTurn levels.
+	turnCount, levelsPerTurn = 64, (math.MaxUint8 + 1) / turnCount
 	// The marker window spreads a batch's markers and hits, which are about as many as the echoes of a wave. It
 	// lasts windowPerTolerance times the tolerance of a pass, so it grows while those markers lag.
 	minMarkerWindow, maxMarkerWindow = time.Second, 2500 * time.Millisecond
 	windowPerTolerance               = 25
 )
 
-// layerLimits holds what the roles of a peer's neighbors in one layer leave to it.
-type layerLimits struct {
-	// minSinkLevel exceeds the level of every adjacent source.
-	minSinkLevel int16
-	// blockedLevelCount is the number of highest levels at which a marker would replace the decoy of an adjacent sink.
-	blockedLevelCount int16
-	// minUnknownLevel exceeds the level of every marker that a known star will relay to the peer.
-	minUnknownLevel int16
+// turnSet is a set of the turns of one layer.
+type turnSet uint64
+
+// getTurns returns count turns from first on, as far as the window has them.
+func getTurns(first, count int) turnSet { return (1<<count - 1) << first }
+
+func (s slot) getTurn() int { return int(s.level) / levelsPerTurn }
+
+// layerDraft holds what can reach one peer in one layer.
+type layerDraft struct {
+	// sourceTurns holds the turns of the adjacent sources, and sinkTurns those in which adjacent sinks await a marker.
+	sourceTurns, sinkTurns turnSet
+	// relayTurns holds the turns of the markers that hidden peers will probably relay to the peer.
+	relayTurns turnSet
 }
 
 // peerDraft is the part of one peer in a draft.
 type peerDraft struct {
-	// canHoldDecoy is true if the budget leaves the peer a sink role, which the source of a deferred marker needs too.
+	// canHoldDecoy is true if the budget leaves the peer a sink role, which a source needs too.
 	canHoldDecoy bool
 	// isFree is true while the peer can take a role.
 	isFree   bool
 	role     measurement.Role
 	isOrigin bool
-	layers   layerMask
-	level    int16
-	limits   [maxLayerCount]layerLimits
+	slot
+	// turns holds those in which a sink awaits a marker.
+	turns  turnSet
+	layers [maxLayerCount]layerDraft
 }
 
 type starDraft struct {
 	// parent is the fastest link to an origin, whose burst the star will probably copy.
 	parent *link
-	// isReserved is true if a probe relies on that.
-	isReserved bool
+	// sinkCount counts the sinks that rely on that.
+	sinkCount int
 }
 
-// draft is a batch that is being planned. Each peer has at most one role. No marker can reach a sink
-// over a known link, except for the references. No sink is an origin, so that hidden peers seldom copy a decoy.
+// draft is a batch of deferred markers that is being planned. Each peer has at most one role. Adjacent peers
+// await or inject their markers in different turns or layers, except for the references. No sink is an origin,
+// so that hidden peers seldom copy a decoy.
 type draft struct {
 	view   View
 	stars  *starSet
+	table  *table
 	random *rand.Rand
 	// margin is the lead by which a burst arrives first in spite of jitter.
 	margin                 float32
 	layerCount             int
 	markerWindow           time.Duration
-	isDeferred             bool
 	peers                  []peerDraft
 	starDrafts             []starDraft
 	references             []measurement.Probe
@@ -77,50 +85,49 @@ func (d *draft) getLinks(peer peerIndex) []*link {
 	return d.stars.peerLinks[peer]
 }
 
-// canBeOrigin reports whether peer is free, and cannot overtake the parent of a reserved star.
+func (d *draft) canTakeRole(peer peerIndex) bool {
+	return d.peers[peer].isFree && d.peers[peer].canHoldDecoy
+}
+
+// canBeOrigin reports whether peer is free, and cannot overtake a parent on which a sink relies.
 func (d *draft) canBeOrigin(peer peerIndex) bool {
 	return d.peers[peer].isFree && !slices.ContainsFunc(d.getLinks(peer), func(l *link) bool {
 		state := d.starDrafts[l.star.index]
-		return state.isReserved && l.delay < state.parent.delay+d.margin
+		return state.sinkCount > 0 && l.delay < state.parent.delay+d.margin
 	})
 }
 
-// drawSourceLevel returns a random level at which peer can be a source in layer.
-func (d *draft) drawSourceLevel(peer peerIndex, layer int) (level int16, isPossible bool) {
-	count := levelCount - int(d.peers[peer].limits[layer].blockedLevelCount)
-	return int16(d.random.IntN(max(1, count))), count > 0 && (!d.isDeferred || d.peers[peer].canHoldDecoy)
+// isParent reports whether the star of l would copy its peer as an origin.
+func (d *draft) isParent(l *link) bool {
+	parent := d.starDrafts[l.star.index].parent
+	return l.delay <= l.star.links[0].delay+2*usualLead && (parent == nil || l.delay <= parent.delay)
 }
 
-// canBeSink reports whether peer is free, and has no adjacent sink in layer and no adjacent source from level up.
-func (d *draft) canBeSink(peer peerIndex, layer int, level int16) bool {
-	limits := &d.peers[peer].limits[layer]
-	return d.peers[peer].isFree && d.peers[peer].canHoldDecoy && limits.blockedLevelCount == 0 && limits.minSinkLevel <= level && level < levelCount
-}
-
-func (d *draft) setRole(peer peerIndex, role measurement.Role, layers layerMask, level int16) {
-	p := &d.peers[peer]
-	p.isFree, p.role, p.layers, p.level = false, role, layers, level
-}
-
-// listLayers yields the indexes in layers, from a random one on.
-func (d *draft) listLayers(layers layerMask) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for offset, first := 0, d.random.IntN(d.layerCount); offset < d.layerCount; offset++ {
-			if layer := (first + offset) % d.layerCount; layers>>layer&1 != 0 && !yield(layer) {
-				return
-			}
+// findSourceTurns returns, for each layer, the turns in which a marker of peer would reach no sink that awaits another.
+func (d *draft) findSourceTurns(peer peerIndex) (free [maxLayerCount]turnSet) {
+	for layer := range d.layerCount {
+		free[layer] = ^d.peers[peer].layers[layer].sinkTurns
+	}
+	for _, own := range d.getLinks(peer) {
+		for index := 0; d.sinkCount > 0 && index < len(own.star.links) && d.isParent(own); index++ {
+			other := &d.peers[own.star.links[index].peer]
+			free[other.layer] &^= other.turns
 		}
 	}
+	return free
 }
 
-func (d *draft) addSource(peer peerIndex, layers layerMask, level int16) {
-	d.setRole(peer, measurement.RoleSource, layers, level)
+// drawSlot returns a random slot, which is valid if its turn is among free.
+func (d *draft) drawSlot(free *[maxLayerCount]turnSet) (drawn slot, isValid bool) {
+	drawn = slot{uint8(d.random.IntN(d.layerCount)), uint8(d.random.IntN(math.MaxUint8 + 1))}
+	return drawn, free[drawn.layer]>>drawn.getTurn()&1 != 0
+}
+
+func (d *draft) addSource(peer peerIndex, own slot) {
+	d.peers[peer].role, d.peers[peer].slot = measurement.RoleSource, own
 	d.sourceCount++
 	for _, neighbor := range d.view.GetNeighbors(peer) {
-		for rest := layers; rest != 0; rest &= rest - 1 {
-			limits := &d.peers[neighbor].limits[bits.TrailingZeros8(rest)]
-			limits.minSinkLevel = max(limits.minSinkLevel, level+1)
-		}
+		d.peers[neighbor].layers[own.layer].sourceTurns |= 1 << own.getTurn()
 	}
 	d.addOrigin(peer)
 }
@@ -134,52 +141,98 @@ func (d *draft) addOrigin(peer peerIndex) {
 	}
 }
 
-func (d *draft) addSink(peer peerIndex, layer int, level int16) {
-	d.setRole(peer, measurement.RoleSink, 1<<layer, level)
+// addSink makes peer a sink that awaits a marker in turns.
+func (d *draft) addSink(peer peerIndex, own slot, turns turnSet) {
+	p := &d.peers[peer]
+	p.isFree, p.role, p.slot, p.turns = false, measurement.RoleSink, own, turns
 	d.sinkCount++
 	for _, neighbor := range d.view.GetNeighbors(peer) {
-		limits := &d.peers[neighbor].limits[layer]
-		limits.blockedLevelCount = max(limits.blockedLevelCount, levelCount-level)
+		d.peers[neighbor].layers[own.layer].sinkTurns |= turns
 	}
 }
 
-// predictHits sets minUnknownLevel. It follows the last source.
-func (d *draft) predictHits() {
+// getTransitTurns returns the turns from the injection of a marker in sent until it has crossed two links.
+func (d *draft) getTransitTurns(sent slot, first, second *link) turnSet {
+	turnTime := float32(d.markerWindow.Milliseconds()) / turnCount
+	return getTurns(sent.getTurn(), 1+int(max(0, first.delay+second.delay)/turnTime))
+}
+
+// canAwait reports whether the peer of l can be a sink that a marker from parent, in sent, reaches before any other.
+func (d *draft) canAwait(l, parent *link, sent slot) bool {
+	if !d.canTakeRole(l.peer) {
+		return false
+	}
+	turns, limits := d.getTransitTurns(sent, parent, l), &d.peers[l.peer].layers[sent.layer]
+	return (limits.sourceTurns|limits.sinkTurns)&turns == 0 && !slices.ContainsFunc(d.getLinks(l.peer), func(other *link) bool {
+		rival := d.starDrafts[other.star.index].parent
+		if rival == nil || other == l {
+			return false
+		}
+		source := &d.peers[rival.peer]
+		return source.role == measurement.RoleSource && source.canReplace(sent) &&
+			d.getInjectionTime(source.slot)+rival.delay+other.delay < d.getInjectionTime(sent)+parent.delay+l.delay
+	})
+}
+
+func (d *draft) getInjectionTime(sent slot) float32 {
+	return float32(d.markerWindow.Milliseconds()) * float32(sent.level) / math.MaxUint8
+}
+
+// predictRelays sets relayTurns. It follows the last source.
+func (d *draft) predictRelays() {
+	expectHit := func(source *peerDraft, sink peerIndex) {
+		d.peers[sink].layers[source.layer].relayTurns |= 1 << source.getTurn()
+	}
 	for index, state := range d.starDrafts {
-		if state.parent == nil {
+		if state.parent == nil || d.peers[state.parent.peer].role != measurement.RoleSource {
 			continue
 		}
-		source, links := &d.peers[state.parent.peer], d.stars.stars[index].links
+		links := d.stars.stars[index].links
 		for linkIndex := range links {
-			for l, rest := &links[linkIndex], source.layers; rest != 0 && l.isEstablished(); rest &= rest - 1 {
-				limits := &d.peers[l.peer].limits[bits.TrailingZeros8(rest)]
-				limits.minUnknownLevel = max(limits.minUnknownLevel, source.level+1)
+			if links[linkIndex].isEstablished() {
+				expectHit(&d.peers[state.parent.peer], links[linkIndex].peer)
+			}
+		}
+	}
+	for peer, paths := range d.table.paths {
+		for index := 0; index < len(paths) && d.peers[peer].role == measurement.RoleSource; index++ {
+			if paths[index].isOutbound {
+				expectHit(&d.peers[peer], paths[index].peer)
 			}
 		}
 	}
 }
 
+// findLongestGap returns the longest run of turns in which no known marker reaches the peer, with the turn that ends it.
+// An adjacent sink's turn cannot end it, because the peer would go on waiting, and pass a later marker on.
+func (l *layerDraft) findLongestGap() (first, count int) {
+	for start, busy := 0, l.sourceTurns|l.relayTurns|l.sinkTurns; start < turnCount; {
+		length := min(bits.TrailingZeros64(uint64(busy>>start)), turnCount-start)
+		if length > count && l.sinkTurns>>(start+length)&1 == 0 {
+			first, count = start, length
+		}
+		start += length + bits.TrailingZeros64(^uint64(busy>>(start+length)))
+	}
+	return first, count
+}
+
 // buildPlan omits the layers that lack a source or a sink. It returns false if all do.
 func (d *draft) buildPlan() (measurement.Plan, bool) {
-	built := measurement.Plan{Layers: slices.Repeat([]measurement.Layer{{IsDeferred: d.isDeferred}}, d.layerCount)}
-	if d.isDeferred {
-		built.MarkerWindow = d.markerWindow
-	}
+	built := measurement.Plan{Layers: slices.Repeat([]measurement.Layer{{IsDeferred: true}}, d.layerCount), MarkerWindow: d.markerWindow}
 	for index := range d.peers {
 		p, peer := &d.peers[index], peerIndex(index)
 		if p.isOrigin {
 			built.Origins = append(built.Origins, peer)
 		}
-		for rest := p.layers; rest != 0; rest &= rest - 1 {
-			if layer := &built.Layers[bits.TrailingZeros8(rest)]; p.role == measurement.RoleSource {
-				layer.Sources, layer.SourceLevels = append(layer.Sources, peer), append(layer.SourceLevels, uint8(p.level))
-			} else {
-				layer.Sinks, layer.SinkLevels = append(layer.Sinks, peer), append(layer.SinkLevels, uint8(p.level))
-			}
+		switch layer := &built.Layers[p.layer]; p.role {
+		case measurement.RoleSource:
+			layer.Sources, layer.SourceLevels = append(layer.Sources, peer), append(layer.SourceLevels, p.level)
+		case measurement.RoleSink:
+			layer.Sinks, layer.SinkLevels = append(layer.Sinks, peer), append(layer.SinkLevels, p.level)
 		}
 	}
 	for _, link := range d.references {
-		layer := &built.Layers[bits.TrailingZeros8(d.peers[link.Sink].layers)]
+		layer := &built.Layers[d.peers[link.Sink].layer]
 		layer.Targets = append(layer.Targets, link)
 	}
 	built.Layers = slices.DeleteFunc(built.Layers, func(layer measurement.Layer) bool { return len(layer.Sources) == 0 || len(layer.Sinks) == 0 })

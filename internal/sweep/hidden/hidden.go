@@ -23,8 +23,6 @@ type peerIndex = measurement.PeerIndex
 type View interface {
 	// IsRelayDetected reports whether any hidden peer has shown itself.
 	IsRelayDetected() bool
-	// IsWaveLagging reports whether the load of a release delays its echoes, so that markers must be deferred.
-	IsWaveLagging() bool
 	// IsListed reports whether the directory still lists peer.
 	IsListed(peer measurement.PeerIndex) bool
 	// GetNeighbors returns the reachable peers that are linked to peer. The Mapper neither modifies nor retains them.
@@ -50,7 +48,7 @@ type Mapper struct {
 
 // NewMapper returns a Mapper without data. The seed affects only planning.
 func NewMapper(view View, seed uint64) *Mapper {
-	return &Mapper{view: view, planner: planner{random: rand.New(rand.NewPCG(seed, 0)), plannedAt: map[target]int{}}}
+	return &Mapper{view: view, planner: planner{random: rand.New(rand.NewPCG(seed, 0))}}
 }
 
 // AddResult applies the valid result of a batch that a Mapper has planned. Results must be in release order.

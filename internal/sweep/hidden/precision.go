@@ -10,117 +10,115 @@ const (
 	// MinPrecision is the least precision that a Map may have.
 	MinPrecision = 0.99
 	// targetPrecision is the least estimate of it. The difference covers the error of the estimate.
-	targetPrecision = 0.995
-	// priorLinkCount confirmed links and a refuted one are added to those of the sweep, which can be few.
+	targetPrecision = 0.994
+	// maxRisk is the highest probability of being false that a published link may have.
+	maxRisk = 0.03
+	// priorLinkCount confirmed links and an intermittent one are added to those of the sweep, which can be few.
 	priorLinkCount = 200
 	// delayScale, in ms, is the difference between delays that is still small.
 	delayScale = 10
 )
 
-// term is one summand of the log-odds that a link is false.
+// term is one summand of the log-odds that a link is false. journal/hidden-peers.md has the data of the weights, and their errors.
 type term struct{ weight, value float64 }
 
-// listTerms is a logistic regression on simulated maps. journal/hidden-peers.md has its data and its errors.
-func (s *starSet) listTerms(l *link, own starSummary, sweep linkSummary) []term {
-	logCount := func(count int) float64 { return math.Log1p(float64(count)) }
-	rootShare := func(part, whole int) float64 { return math.Sqrt(float64(part) / float64(whole)) }
-	nearestDelay := float64(l.star.links[0].delay)
+func logCount(count int) float64 { return math.Log1p(float64(count)) }
+
+// sweepRates holds what the sweep has measured of all its links.
+type sweepRates struct {
+	// intermittentShare is the share that failed after the instant, and then passed a control probe.
+	intermittentShare float64
+	// smallness is the mean, over the stars, of the inverse size of the core.
+	smallness float64
+}
+
+// listRelayTerms describes a link that leads through a second hidden peer.
+func listRelayTerms(l *link, suspected suspicion, rates sweepRates) []term {
 	return []term{
-		{5.17, 1},
-		{0.20, math.Log(float64(sweep.refutedCount+1) / float64(sweep.confirmedCount+priorLinkCount))},
-		// A star that merges two hidden peers has refuted links, and passes that other stars have too.
-		{1.17, rootShare(own.refutedCount, own.confirmedCount)},
-		{2.48, math.Sqrt(own.shortcutSum / float64(own.confirmedCount))},
-		{0.62, rootShare(own.indirectPassCount, own.passCount)},
-		// A star that has outlived a comparison with a larger one is a peer of its own.
-		{-0.71, logCount(own.overlap.linkCount)},
-		{-1.85, own.overlap.sourceShare},
-		// A false branch point tends to lie next to a reachable peer.
-		{-1.46, math.Log(delayScale + math.Abs(nearestDelay))},
-		{-2.60, logCount(l.countPartners())},
-		{1.99, float64(l.countPartners()) / float64(own.confirmedCount+1)},
-		{-1.04, logCount(l.passCount)},
-		{0.52, logCount(l.verifiedFailureCount + l.likelyFailureCount)},
-		// A path through a second hidden peer is slow, and has the passes of that peer's link.
-		{0.58, math.Log(delayScale + float64(l.delay) - nearestDelay)},
-		{1.64, math.Sqrt(s.measureShortcut(l))},
-		{0.83, rootShare(l.indirectPassCount, l.passCount)},
+		{0.40, 1},
+		// About three such links remain for each that the control probes reveal.
+		{1.34, math.Log(rates.intermittentShare)},
+		{2.04, logCount(suspected.branchCount)},
+		{1.87, float64(min(2, suspected.relayedPassCount))},
+		{2.28, math.Sqrt(suspected.sharedShare)},
+		// Such a link passes only while the second peer copies the star, and it is slow.
+		{-2.37, logCount(len(l.passes))},
+		{1.92, logCount(l.likelyFailureCount)},
+		{3.14, float64(min(2, l.verifiedFailureCount))},
+		{1.14, math.Log(delayScale + float64(l.delay-l.star.links[0].delay))},
 	}
 }
 
-// measureShortcut returns the largest share of the passes of l that a faster link of its peer has too.
-// The markers may then have come through that link's star.
-func (s *starSet) measureShortcut(l *link) (share float64) {
-	for _, other := range s.peerLinks[l.peer] {
-		sharedCount := 0
-		for _, pass := range l.passes {
-			if other.delay < l.delay && slices.Contains(other.passes, pass) {
-				sharedCount++
+// listCoincidenceTerms describes a link of a second star of one hidden peer, or one whose passes came over unrelated paths.
+func listCoincidenceTerms(l *link, suspected suspicion, own *starSuspicion, coreSize int, rates sweepRates) []term {
+	return []term{
+		{-8.85, 1},
+		// A small star is probably a fragment only if small stars are rare.
+		{-2.60, math.Log(rates.smallness)},
+		{19.83, 1 / float64(coreSize)},
+		{3.16, logCount(own.sharedCount) / math.Sqrt(float64(coreSize))},
+		{0.93, logCount(own.crossPathCount) / math.Sqrt(float64(coreSize))},
+		{2.20, math.Sqrt(suspected.sharedShare)},
+		{-1.16, math.Log(float64(l.countPartners()))},
+		{-1.06, logCount(l.trialPassCount)},
+		{0.46, logCount(l.likelyFailureCount)},
+		// A false branch point tends to lie at a reachable peer.
+		{-0.54, math.Log(delayScale/2 + float64(max(0, l.star.links[0].delay)))},
+	}
+}
+
+func computeProbability(terms []term) float64 {
+	logOdds := 0.0
+	for _, summand := range terms {
+		logOdds += summand.weight * summand.value
+	}
+	return 1 / (1 + math.Exp(-logOdds))
+}
+
+// listTerms calls visit with the terms of each link that satisfies isCitable.
+func (s *starSet) listTerms(isCitable func(*link) bool, visit func(l *link, relay, coincidence []term)) {
+	suspicions := make([]starSuspicion, len(s.stars))
+	s.processStars(s.stars, func(w *workspace, index int) { suspicions[index] = w.examineStar(s.stars[index]) })
+	rates := s.measureRates()
+	for index, examined := range s.stars {
+		coreSize := examined.countCoreLinks()
+		for linkIndex, suspected := range suspicions[index].links {
+			if l := &examined.links[linkIndex]; isCitable(l) {
+				visit(l, listRelayTerms(l, suspected, rates), listCoincidenceTerms(l, suspected, &suspicions[index], coreSize, rates))
 			}
 		}
-		share = max(share, float64(sharedCount)/float64(len(l.passes)))
 	}
-	return share
 }
 
-// linkSummary counts the refuted links, and adds up the confirmed ones.
-type linkSummary struct {
-	refutedCount, confirmedCount int
-	passCount, indirectPassCount int
-	shortcutSum                  float64
-}
-
-func (s *starSet) addLinks(summary *linkSummary, links []link) {
-	for index := range links {
-		if l := &links[index]; l.isRefuted {
-			summary.refutedCount++
-		} else if l.isConfirmed() {
-			summary.confirmedCount++
-			summary.passCount += l.passCount
-			summary.indirectPassCount += l.indirectPassCount
-			summary.shortcutSum += s.measureShortcut(l)
+func (s *starSet) measureRates() sweepRates {
+	var smallness mean
+	for _, measured := range s.stars {
+		if coreSize := measured.countCoreLinks(); coreSize > 0 {
+			smallness.addValue(1 / float32(coreSize))
 		}
 	}
-}
-
-type starSummary struct {
-	linkSummary
-	// overlap holds the largest values over all other stars.
-	overlap overlap
-}
-
-func (s *starSet) summarizeStar(summarized *star) (summary starSummary) {
-	s.addLinks(&summary.linkSummary, summarized.links)
-	for _, shared := range s.listOverlaps(summarized, summarized.links) {
-		summary.overlap = overlap{max(summary.overlap.linkCount, shared.linkCount), max(summary.overlap.sourceShare, shared.sourceShare)}
+	// The share among the retested links stands for the others, which are many if confirmation ended early.
+	countRefuted := func(isCounted func(*link) bool) float64 {
+		return float64(1 + s.countLinks(func(l *link) bool { return l.isCore && l.isRefuted && isCounted(l) }))
 	}
-	return summary
+	intermittentCount := countRefuted(func(*link) bool { return true }) *
+		countRefuted(func(l *link) bool { return l.isIntermittent }) / countRefuted(func(l *link) bool { return l.isRetested })
+	return sweepRates{intermittentCount / float64(s.countLinks((*link).isConfirmed)+priorLinkCount), float64(smallness.getValue())}
+}
+
+// rateLinks returns the links that satisfy isCitable, the safest first.
+func (s *starSet) rateLinks(isCitable func(*link) bool) (rated []ratedLink) {
+	s.listTerms(isCitable, func(l *link, relay, coincidence []term) {
+		rated = append(rated, ratedLink{l, 1 - (1-computeProbability(relay))*(1-computeProbability(coincidence))})
+	})
+	slices.SortStableFunc(rated, func(a, b ratedLink) int { return cmp.Compare(a.risk, b.risk) })
+	return rated
 }
 
 // ratedLink has the probability that a link is false.
 type ratedLink struct {
 	*link
 	risk float64
-}
-
-// rateLinks returns the links that satisfy isCitable, the safest first.
-func (s *starSet) rateLinks(isCitable func(*link) bool) (rated []ratedLink) {
-	var all linkSummary
-	for _, counted := range s.stars {
-		s.addLinks(&all, counted.links)
-	}
-	for _, ratedStar := range s.stars {
-		own := s.summarizeStar(ratedStar)
-		for _, l := range selectPointers(ratedStar.links, isCitable) {
-			logOdds := 0.0
-			for _, summand := range s.listTerms(l, own, all) {
-				logOdds += summand.weight * summand.value
-			}
-			rated = append(rated, ratedLink{l, 1 / (1 + math.Exp(-logOdds))})
-		}
-	}
-	slices.SortStableFunc(rated, func(a, b ratedLink) int { return cmp.Compare(a.risk, b.risk) })
-	return rated
 }
 
 type selection struct {
@@ -137,6 +135,9 @@ func selectLinks(rated []ratedLink) selection {
 	}
 	starLinks := map[*star][]ratedLink{}
 	for index, added := range rated {
+		if added.risk > maxRisk {
+			break
+		}
 		starLinks[added.star] = append(starLinks[added.star], added)
 		links := starLinks[added.star]
 		if len(links) > minLinkCount {

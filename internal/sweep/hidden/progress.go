@@ -8,9 +8,11 @@ const (
 	stallBatchCount        = 30
 	minDiscoveryGain       = 0.002
 	minDiscoveryBatchCount = 100
-	// Confirmation ends once lastBatchCount batches have added at most minLastGain of the links.
-	lastBatchCount            = 5
-	minLastGain               = 0.004
+	// Confirmation ends once lastBatchCount batches have added at most minLastGain of the links. If the unconfirmed
+	// ones exceed maxRestShare of them, it waits for three times as many, because a batch can be limited to a few peers.
+	lastBatchCount            = 2
+	minLastGain               = 0.003
+	maxRestShare              = 0.03
 	maxConfirmationBatchCount = 100
 )
 
@@ -41,8 +43,11 @@ func (p *progress) isDiscoveryFinished() bool {
 }
 
 func (p *progress) isConfirmationFinished() bool {
-	return p.unconfirmedCount == 0 || len(p.confirmedCounts) >= maxConfirmationBatchCount ||
-		hasStalled(p.confirmedCounts, lastBatchCount, minLastGain)
+	batchCount, stalledCount := len(p.confirmedCounts), lastBatchCount
+	if batchCount > 0 && float64(p.unconfirmedCount) > maxRestShare*float64(p.confirmedCounts[batchCount-1]) {
+		stalledCount *= 3
+	}
+	return p.unconfirmedCount == 0 || batchCount >= maxConfirmationBatchCount || hasStalled(p.confirmedCounts, stalledCount, minLastGain*float64(stalledCount/lastBatchCount))
 }
 
 // hasStalled reports whether the last batchCount batches have added at most minGain of the last of counts.

@@ -23,6 +23,7 @@ func (m *Mapper) BuildMap(ids []string) Map {
 	if m.instant.IsZero() {
 		return Map{}
 	}
+	m.stars.prepare(&m.table)
 	selection := selectLinks(m.stars.rateLinks(m.isCitable))
 	built := Map{Precision: selection.precision, WithheldLinkCount: selection.withheldCount}
 	noise := m.table.noise.measureError(m.view)
@@ -54,17 +55,13 @@ func chooseIDPrefix(ids []string) string {
 // isCitable reports whether l is confirmed, and no link that the sweep has found since can have carried its cited markers.
 func (m *Mapper) isCitable(l *link) bool {
 	return l.isConfirmed() && !slices.ContainsFunc(m.view.GetNeighbors(l.peer), func(neighbor peerIndex) bool {
-		return m.table.hasHeld(neighbor, l.peer, l.firstPass) || m.table.hasHeld(neighbor, l.peer, l.secondPass)
+		return m.table.hasHeld(neighbor, l.firstPass) || m.table.hasHeld(neighbor, l.secondPass)
 	})
 }
 
-// hasHeld reports whether peer held marker in the layer of sink.
-func (t *table) hasHeld(peer, sink peerIndex, marker probeIndex) bool {
-	if int(peer) >= len(t.rows) {
-		return false
-	}
-	c := &t.rows[peer][t.probes[marker].batch]
-	return c.probe == marker && c.layers&t.rows[sink][t.probes[marker].batch].layers != 0
+// hasHeld reports whether peer sent or echoed marker.
+func (t *table) hasHeld(peer peerIndex, marker probeIndex) bool {
+	return int(peer) < len(t.rows) && t.rows[peer][t.probes[marker].batch].probe == marker
 }
 
 func (t *table) buildEvidence(l *link, ids []string) []snapshot.Evidence {
@@ -78,7 +75,7 @@ func (t *table) buildEvidence(l *link, ids []string) []snapshot.Evidence {
 		evidence[index] = snapshot.Evidence{
 			ObservationID: observation.id, BatchID: batch.id, Prober: observation.prober, ReleasedAt: releasedAt,
 			ObservedAt: min(max(observedAt, releasedAt), snapshot.NewTime(batch.checkedAt)),
-			Layer:      t.rows[l.peer][marker.batch].getFirstLayer(), Source: ids[marker.source], Kind: snapshot.ProofInferred,
+			Layer:      int(marker.layer), Source: ids[marker.source], Kind: snapshot.ProofInferred,
 		}
 	}
 	return evidence
