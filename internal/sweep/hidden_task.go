@@ -22,6 +22,8 @@ const (
 	confirmationTimeInverse = 40
 	// It also gets one part in extraTimeInverse of Settings.HiddenPeerTime.
 	extraTimeInverse = 4
+	// Beyond that, it continues while a batch adds minProductiveGain of the map's links. One takes about 0.15% of a sweep.
+	minProductiveGain = 0.005
 )
 
 // hiddenTask maps hidden peers in the open batches that a sweep with channel pairs does not need.
@@ -120,10 +122,15 @@ func (t *hiddenTask) needsBatch(e *Engine) bool {
 		return !e.state.HasInstant() && supply != nil && getRefreshDelay(s) > minHiddenIdleTime &&
 			supply.GossipLeft > reservedPassCount*estimatePassBatchCount(s)*s.planner.budget
 	case measurement.StageProve, measurement.StageFinish:
-		return t.batchCount > 0 && (t.deadline.IsZero() || getSlotTime(e).Before(t.deadline))
+		return t.batchCount > 0 && (t.deadline.IsZero() || getSlotTime(e).Before(t.deadline) || t.isConfirmationProductive(e))
 	default:
 		return false
 	}
+}
+
+// isConfirmationProductive holds for long where most peers are hidden, because a batch confirms one link of each sink.
+func (t *hiddenTask) isConfirmationProductive(e *Engine) bool {
+	return t.worker.GetRecentGain() > minProductiveGain*float64(t.worker.CountLinks()+e.state.GetTable().GetCandidateCount())
 }
 
 // needsOpenSlot reports whether the next batch on a channel of no pair is the task's.

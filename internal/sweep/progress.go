@@ -41,6 +41,9 @@ func (e *Engine) describeProgress() measurement.Progress {
 	}
 	if elapsed := e.state.GetTime().Sub(e.record.StartedAt).Seconds(); s.pace.hasProbed() && elapsed > 0 {
 		secondsLeft := s.estimateSecondsLeft() + s.estimateRediscoverySeconds()
+		if s.stage == measurement.StageWait {
+			secondsLeft += max(0, e.hiddenTask.getTimeLeft(e).Seconds())
+		}
 		if !math.IsInf(secondsLeft, 1) {
 			progress.RemainingSeconds = math.Ceil(secondsLeft)
 		}

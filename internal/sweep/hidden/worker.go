@@ -30,6 +30,8 @@ type call struct {
 	done         chan struct{}
 	needsBatches bool
 	linkCount    int
+	// recentGain is a moving average of the increases of linkCount.
+	recentGain float64
 }
 
 // NewWorker is NewMapper for a Worker.
@@ -52,6 +54,7 @@ func (w *Worker) queueCall(view View, run func()) {
 		w.view.View = view
 		run()
 		next.needsBatches, next.linkCount = w.mapper.NeedsBatches(), w.mapper.CountLinks()
+		next.recentGain = (previous.recentGain + float64(max(0, next.linkCount-previous.linkCount))) / 2
 	}()
 }
 
@@ -82,6 +85,9 @@ func (w *Worker) NeedsBatches() bool { return len(w.queue) > 0 || w.awaited.need
 
 // CountLinks is Mapper.CountLinks after the latest awaited call.
 func (w *Worker) CountLinks() int { return w.awaited.linkCount }
+
+// GetRecentGain returns the links that each of the latest awaited calls has added.
+func (w *Worker) GetRecentGain() float64 { return w.awaited.recentGain }
 
 // PlanBatch is Mapper.PlanBatch. After a replay it returns false, until repeated calls have awaited the whole queue.
 func (w *Worker) PlanBatch(view View, constraints measurement.Constraints, usable pairs.Set, peerCount int) (measurement.Plan, bool) {
