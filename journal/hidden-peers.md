@@ -111,7 +111,7 @@ Figures in this section are from `living` on real processes, on 12 cores, unless
 | The engine declines an exclusive slot, and then asks for an open one | Predict whether the proofs need the slot | Only the planner knows. The second request costs about 50 ms. In the wait the answer is kept. |
 | One layer of leftovers waits while the previous exclusive batch is in flight | Only empty slots | Leftovers filled 19 of the 20 slots before the filled channels were ready (simulated, 1,500 peers). Five then went to the confirmation, against one. |
 | Five layers | Six | The sixth needed a second flood window: 1.9 s a batch against 1.4 s |
-| The mapper runs on a goroutine, and the engine sees only the calls that it has awaited | Decline slots while it is busy | That would make simulations depend on the machine. A plan awaits at most 12 calls, so a replay stalls no proof for long. |
+| The mapper runs on a goroutine, and the engine sees only the calls that it has awaited | Decline slots while it is busy | That would make simulations depend on the machine. A plan awaits at most 64 calls, so a replay stalls no proof for long. |
 | The stars are fixed at the first control result | At the instant | That takes seconds, which the first confirmation would wait for |
 | The delays of the references come from the estimator, once | `plan.Timing` or `deferred.Tally` | Those rest on `EpochTime`. The estimator's are within 3.3 ms for 90% of the links, and take 5.5 s on three cores. |
 | Discovery starts if the estimated number of relays is positive | `IsRelayDetected` | That missed 6 hidden peers among 60 (simulated) |

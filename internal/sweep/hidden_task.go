@@ -17,7 +17,13 @@ const (
 	// A batch needs minHiddenIdleTime, for its marker window and the backlog that it leaves.
 	minHiddenIdleTime = 4 * time.Second
 	// Discovery leaves the gossip of reservedPassCount passes to the refresh, the screening and further fills.
-	reservedPassCount = 3
+	reservedPassCount = 2
+	// Where hidden peers are many, the proofs leave no idle time, and a map would lack most links. Discovery then gets majorityDiscoveryTime
+	// if there are minMajorityCount, and one for every majorityInverse listed peers.
+	majorityDiscoveryTime             = 5 * time.Minute
+	minMajorityCount, majorityInverse = 1000, 2
+	// A prolonged wait has at most maxGossipPause without a batch, within which any pair is seeded.
+	maxGossipPause = 15 * time.Minute
 	// After the batches on channel pairs, the confirmation gets one part in confirmationTimeInverse of the sweep's duration.
 	confirmationTimeInverse = 40
 	// It also gets one part in extraTimeInverse of Settings.HiddenPeerTime.
@@ -32,11 +38,13 @@ type hiddenTask struct {
 	// worker is nil until the task has had a slot or a result.
 	worker *hidden.Worker
 	graph  knownGraph
-	// startedAt is the release of the first batch or, before that, the start of the wait. batchCount counts the results.
-	startedAt  time.Time
-	batchCount int
-	// hasRelay is true if the estimated number of hidden relays was positive at the start of the wait.
-	hasRelay bool
+	// batchCount counts the results. probingTime is their duration without pauses, up to the latest release.
+	batchCount     int
+	probingTime    time.Duration
+	lastReleasedAt time.Time
+	// relayCount is the estimated number of hidden relays at waitStartedAt.
+	relayCount    float64
+	waitStartedAt time.Time
 	// hasOptOuts is true if the opt-out list has had an entry during the sweep.
 	hasOptOuts bool
 	// isSlotFree is true if the latest slot was of no use to the stage and the other tasks, and isWaitFree if
@@ -62,16 +70,16 @@ func (t *hiddenTask) getStatus(e *Engine) snapshot.InferenceStatus {
 		return snapshot.InferenceUnsupported
 	case t.hasOptOuts && mode != measurement.HiddenPeersOn:
 		return snapshot.InferenceOptOut
-	case t.batchCount == 0 && !t.hasRelay:
+	case t.batchCount == 0 && t.relayCount == 0:
 		return snapshot.InferenceNoRelay
 	default:
 		return snapshot.InferenceDone
 	}
 }
 
-// detectRelay takes time for every link.
-func (t *hiddenTask) detectRelay(e *Engine) {
-	t.hasRelay = e.state.EstimateRelayCount(e.selectMappedPeers()) > 0
+// enterWait takes time for every link.
+func (t *hiddenTask) enterWait(e *Engine) {
+	t.relayCount, t.waitStartedAt = e.state.EstimateRelayCount(e.selectMappedPeers()), getSlotTime(e)
 }
 
 func (t *hiddenTask) getWorker(e *Engine) *hidden.Worker {
@@ -83,8 +91,9 @@ func (t *hiddenTask) getWorker(e *Engine) *hidden.Worker {
 
 // addResult takes a valid result of one of the task's batches.
 func (t *hiddenTask) addResult(e *Engine, result *measurement.Result) {
+	t.probingTime += min(maxBatchPeriod, result.Batch.ReleasedAt.Sub(t.lastReleasedAt))
+	t.lastReleasedAt = result.Batch.ReleasedAt
 	if t.batchCount++; t.batchCount == 1 {
-		t.startedAt = result.Batch.ReleasedAt
 		t.graph.estimateDelays(e)
 	}
 	t.getWorker(e).AddResult(t.graph.buildView(e), result)
@@ -118,14 +127,19 @@ func (t *hiddenTask) needsBatch(e *Engine) bool {
 	}
 	switch s := e.sequencer; s.stage {
 	case measurement.StageWait:
-		supply := e.pairs.GetSupply()
-		return !e.state.HasInstant() && supply != nil && getRefreshDelay(s) > minHiddenIdleTime &&
-			supply.GossipLeft > reservedPassCount*estimatePassBatchCount(s)*s.planner.budget
+		return !e.state.HasInstant() && canDiscoveryGossip(s) && (getRefreshDelay(s) > minHiddenIdleTime || t.getTimeLeft(e) > 0)
 	case measurement.StageProve, measurement.StageFinish:
 		return t.batchCount > 0 && (t.deadline.IsZero() || getSlotTime(e).Before(t.deadline) || t.isConfirmationProductive(e))
 	default:
 		return false
 	}
+}
+
+// canDiscoveryGossip is true whenever all pairs are seeded. A relay that then evicts a fill lacks its seed too.
+func canDiscoveryGossip(s *sequencer) bool {
+	supply := s.pairs.GetSupply()
+	isUnseeded := func(status measurement.PairStatus) bool { return status.ControlIn > 0 }
+	return supply != nil && (hasSpareGossip(s, reservedPassCount) || !slices.ContainsFunc(supply.Pairs, isUnseeded))
 }
 
 // isConfirmationProductive holds for long where most peers are hidden, because a batch confirms one link of each sink.
@@ -180,15 +194,16 @@ func limitLayers(constraints measurement.Constraints, layerCount int) measuremen
 	return constraints
 }
 
-// getTimeLeft returns the time for which Settings.HiddenPeerTime keeps the sweep in its wait.
+// getTimeLeft returns the time for which discovery keeps the sweep in its wait, whatever the pairs need.
 func (t *hiddenTask) getTimeLeft(e *Engine) time.Duration {
 	if e.state.HasInstant() || !t.hasWork(e) {
 		return 0
 	}
-	if t.startedAt.IsZero() {
-		t.startedAt = getSlotTime(e)
+	minTime := e.record.Settings.HiddenPeerTime
+	if t.relayCount >= max(minMajorityCount, float64(e.state.GetRoster().CountListed())/majorityInverse) {
+		minTime = max(minTime, majorityDiscoveryTime)
 	}
-	return t.startedAt.Add(e.record.Settings.HiddenPeerTime).Sub(getSlotTime(e))
+	return min(minTime-t.probingTime, t.waitStartedAt.Add(minTime+maxGossipPause).Sub(getSlotTime(e)))
 }
 
 // isPlanningOver is called once the proofs are complete. The estimation of the delays follows it, because that would hold up the plans for seconds.
@@ -205,7 +220,7 @@ func (e *Engine) hasHiddenBatchInFlight() bool {
 
 // addHiddenPeers requires that result has its peers and its estimate of hidden relays.
 func (t *hiddenTask) addHiddenPeers(e *Engine, result *snapshot.Snapshot) {
-	t.hasRelay = result.Coverage.EstimatedHiddenRelays > 0
+	t.relayCount = result.Coverage.EstimatedHiddenRelays
 	inference := &snapshot.Inference{Status: t.getStatus(e), BatchCount: t.batchCount}
 	if inference.Status == snapshot.InferenceDone && t.batchCount == 0 {
 		inference.Status = snapshot.InferenceNoTime

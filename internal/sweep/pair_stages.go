@@ -250,7 +250,7 @@ func enterPairWait(s *sequencer) {
 	s.pairs.isRefreshed, s.pairs.hasControlBatch, s.pairs.peerCount = false, false, 0
 	s.pairs.controlTimes = nil
 	s.pairs.ResetAttempts()
-	s.hiddenTask.detectRelay(s.Engine)
+	s.hiddenTask.enterWait(s.Engine)
 }
 
 func listPairWaitDemand(s *sequencer) demand {

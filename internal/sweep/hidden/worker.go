@@ -7,8 +7,8 @@ import (
 	"gossipmap/internal/sweep/pairs"
 )
 
-// maxAwaitedCount is the number of queued calls for which one plan waits.
-const maxAwaitedCount = 12
+// maxAwaitedCount is the number of queued calls for which one plan waits. They are done on a follower, and take seconds after a restart.
+const maxAwaitedCount = 64
 
 // Worker runs the calls of a Mapper in order, in the background, so that they delay no proof and no replay.
 // It reveals only the calls that it has awaited, so its answers do not depend on the speed of the machine.
