@@ -50,8 +50,6 @@ type Engine struct {
 	// inFlight holds the planned batches without a result, oldest first.
 	inFlight      []plannedBatch
 	remeasurement repetition
-	// lastProofBatch is the latest result that does not map hidden peers.
-	lastProofBatch measurement.BatchID
 	// work and proved describe the applied events, and are nil until they are needed.
 	work   *work
 	proved *provedMap
@@ -127,8 +125,7 @@ func (e *Engine) Apply(event measurement.Event) {
 		e.estimator.AddInstant(*event.Instant)
 		e.remeasurement = repetition{}
 	case event.Result != nil:
-		e.lastProofBatch = event.Result.Batch.ID
-		e.removeBatchesUpTo(e.lastProofBatch)
+		e.removeBatchesUpTo(event.Result.Batch.ID)
 		e.planner.suspects.recordOutcomes(&e.state)
 	}
 	if e.pairs != nil {
@@ -141,22 +138,19 @@ func (e *Engine) Apply(event measurement.Event) {
 	e.hiddenTask.applyEvent(e, event)
 }
 
-// applyHiddenResult takes a valid result that maps hidden peers. The state gets it without its layers, because each hit would
-// be a false candidate. It shows which peers respond during the wait, and can carry horizons. Without either it keeps the proved map valid.
+// applyHiddenResult takes a valid result that maps hidden peers. The state gets it without its layers, because
+// each hit would be a false candidate. It still carries horizons, and shows which peers respond.
 func (e *Engine) applyHiddenResult(result *measurement.Result) {
 	batch := *result.Batch
 	batch.Plan = measurement.Plan{}
-	if !e.state.HasInstant() || len(batch.HorizonBatches) > 0 && batch.HorizonBatches[0] <= e.lastProofBatch {
-		e.eventError = cmp.Or(e.eventError, e.state.Apply(measurement.Event{Result: &measurement.Result{Batch: &batch, Observations: result.Observations}}))
-		e.proved, e.work = nil, nil
-	}
+	err := e.state.Apply(measurement.Event{Result: &measurement.Result{Batch: &batch, Observations: result.Observations}})
+	e.eventError, e.proved, e.work = cmp.Or(e.eventError, err), nil, nil
 	e.hiddenTask.addResult(e, result)
 	e.removeBatchesUpTo(batch.ID)
 	if e.pairs != nil {
 		e.pairs.AddResult(&batch)
 		e.pairs.isOfferDeclined = false
 	}
-	e.sequencer.advanceStage()
 }
 
 // GetReady makes the transitions that are due. Its Stage is valid once the first roster has been applied.

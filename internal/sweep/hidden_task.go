@@ -25,7 +25,7 @@ const (
 	// A prolonged wait has at most maxGossipPause without a batch, within which any pair is seeded.
 	maxGossipPause = 15 * time.Minute
 	// After the batches on channel pairs, the confirmation gets one part in confirmationTimeInverse of the sweep's duration.
-	confirmationTimeInverse = 40
+	confirmationTimeInverse = 50
 	// It also gets one part in extraTimeInverse of Settings.HiddenPeerTime.
 	extraTimeInverse = 4
 	// Beyond that, it continues while a batch adds minProductiveGain of the map's links. One takes about 0.15% of a sweep.
@@ -206,16 +206,12 @@ func (t *hiddenTask) getTimeLeft(e *Engine) time.Duration {
 	return min(minTime-t.probingTime, t.waitStartedAt.Add(minTime+maxGossipPause).Sub(getSlotTime(e)))
 }
 
-// isPlanningOver is called once the proofs are complete. The estimation of the delays follows it, because that would hold up the plans for seconds.
-func (t *hiddenTask) isPlanningOver(e *Engine) bool {
+// isFinished is called once the proofs are complete. The estimation of the delays follows it, because that takes seconds, and most events void it.
+func (t *hiddenTask) isFinished(e *Engine) bool {
 	if t.batchCount > 0 && e.pairs != nil {
 		t.setDeadline(e)
 	}
-	return !t.needsBatch(e)
-}
-
-func (e *Engine) hasHiddenBatchInFlight() bool {
-	return slices.ContainsFunc(e.inFlight, func(planned plannedBatch) bool { return planned.plan.MapsHiddenPeers })
+	return !t.needsBatch(e) && !slices.ContainsFunc(e.inFlight, func(planned plannedBatch) bool { return planned.plan.MapsHiddenPeers })
 }
 
 // addHiddenPeers requires that result has its peers and its estimate of hidden relays.

@@ -142,7 +142,7 @@ func (s *sequencer) chooseStageAfterInstant() measurement.Stage {
 	case stage == measurement.StageRediscover && isRediscoveryOver(s): // a link that it has found can void proofs
 		leaveRediscovery(s)
 		return measurement.StageProve
-	case stage == measurement.StageFinish && s.hiddenTask.isPlanningOver(s.Engine) && s.tasks.isFinished(s.Engine) && !s.continueRemeasurement():
+	case stage == measurement.StageFinish && s.hiddenTask.isFinished(s.Engine) && s.tasks.isFinished(s.Engine) && !s.continueRemeasurement():
 		return s.chooseStageAfterFinish()
 	case stage == measurement.StageSample && isSamplingOver(s):
 		leaveSampling(s)
@@ -165,8 +165,6 @@ func (s *sequencer) chooseStageAfterFinish() measurement.Stage {
 		return measurement.StageProve
 	case needsChurnSample(s):
 		return measurement.StageSample
-	case s.hasHiddenBatchInFlight():
-		return s.stage
 	default:
 		return measurement.StagePublish
 	}
