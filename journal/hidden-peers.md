@@ -115,11 +115,13 @@ Figures in this section are from `living` on real processes, on 12 cores, unless
 | The stars are fixed at the first control result | At the instant | That takes seconds, which the first confirmation would wait for |
 | The delays of the references come from the estimator, once | `plan.Timing` or `deferred.Tally` | Those rest on `EpochTime`. The estimator's are within 3.3 ms for 90% of the links, and take 5.5 s on three cores. |
 | Discovery starts if the estimated number of relays is positive | `IsRelayDetected` | That missed 6 hidden peers among 60 (simulated) |
-| The deadline of the confirmation starts after the last batch on a pair | At the stage `finish` | The end of `prove` counts batches, so it lasted as long as the confirmation interleaved with it: 904 s against 884 s (simulated, 1,500 peers) |
+| The confirmation's limit counts from the last batch on a pair | From the stage `finish` | The end of `prove` counts batches, so it lasted as long as the confirmation interleaved with it: 904 s against 884 s (simulated, 1,500 peers) |
+| That limit is a number of its batches, and in `finish` they go first | A deadline | Beside non-expiring relays the leftovers never end. They took every slot until the deadline, and no link was confirmed (simulated, a tenth of `nat-majority`). |
+| Discovery gets 5 minutes where hidden peers are many | Only idle time | The screening took the whole wait of such networks (simulated) |
 | More time prolongs the wait past the seeds | Run before the fills | The known links come first. After its seed a pair needs no cap on gossip: a relay that then evicts the fill lacks the seed too, and relays nothing. |
 
 **The first run** had 54.9% recall. Discovery was not the cause: its candidates had 95.2% at 98.5%. Each confirmation discarded the proved map, and `finish` then estimated all delays again, for 6 to 9 s, before the next plan.
-So only five batches ran. The estimation now follows the last plan, and overlaps the last results.
+So only five batches ran. In the second run the estimation overlapped the last results. Calibrations of joiners voided it, so it ran three times, for 7.7 s. It now follows the last result.
 
 **Rejected: an instant before the control pass.** It would give the confirmation about 15 idle seconds. The first proofs would then be those of the screening, 400 s old, and the risk of reopened links about 20 times higher (reasoning).
 

@@ -24,12 +24,11 @@ const (
 	minMajorityCount, majorityInverse = 1000, 2
 	// A prolonged wait has at most maxGossipPause without a batch, within which any pair is seeded.
 	maxGossipPause = 15 * time.Minute
-	// After the batches on channel pairs, the confirmation gets one part in confirmationTimeInverse of the sweep's duration.
-	confirmationTimeInverse = 50
-	// It also gets one part in extraTimeInverse of Settings.HiddenPeerTime.
-	extraTimeInverse = 4
-	// Beyond that, it continues while a batch adds minProductiveGain of the map's links. One takes about 0.15% of a sweep.
-	minProductiveGain = 0.005
+	// After the batches on channel pairs, each batch of the confirmation delays the map by about 0.2%. It gets maxLateBatchCount, and one
+	// for every timePerLateBatch of Settings.HiddenPeerTime. It then continues while a batch adds minProductiveGain of the map's links.
+	maxLateBatchCount = 10
+	timePerLateBatch  = 10 * time.Second
+	minProductiveGain = 0.01
 )
 
 // hiddenTask maps hidden peers in the open batches that a sweep with channel pairs does not need.
@@ -50,9 +49,10 @@ type hiddenTask struct {
 	// isSlotFree is true if the latest slot was of no use to the stage and the other tasks, and isWaitFree if
 	// no slot of the wait will be.
 	isSlotFree, isWaitFree bool
-	areStarsFixed          bool
-	// deadline ends the confirmation. It is zero until the batches on channel pairs are over.
-	deadline time.Time
+	// hasPlanned is true if the task could use its latest slot.
+	hasPlanned, areStarsFixed bool
+	// lateSlotCount counts the slots that the confirmation has had after the batches on channel pairs.
+	lateSlotCount int
 }
 
 func validateHiddenPeerMode(mode measurement.HiddenPeerMode) error {
@@ -105,7 +105,7 @@ func (t *hiddenTask) applyEvent(e *Engine, event measurement.Event) {
 	case event.Roster != nil && event.Roster.Summary != nil:
 		t.hasOptOuts = t.hasOptOuts || event.Roster.Summary.HasOptOuts
 	case event.Instant != nil && t.worker != nil:
-		t.deadline, t.isSlotFree, t.isWaitFree = time.Time{}, false, false
+		t.lateSlotCount, t.isSlotFree, t.isWaitFree = 0, false, false
 		t.worker.SetInstant(t.graph.buildView(e), *event.Instant)
 	case event.Result != nil:
 		t.graph.discardNeighbors()
@@ -129,7 +129,7 @@ func (t *hiddenTask) needsBatch(e *Engine) bool {
 	case measurement.StageWait:
 		return !e.state.HasInstant() && canDiscoveryGossip(s) && (getRefreshDelay(s) > minHiddenIdleTime || t.getTimeLeft(e) > 0)
 	case measurement.StageProve, measurement.StageFinish:
-		return t.batchCount > 0 && (t.deadline.IsZero() || getSlotTime(e).Before(t.deadline) || t.isConfirmationProductive(e))
+		return t.batchCount > 0 && (t.lateSlotCount < maxLateBatchCount+int(e.record.Settings.HiddenPeerTime/timePerLateBatch) || t.isConfirmationProductive(e))
 	default:
 		return false
 	}
@@ -144,26 +144,17 @@ func canDiscoveryGossip(s *sequencer) bool {
 
 // isConfirmationProductive holds for long where most peers are hidden, because a batch confirms one link of each sink.
 func (t *hiddenTask) isConfirmationProductive(e *Engine) bool {
-	return t.worker.GetRecentGain() > minProductiveGain*float64(t.worker.CountLinks()+e.state.GetTable().GetCandidateCount())
+	return t.hasPlanned && t.worker.GetRecentGain() > minProductiveGain*float64(t.worker.CountLinks()+e.state.GetTable().GetCandidateCount())
 }
 
-// needsOpenSlot reports whether the next batch on a channel of no pair is the task's.
-func (t *hiddenTask) needsOpenSlot(e *Engine) bool { return t.isSlotFree && t.needsBatch(e) }
+// needsOpenSlot reports whether the next batch on a channel of no pair is the task's. Once the proofs are complete, all are.
+func (t *hiddenTask) needsOpenSlot(e *Engine) bool {
+	return (t.isSlotFree || e.sequencer.stage == measurement.StageFinish) && t.needsBatch(e)
+}
 
 // recordFreeSlot asks for an open slot. The other tasks use only the exclusive slots of a wait.
 func (t *hiddenTask) recordFreeSlot(e *Engine, slot batchSlot) {
 	t.isSlotFree, t.isWaitFree = true, !e.hasInstant() && (slot.IsExclusive || e.tasks.isIdle(e))
-	if e.hasInstant() && !hasPairWork(e.sequencer) {
-		t.setDeadline(e)
-	}
-}
-
-// setDeadline keeps an earlier one.
-func (t *hiddenTask) setDeadline(e *Engine) {
-	if t.deadline.IsZero() {
-		now := getSlotTime(e)
-		t.deadline = now.Add(now.Sub(e.record.StartedAt)/confirmationTimeInverse + e.record.Settings.HiddenPeerTime/extraTimeInverse)
-	}
 }
 
 // getSlotTime returns the release time of the latest slot that was offered, or the time of a later event.
@@ -178,7 +169,10 @@ func getSlotTime(e *Engine) time.Time {
 func (t *hiddenTask) planBatch(e *Engine, slot batchSlot) (measurement.Plan, bool) {
 	constraints := limitLayers(slot.Constraints, max(1, e.planner.budget/2))
 	planned, isUseful := t.getWorker(e).PlanBatch(t.graph.buildView(e), constraints, e.selectDecidedPeers(slot.usable), e.state.GetPeerCount())
-	planned.MapsHiddenPeers, t.isSlotFree = isUseful, t.isWaitFree
+	if e.sequencer.stage == measurement.StageFinish || e.hasInstant() && !hasPairWork(e.sequencer) {
+		t.lateSlotCount++
+	}
+	planned.MapsHiddenPeers, t.hasPlanned, t.isSlotFree = isUseful, isUseful, t.isWaitFree
 	return planned, isUseful
 }
 
@@ -206,11 +200,8 @@ func (t *hiddenTask) getTimeLeft(e *Engine) time.Duration {
 	return min(minTime-t.probingTime, t.waitStartedAt.Add(minTime+maxGossipPause).Sub(getSlotTime(e)))
 }
 
-// isFinished is called once the proofs are complete. The estimation of the delays follows it, because that takes seconds, and most events void it.
+// isFinished precedes the estimation of the delays, because that takes seconds, and most events void it.
 func (t *hiddenTask) isFinished(e *Engine) bool {
-	if t.batchCount > 0 && e.pairs != nil {
-		t.setDeadline(e)
-	}
 	return !t.needsBatch(e) && !slices.ContainsFunc(e.inFlight, func(planned plannedBatch) bool { return planned.plan.MapsHiddenPeers })
 }
 
