@@ -51,6 +51,7 @@ Options that were only reasoned:
 | Publishing links whose only absences lie outside their proofs | It would recover most of the 4.6% that change during a sweep, but a pair with two hidden paths would then need to pass 6 layers instead of 12 |
 
 A node that restarts in the last round had its links from the round before, although it could be down at the instant. So a link must pass the last round, and that is repeated if many peers miss it.
+That was not enough: a node that restarted between its first answer and the end of the queries had 10 false links. Each round now ends with a query for the peers' own versions.
 
 ## False absences
 

@@ -31,6 +31,8 @@ type PeerCalibration struct {
 	KeepsChannels bool `cbor:"9,keyasint,omitempty"`
 	// HasFailed is true if the peer does not follow the rules of cut layers. It gets no further write, and its pairs are undecided.
 	HasFailed bool `cbor:"10,keyasint,omitempty"`
+	// ReplacesEqual is true if it has failed by replacing a version with an equal one. As a relay, it can then fake proofs.
+	ReplacesEqual bool `cbor:"11,keyasint,omitempty"`
 }
 
 // GetUsableBump returns 0 if the peer cannot take a role. c may be nil.

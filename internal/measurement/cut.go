@@ -28,7 +28,7 @@ type CutLayer struct {
 	Origins []PeerIndex
 	// Delayed held no release, and had not echoed their versions, after CutRound.LeadEndedAt.
 	Delayed []PeerIndex
-	// Sources had echoed their versions by CutRound.SpreadAt.
+	// Sources had echoed their versions by CutRound.SpreadAt, and still held them after Batch.CheckedAt.
 	Sources []PeerIndex
 }
 

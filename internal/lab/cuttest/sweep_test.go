@@ -3,6 +3,7 @@ package cuttest
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -132,13 +133,24 @@ func TestNodeWithOtherRulesBecomesUnknown(t *testing.T) {
 						}
 					}
 				}
-				result := b.mapNetwork()
+				result := b.publishMap()
 				require.Zero(t, result.missedCount)
+				require.Empty(t, result.falseAbsences)
+				require.Equal(t, client == ClientReplacesEqual, slices.Contains(result.Quality.Weakens, snapshot.ResultLinks))
+				require.True(t, client == ClientReplacesEqual || len(result.falseLinks) == 0, "false links %v", result.falseLinks) // known issue geth-77
 				require.Equal(t, snapshot.StatusUnknown, result.Peers[3].Status)
 				require.Equal(t, writeCountAtFailure, deviant.WriteCount, "writes after the failed calibration")
 			})
 		})
 	}
+}
+
+func TestNodeThatRestartsJustBeforeInstantGetsNoFalseLink(t *testing.T) {
+	t.Parallel()
+	instant := newTestbed(t, 1, 20, 2, 6).mapNetwork().Window.Instant
+	b := newTestbed(t, 1, 20, 2, 6)
+	b.ScheduleAfter(instant.Time().Sub(b.GetWallTime())-time.Second, func() { b.listed[0].Restart(2 * time.Second) })
+	require.Zero(t, b.mapNetwork().missedCount)
 }
 
 func TestNetworkWithoutUsableNodeIsRefused(t *testing.T) {

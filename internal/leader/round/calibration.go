@@ -63,10 +63,10 @@ func (c *calibrator) countFailed() (count int) {
 	return count
 }
 
-func (c *calibrator) failPeer(peer measurement.PeerIndex, reason string) {
-	if !c.isExcluded(peer) {
-		c.Logger.Warn("peer failed calibration, and counts as a hidden relay", "peer", c.Placement.Roster.Peers[peer].ID, "reason", reason)
-		c.setVerdict(measurement.PeerCalibration{Peer: peer, HasFailed: true})
+func (c *calibrator) failPeer(verdict measurement.PeerCalibration, reason string) {
+	if verdict.HasFailed = true; !c.isExcluded(verdict.Peer) {
+		c.Logger.Warn("peer failed calibration, and counts as a hidden relay", "peer", c.Placement.Roster.Peers[verdict.Peer].ID, "reason", reason)
+		c.setVerdict(verdict)
 	}
 }
 
@@ -111,7 +111,7 @@ func (c *calibrator) reviewRound(ended *round) {
 	}
 	for _, peer := range missing {
 		if c.missedRoundCounts[peer]++; c.missedRoundCounts[peer] >= maxMissedRoundCount {
-			c.failPeer(peer, "it does not store or relay the messages, or shows no receipts")
+			c.failPeer(measurement.PeerCalibration{Peer: peer}, "it does not store or relay the messages, or shows no receipts")
 		}
 	}
 }

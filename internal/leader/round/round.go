@@ -41,7 +41,9 @@ type peer struct {
 	delayed layerMask
 	// unreleased holds the layers in which the peer held no release after the lead.
 	unreleased layerMask
-	echoed     [gossip.CutDelayReplacement + 1]layerMask
+	// spreadLayers holds those whose versions it had echoed before the horizon, and keptLayers those whose versions it held at the end.
+	spreadLayers, keptLayers layerMask
+	echoed                   [gossip.CutDelayReplacement + 1]layerMask
 
 	// writer made the latest write. It makes the next one too, so that the other connection still gets echoes.
 	writer     *fleet.Prober
@@ -262,7 +264,7 @@ func (r *round) applyReport(name string, report *control.CutReport, now time.Tim
 		}
 		p.echoed[echo.Kind] |= 1 << echo.Layer
 		if echo.Kind == gossip.CutTest || echo.Kind == gossip.CutVersion && r.batch.CutRound == nil && !r.IsDelayRound {
-			r.runner.calibrator.failPeer(p.index, "it relays a message behind a gap")
+			r.runner.calibrator.failPeer(measurement.PeerCalibration{Peer: p.index}, "it relays a message behind a gap")
 		}
 	}
 	for index := range report.Results {
@@ -304,6 +306,9 @@ func (r *round) getObservation(prober *fleet.Prober) *measurement.Observation {
 
 func (r *round) buildResult(now time.Time) *measurement.Result {
 	result := &measurement.Result{Batch: &r.batch}
+	if r.batch.CutRound != nil {
+		r.recordSources()
+	}
 	if r.batch.CheckedAt.IsZero() {
 		r.batch.CheckedAt = r.runner.Anchor.Convert(now)
 	}

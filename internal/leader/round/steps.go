@@ -17,6 +17,8 @@ const (
 	scheduleTime = 2 * time.Second
 	// maxStartLateness is how long after that moment such a task may still write.
 	maxStartLateness = protocol.WithholdSetupTime + 500*time.Millisecond
+	// maxFinalCheckTime allows for the failure of one prober, and is short because the delay round should follow the instant soon.
+	maxFinalCheckTime = 8 * time.Second
 	// maxTestCount limits the writes to a peer that rejects the staging test.
 	maxTestCount = 3
 	// queriesPerLayer is the number of probers that ask each peer, so that any two proofs of a link can cite different ones.
@@ -85,6 +87,7 @@ func listSteps(plan *measurement.CutPlan) []*step {
 		newReleaseStep("delayed release", gossip.CutDelayedRelease, func(p *peer) layerMask { return p.delayed }, recordDelayedPeers),
 		&step{name: "horizon", waitsFor: "the versions to cross slow links", enter: startHorizon},
 		&step{name: "receipts", maxDuration: protocol.ReceiptLifetime, newTask: newReceiptQuery, applyAnswer: applyReceipts, enter: startQueries},
+		&step{name: "check versions", maxDuration: maxFinalCheckTime, newTask: newVersionQuery, applyAnswer: applyVersionQuery},
 	)
 }
 
@@ -118,7 +121,7 @@ func newConflictTest(r *round, _ *peer) *task {
 
 func applyConflictTest(r *round, p *peer, a answer) bool {
 	if a.Held&2 != 0 {
-		r.runner.calibrator.failPeer(p.index, "it replaces a version by an equal one")
+		r.runner.calibrator.failPeer(measurement.PeerCalibration{Peer: p.index, ReplacesEqual: true}, "it replaces a version by an equal one")
 	}
 	p.isConfirmed, p.isDropped = true, a.Held != 1
 	return true
@@ -231,9 +234,8 @@ func recordDelayedPeers(r *round, _ time.Time) {
 
 func startHorizon(r *round, now time.Time) {
 	r.batch.CutRound.SpreadAt = r.runner.Anchor.Convert(now)
-	r.recordPeers(func(l *measurement.CutLayer) *[]measurement.PeerIndex { return &l.Sources }, listRelayedLayers)
 	for _, p := range r.peers {
-		p.failedQueries = ^listRelayedLayers(p)
+		p.spreadLayers, p.failedQueries = listRelayedLayers(p), ^listRelayedLayers(p)
 	}
 }
 
@@ -265,6 +267,21 @@ func applyReceipts(r *round, p *peer, a answer) bool {
 	observation.CutAnswers = append(observation.CutAnswers, measurement.CutAnswer{Peer: p.index, Layer: layer, Received: slices.Compact(received)})
 	p.answeredBy[layer], r.batch.CheckedAt = append(p.answeredBy[layer], a.task.prober), checkedAt
 	return true
+}
+
+// newVersionQuery shows that the peer has not restarted before the last answer of the round, which can become the instant.
+func newVersionQuery(r *round, p *peer) *task {
+	return newWrite(nil, r.listMessages(r.getAllLayers(), gossip.CutVersion, uint32(p.index)))
+}
+
+func applyVersionQuery(_ *round, p *peer, a answer) bool {
+	p.isConfirmed, p.keptLayers = true, a.listHeldLayers(gossip.CutVersion)
+	return true
+}
+
+// recordSources keeps the peers that had echoed their versions before the horizon, and have held them to the end.
+func (r *round) recordSources() {
+	r.recordPeers(func(l *measurement.CutLayer) *[]measurement.PeerIndex { return &l.Sources }, func(p *peer) layerMask { return p.spreadLayers & p.keptLayers })
 }
 
 // newDelayStep also runs the layer at a peer without timed links, which would otherwise pass its neighbors' versions on.

@@ -123,6 +123,12 @@ func (e *Engine) gradeSnapshot(result *snapshot.Snapshot, candidateCount int) sn
 	untestedCount := e.before.countUntestedPairs(decided) + e.after.countUntestedPairs(decided)
 	unprobedCount := untestedCount * int64(candidateCount) / max(1, draft.CountPairs(decided.Count()))
 	quality := draft.GradeCompleteness(result, &e.roster, graded, candidateCount, int(unprobedCount))
+	replacing := e.selectPeers(func(peer measurement.PeerIndex) bool {
+		return e.calibrations[peer] != nil && e.calibrations[peer].ReplacesEqual
+	})
+	if replacing.Count() > 0 {
+		quality.AddReason(draft.FalseLinks, "%d listed peers replace a version by an equal one, so their neighbors can appear to be linked", replacing.Count())
+	}
 	var halfWidths, estimates []float64
 	for _, link := range result.Links {
 		halfWidths, estimates = append(halfWidths, (link.Delay.Upper-link.Delay.Lower)/2), append(estimates, link.Delay.Estimate)
