@@ -39,7 +39,7 @@ With one replacement for each node in 5 minutes that is about 0.1 links a map at
 | Delay round right after the instant, one prior risk for each link by the time of its first sample | 160 | 18 | 0.012 |
 | **The same, but the links that are first seen together share the expected reopenings of that interval** | 300 | 3 | 0.011 |
 
-On 300 further seeds, one map had a false link. The second guess was that a link without an early sample is only a little riskier, by its longer window. But nearly every true link has an early sample, so the few without one are the reopened ones.
+On 300 further seeds, one map had a false link, and three with the final code. The second guess was that a link without an early sample is only a little riskier, by its longer window. But nearly every true link has an early sample, so the few without one are the reopened ones.
 The last row's churn closes no new link, as go-ethereum's dropper does not. That does not affect reopenings.
 
 Options that were only reasoned:
@@ -77,5 +77,5 @@ The lowest samples with a margin of 10 ms covered 96.2%, with an error of 4.5 to
 
 ## Where the time goes
 
-For 1,000 listed nodes the sweep takes 493 s: 336 s are four leads and horizons, about 75 s wait for the model's blocks, 45 s are delay layers, and the rest are writes and queries.
+For 1,000 listed nodes the sweep takes 494 s: 336 s are four leads and horizons, about 75 s wait for the model's blocks, 45 s are delay layers, and the rest are writes and queries.
 The limit for this method is the 336 s, of which 240 s are the allowance for stalled links. Nothing computes or sends for most of that time.
