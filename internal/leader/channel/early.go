@@ -27,23 +27,21 @@ func (p *Pool) recordLoss(peer measurement.PeerIndex) {
 	}
 }
 
-// startEarlyRenewals serves as many channels as a peer has credits for one second.
+// startEarlyRenewals serves, for each peer, as many of its channels as it has credits for one second.
 func (p *Pool) startEarlyRenewals(now time.Time) {
-	interval, servedCount := p.Expiry.Shortest/earlyRenewalInverse, 0
+	if len(p.record.EarlyPeers) == 0 {
+		return
+	}
+	interval, servedCounts := p.Expiry.Shortest/earlyRenewalInverse, map[measurement.PeerIndex]int{}
 	available := slices.DeleteFunc(slices.Clone(p.record.EarlyPeers), func(peer measurement.PeerIndex) bool { return !p.Placement.IsAvailable(peer) })
 	for _, c := range p.channels {
-		if len(available) == 0 || servedCount == p.Issuer.Ledger.Limit {
-			return
+		peers := slices.DeleteFunc(slices.Clone(available), func(peer measurement.PeerIndex) bool {
+			return c.hasLost(peer) || servedCounts[peer] == p.Issuer.Ledger.Limit
+		})
+		for _, peer := range peers {
+			servedCounts[peer]++
 		}
-		// A channel that lacks one of them is served without being counted, so that it displaces no complete one.
-		if !slices.ContainsFunc(available, c.hasLost) {
-			servedCount++
-		}
-		if now.Sub(c.earlyRenewalAt) <= interval || p.getAge(c, now) <= interval || c.RenewalCount >= measurement.MaxRenewalCount {
-			continue
-		}
-		peers := slices.DeleteFunc(slices.Clone(available), c.hasLost)
-		if len(peers) > 0 {
+		if len(peers) > 0 && now.Sub(c.earlyRenewalAt) > interval && p.getAge(c, now) > interval && c.RenewalCount < measurement.MaxRenewalCount {
 			p.addRenewal(c, peers, now)
 			c.renewal.isEarly, c.earlyRenewalAt = true, now
 		}
