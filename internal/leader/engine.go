@@ -149,7 +149,8 @@ func (r *sweepRun) planBatch(startedAt time.Time) {
 			r.refuseSweep(refusal, now)
 			return
 		}
-		r.runtime.Logger.Info("batch planned", "batch", request.Batch, "layer_count", len(plan.Layers), "exclusive", request.IsExclusive, "pair", request.PairUse, "hidden", plan.MapsHiddenPeers,
+		r.runtime.Logger.Info("batch planned", "batch", request.Batch, "layer_count", len(plan.Layers), "exclusive", request.IsExclusive, "pair", request.PairUse,
+			"unpaired", request.IsUnpaired, "hidden", plan.MapsHiddenPeers,
 			"unavailable_count", len(request.Unavailable), "planning_ms", now.Sub(startedAt).Milliseconds())
 	})
 }

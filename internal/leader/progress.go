@@ -59,12 +59,19 @@ func (r *sweepRun) describeProgress(now time.Time) *measurement.Progress {
 func (r *sweepRun) describePairWait(progress *measurement.Progress, clusterTime, now time.Time) {
 	elapsed := max(0, clusterTime.Sub(r.record.StartedAt))
 	wait := max(channel.PreparationTime-elapsed, measurement.UsualIgnoreDuration)
-	if pairs := r.executor.GetSupply(now).Pairs; len(pairs) > 0 {
-		wait = pairs[0].FilledIn
+	supply := r.executor.GetSupply(now)
+	if len(supply.Pairs) > 0 {
+		wait = supply.Pairs[0].FilledIn
+	} else if supply.UnpairedCount > 0 { // the pairs follow the discovery
+		wait = supply.UnpairedIn + channel.PreparationTime
 	}
 	progress.RemainingSeconds = max(progress.RemainingSeconds, (wait + usualProofTime).Round(time.Second).Seconds())
 	progress.Fraction = updateFraction(progress, elapsed)
-	if progress.Stage == measurement.StageWait {
+	isDiscoveryPostponed := progress.Stage == measurement.StageDiscover && supply.UnpairedIn > usualProofTime
+	if isDiscoveryPostponed {
+		wait = supply.UnpairedIn
+	}
+	if progress.Stage == measurement.StageWait || isDiscoveryPostponed {
 		progress.Phase, progress.WaitingUntil = measurement.PhasePrepareChannels, clusterTime.Add(wait).Round(time.Second)
 		progress.WaitingFor = "peers to forget the filled channels"
 	}

@@ -74,6 +74,9 @@ type PairSupply struct {
 	IsFull bool
 	// GossipLeft is the number of messages that batches may gossip before the oldest unseeded pair is seeded.
 	GossipLeft int
+	// UnpairedCount is the number of filled channels of no pair that have had no batch. UnpairedIn estimates the time until the first can have one.
+	UnpairedCount int
+	UnpairedIn    time.Duration
 }
 
 // ChannelDemand is what the engine asks of the channel of its next batch.
@@ -86,4 +89,8 @@ type ChannelDemand struct {
 	NeedsOpen bool
 	// PairCount is the number of pairs without a control batch that the supply must have. Missing ones are filled first.
 	PairCount int
+	// UnpairedCount is the number of filled channels of no pair that the whole sweep needs. If it is above 0,
+	// they are filled before further pairs, and a batch on no pair takes one that is ready, unless NeedsOpen. None is needed for UnpairedIn.
+	UnpairedCount int
+	UnpairedIn    time.Duration
 }

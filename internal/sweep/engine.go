@@ -43,10 +43,11 @@ type Engine struct {
 	sequencer *sequencer
 	planner   layerPlanner
 	tasks     taskList
-	// timingTask is in tasks. hiddenTask gets only the slots that they and the stage leave.
-	timingTask timingTask
-	hiddenTask hiddenTask
-	random     *rand.Rand
+	// densityTask and timingTask are in tasks. hiddenTask gets only the slots that they and the stage leave.
+	densityTask densityTask
+	timingTask  timingTask
+	hiddenTask  hiddenTask
+	random      *rand.Rand
 	// inFlight holds the planned batches without a result, oldest first.
 	inFlight      []plannedBatch
 	remeasurement repetition
@@ -80,7 +81,7 @@ func New(record measurement.Sweep, previous *snapshot.Snapshot, seed uint64) (*E
 		planner:   layerPlanner{Planner: planner, budget: record.Settings.Budget},
 		random:    rand.New(rand.NewPCG(seed, uint64(record.ID))),
 	}
-	e.tasks = taskList{&e.timingTask, &repetitionTask{}}
+	e.tasks = taskList{&e.densityTask, &e.timingTask, &repetitionTask{}}
 	e.sequencer = &sequencer{Engine: e, surveyor: surveyor{previous: previous}}
 	if record.Settings.ExclusiveChannels {
 		e.sequencer.channelWait = gossip.ChannelExpiry
@@ -158,6 +159,7 @@ func (e *Engine) GetReady() Ready {
 	ready := Ready{Stage: e.sequencer.updateStage(), Progress: e.describeProgress()}
 	if ready.Channels.PrefersExclusive = e.prefersExclusiveBatches(); e.pairs != nil {
 		addPairDemand(e.sequencer, &ready.Channels)
+		e.densityTask.addDemand(e.sequencer, &ready.Channels)
 		ready.Channels.NeedsOpen = ready.Channels.NeedsOpen || e.hiddenTask.needsOpenSlot(e)
 	}
 	return ready

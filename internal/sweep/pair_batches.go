@@ -148,8 +148,13 @@ func (e *Engine) planControlBatch(slot batchSlot) measurement.Plan {
 	}
 	built := e.planner.buildRequest(e, slot, demand{requests: s.work.requests})
 	built.Discover, built.Doubtful, built.Table = false, nil, e.state.GetTable()
+	if e.densityTask.areRelaysDense() { // the relay times are unknown
+		built.Timing = nil
+	}
 	planned := measurement.Plan{Layers: p.SeparateRetries(e.planner.PlanLayers(built), &slot.Constraints)}
-	if slices.ContainsFunc(s.work.requests, func(r request) bool { return r.isOptional }) { // a relay beside a link then copies another neighbor
+	if e.densityTask.areRelaysDense() {
+		planned.OriginRule = measurement.OriginsIdle
+	} else if slices.ContainsFunc(s.work.requests, func(r request) bool { return r.isOptional }) { // a relay beside a link then copies another neighbor
 		planned.OriginRule = measurement.OriginsVaried
 	}
 	return planned

@@ -35,7 +35,11 @@ func predictRisks(s *sequencer) (links []provedLink) {
 		replayDelay := max(time.Duration(1+index)*period, replays[min(index, len(replays)-1)].FilledIn)
 		links = append(links, provedLink{History: link, lastPassAt: link.GetLatestTrialTime(), nextPassAt: now.Add(replayDelay)})
 	}
-	estimateChurnRates(s.Engine, true).assignRisks(links, now)
+	rates := estimateChurnRates(s.Engine, true)
+	if s.densityTask.areRelaysDense() { // no filled channel has refuted the pairs that relays have carried on control channels yet
+		rates.redialRate = 0
+	}
+	rates.assignRisks(links, now)
 	return links
 }
 

@@ -7,22 +7,80 @@ import (
 	"gossipmap/internal/sweep/pairs"
 )
 
+// riskClass divides the pairs into groups, each of which bears the risk that its own failures show.
+type riskClass uint8
+
+const (
+	classUnscreened riskClass = iota
+	classScreened
+	// Among dense relays, a pair has passed before the fills, or later. A later one can have an end without such a link.
+	classEarly
+	classLate
+	classNewPeer
+	classCount
+)
+
+// riskGroup is a pairing.Group with the index of each of its links.
+type riskGroup struct {
+	pairing.Group
+	indexes []int
+}
+
+func (e *Engine) groupByRisk(links []provedLink) (groups [classCount]riskGroup) {
+	earlyPeers, areRelaysDense := pairs.NewSet(e.state.GetPeerCount()), e.densityTask.areRelaysDense()
+	for _, link := range links {
+		if areRelaysDense && e.state.GetScreening(link.History).PrecedesFills {
+			earlyPeers.Add(link.A)
+			earlyPeers.Add(link.B)
+		}
+	}
+	getGroup := func(pair measurement.Probe, screening infer.Screening) *riskGroup {
+		switch {
+		case !areRelaysDense && screening.IsComplete:
+			return &groups[classScreened]
+		case !areRelaysDense:
+			return &groups[classUnscreened]
+		case screening.PrecedesFills:
+			return &groups[classEarly]
+		case earlyPeers.Contains(pair.Source) && earlyPeers.Contains(pair.Sink):
+			return &groups[classLate]
+		default:
+			return &groups[classNewPeer]
+		}
+	}
+	for index, link := range links {
+		group := getGroup(getProbe(link.History), e.state.GetScreening(link.History))
+		group.Links, group.indexes = append(group.Links, getProbe(link.History)), append(group.indexes, index)
+	}
+	for pair, screening := range e.state.ControlFailures() {
+		group := getGroup(pair, screening)
+		group.Failures = append(group.Failures, pair)
+	}
+	if !areRelaysDense {
+		return groups
+	}
+	_, relayedDegree := e.densityTask.sample.EstimateDegrees()
+	for pair, screening := range e.state.FilledOnlyPasses() {
+		group := getGroup(pair, screening)
+		group.FreshPaths, group.RelayedDegree = append(group.FreshPaths, pair), relayedDegree
+	}
+	// A control probe at a joiner shows no absence, so the other late pairs stand for those of joiners.
+	newPeerCount := e.selectMappedPeers().Count() - earlyPeers.Count()
+	groups[classNewPeer].FreshPaths = groups[classLate].FreshPaths
+	groups[classNewPeer].RelayedDegree = relayedDegree * 2 * float64(max(0, newPeerCount)) / float64(max(1, earlyPeers.Count()))
+	return groups
+}
+
 // addTwoPathRisks adds to the risk of each link the chance that two paths have carried its probes, and returns their sum.
 func (e *Engine) addTwoPathRisks(links []provedLink, closureRate float64) (sum float64) {
-	// groups and indexes are indexed by whether a pair has passed the screening.
-	groups, indexes := map[bool]*pairing.Group{false: {}, true: {}}, map[bool][]int{}
-	for index, link := range links {
-		isScreened := link.CountVariedPasses() >= infer.ScreenedPassCount
-		groups[isScreened].Links, indexes[isScreened] = append(groups[isScreened].Links, getProbe(link.History)), append(indexes[isScreened], index)
+	groups, failureCount := e.groupByRisk(links), 0
+	for _, group := range groups {
+		failureCount += len(group.Failures)
 	}
-	for pair, isScreened := range e.state.ControlFailures() {
-		groups[isScreened].Failures = append(groups[isScreened].Failures, pair)
-	}
-	failureCount := max(1, len(groups[false].Failures)+len(groups[true].Failures))
-	passRates := e.estimatePassRates(min(1, closureRate*e.state.SumControlSeconds()/float64(failureCount)))
-	for _, isScreened := range [...]bool{false, true} {
-		for index, risk := range pairing.EstimateRisks(*groups[isScreened], e.state.GetTable(), passRates, &e.pairs.transits) {
-			links[indexes[isScreened][index]].risk += risk
+	passRates := e.estimatePassRates(min(1, closureRate*e.state.SumControlSeconds()/float64(max(1, failureCount))))
+	for _, group := range groups {
+		for index, risk := range pairing.EstimateRisks(group.Group, e.state.GetTable(), passRates, &e.pairs.transits) {
+			links[group.indexes[index]].risk += risk
 			sum += risk
 		}
 	}
@@ -41,7 +99,11 @@ func (e *Engine) estimatePassRates(closureShare float64) pairing.Weights {
 }
 
 // needsScreening reports whether non-expiring relays carry so many pairs that the risk of two paths demands a complete screening.
+// Among dense relays, only the links that have not passed before the fills need it.
 func needsScreening(s *sequencer) bool {
+	if s.densityTask.areRelaysDense() {
+		return s.stage == measurement.StageScreen && s.pairs.isRefreshed
+	}
 	if p := s.pairs; p.unstableRiskExpiresAt <= s.pace.probingTime {
 		p.unstableRisk, p.unstableRiskExpiresAt = 0, s.pace.probingTime+forecastLifetime
 		if unstable := s.state.ListUnstablePairs(); len(unstable) > 0 {

@@ -67,8 +67,8 @@ type pairProofs struct {
 	readmissionCounts map[measurement.PeerIndex]int
 	// isOfferDeclined is true if that offer got no plan, until the next event.
 	isOfferDeclined bool
-	// screeningStart is the number of results before the latest screening.
-	screeningStart int
+	// screeningStart and refreshStart are the numbers of results before the latest of those stages.
+	screeningStart, refreshStart int
 	// unstableRisk is the expected number of unstable pairs with a second path. It is renewed at the probing time unstableRiskExpiresAt.
 	unstableRisk          float64
 	unstableRiskExpiresAt time.Duration
@@ -230,7 +230,7 @@ func hasSpareGossip(s *sequencer, passCount int) bool {
 
 // isScreeningOver leaves the gossip that the refresh needs. The last few links do not delay the control pass.
 func isScreeningOver(s *sequencer) bool {
-	if !s.pairs.isRefreshed && !hasSpareGossip(s, 2) || !needsScreening(s) && !isScreeningWorthwhile(s) {
+	if !s.pairs.isRefreshed && !hasSpareGossip(s, 2) || isDenseScreeningOver(s) || !needsScreening(s) && !isScreeningWorthwhile(s) {
 		return true
 	}
 	allowedCount := unscreenedShare * float64(s.work.linkCount)
@@ -261,6 +261,7 @@ func listPairWaitDemand(s *sequencer) demand {
 func enterPairRefresh(s *sequencer) {
 	now := clock.GetLater(s.state.GetTime(), s.pairs.GetSupply().At) // the wait ends only with a supply
 	s.surveyor.corePeerCount = max(s.surveyor.corePeerCount, s.state.CountPeersListedBy(now.Add(-joinerAge)))
+	s.pairs.refreshStart = s.state.GetBatchCount()
 	startPairRediscovery(s, now.Add(-refreshedAge))
 	restartSurvey(s)
 }
@@ -306,7 +307,7 @@ func needsAnotherWait(s *sequencer) bool {
 	if dueShare > 0.5 { // the sweep would be refused
 		return true
 	}
-	return dueShare > maxLostShare && !s.pairs.hasWaitedAgain && (!s.hasInstant() || s.rejectionCount == 0) && hasSpareTime(s)
+	return dueShare > maxLostShare && !s.pairs.hasWaitedAgain && (!s.hasInstant() || s.rejectionCount == 0) && hasSpareTime(s) && !s.densityTask.areRelaysDense()
 }
 
 // listControlDemand gives the windows without a usable pair to the first proofs of joiners.

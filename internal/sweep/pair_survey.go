@@ -72,6 +72,9 @@ func (s *linkSurvey) surveyScreening(link *infer.History, hasFirstProof bool) (i
 	if link.HasFailed() {
 		missingCount += retestPassCount - infer.ScreenedPassCount
 	}
+	if s.pairs.isRefreshed && s.densityTask.areRelaysDense() && !link.HasStartedAfter(s.pairs.refreshStart) {
+		missingCount = 0
+	}
 	if missingCount <= 0 && hasFirstProof {
 		return true
 	}

@@ -7,6 +7,7 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/leader/pacing"
 	"gossipmap/internal/leader/source"
+	"gossipmap/internal/measurement"
 	"gossipmap/internal/platform/clock"
 	"gossipmap/internal/timing"
 )
@@ -28,10 +29,15 @@ func (c *openChains) startChain(b *batch, startAt time.Time) {
 	c.tails, c.startedAt, c.usedAt = append(c.tails[max(0, len(c.tails)-1):], b), startAt, startAt
 }
 
+// startsChannel reports whether a peer that has just joined can relay the last message of b.
+func (b *batch) startsChannel() bool {
+	return b.Slot.ReleaseSequence == 0 || slices.Contains(b.Keys, measurement.Key{Channel: b.Slot.Channel})
+}
+
 // getJoinerWait returns how much longer than the spacing b must wait, because a joiner can relay both it and the
 // batch before it. The chains prevent that, except after idle time or a release that came later than predicted.
 func (r *releaser) getJoinerWait(b *batch) time.Duration {
-	if previous := r.findLatestReleased(); previous != nil && previous.Slot.ReleaseSequence == 0 &&
+	if previous := r.findLatestReleased(); previous != nil && previous.startsChannel() &&
 		b.Batch.Members == nil && b.Slot.Channel >= previous.Slot.Channel && !pacing.ShouldShareWindows(&r.guard) &&
 		(!b.Kind.IsAtomic() || previous.isProbe() || b.CountMessages()+previous.CountMessages() > r.guard.Limit) {
 		return r.guard.Lateness

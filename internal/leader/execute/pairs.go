@@ -19,7 +19,7 @@ func (e *Executor) GetSupply(now time.Time) measurement.PairSupply {
 func (e *Executor) fitPairShape(request *PlanRequest, chainLength int, hasShape bool, startAt time.Time) bool {
 	depth := max(1, e.guard.CountCopierDepth(len(request.bumps), startAt))
 	roleCount := max(1, (e.rules.budget-1-request.blockerCount)/chainLength/(1+depth))
-	if !hasShape && !request.PairUse.IsControl { // the guard holds the release until it fits
+	if !hasShape && request.PairUse != nil && !request.PairUse.IsControl { // the guard holds the release until it fits
 		request.Shape, request.SinkRoleLimits = measurement.Shape{LayerCount: request.Supply.LayerCount, SinkRoleLimit: roleCount}, nil
 		hasShape = true
 	}

@@ -21,7 +21,7 @@ const (
 	controlReleaseSequence = 2
 )
 
-// layout describes a frame until its release. Its last key has sequence 0, so that every peer relays it.
+// layout describes a frame until its release. Its last key has sequence 0, or follows all lower ones, so that every peer relays it.
 type layout struct {
 	kind source.Kind
 	keys []measurement.Key
@@ -31,6 +31,8 @@ type layout struct {
 	// seeds lists the pairs whose filled channels it seeds, and spares its channels that belong to no pair.
 	seeds  []measurement.PairID
 	spares []uint64
+	// unpaired is the unpaired channel that it fills, or 0.
+	unpaired uint64
 }
 
 // Head describes a pair before its first frame.

@@ -8,10 +8,12 @@ import (
 	"gossipmap/internal/measurement"
 )
 
-// Offer is a channel of a pair that can have the next batch.
+// Offer is a channel that can have the next batch, of up to LayerCount layers.
 type Offer struct {
-	Use    measurement.PairUse
-	Choice *channel.Choice
+	// Use is nil for an unpaired channel.
+	Use        *measurement.PairUse
+	LayerCount int
+	Choice     *channel.Choice
 	// GapPeers is that of measurement.Constraints.
 	GapPeers []measurement.PeerIndex
 	// BlockerCount messages follow the release on the filled channel, however few layers the plan of its batch has.
@@ -35,6 +37,9 @@ func (s *Set) Describe(releaseAt time.Time) measurement.PairSupply {
 		supply.Pairs = append(supply.Pairs, measurement.PairStatus{ID: r.getID(), ControlIn: max(0, control-at), FilledIn: max(0, filled-at), HasControlBatch: r.HasControlBatch})
 	}
 	supply.LayerCount, supply.IsFull = countLayers(blockerCount), !s.hasRoom()
+	if supply.UnpairedCount = len(s.record.Unpaired); supply.UnpairedCount > 0 {
+		supply.UnpairedIn = s.estimateUnpairedWait(at)
+	}
 	return supply
 }
 
@@ -70,7 +75,7 @@ func (s *Set) FindOffer(uses []measurement.PairUse, releaseAt, now time.Time) *O
 		if c == nil || readyAt > at || use.IsControl && s.countMissingGossip(r, now) > 0 {
 			continue
 		}
-		offer := &Offer{Use: use, Choice: s.Pool.OfferChannel(c, releaseAt), BlockerCount: r.BlockerCount}
+		offer := &Offer{Use: &use, LayerCount: countLayers(r.BlockerCount), Choice: s.Pool.OfferChannel(c, releaseAt), BlockerCount: r.BlockerCount}
 		if offer.Choice == nil {
 			continue
 		}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"gossipmap/gossip"
 	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/leader/source"
 	"gossipmap/internal/leader/state"
@@ -19,6 +20,8 @@ import (
 const (
 	// maxGossipCount limits the messages between a pair's fill and its seed, so that a non-expiring relay does not evict the pair.
 	maxGossipCount = 3500
+	// After evictionCount messages, a relay with the usual pool is about to evict a channel.
+	evictionCount = gossip.MaxHeldMessages - 100
 	// maxPairCount pairs and the ordinary channels fit into gossip.MaxHeldMessages.
 	maxPairCount = 160
 	// pairCreditTime is the time of one credit that each pair gets for each renewal of its two channels. Batches get half of it.
@@ -73,6 +76,9 @@ type setRecord struct {
 	// HasFilled is true once the fills have met a demand, which was FirstDemand.
 	HasFilled   bool
 	FirstDemand int
+	// Unpaired is ordered by age. UnpairedCount also counts those that are used or discarded.
+	Unpaired      []*unpairedChannel `cbor:",omitempty"`
+	UnpairedCount int                `cbor:",omitempty"`
 }
 
 // Set follows the channel pairs of a sweep from their fills to their batches. It is the source of their frames.
@@ -104,11 +110,18 @@ func (s *Set) Start(saved map[string][]byte, areUsable bool) error {
 			}
 		}
 	}
+	for _, u := range s.record.Unpaired {
+		if c := s.Pool.FindChannel(u.Channel); c != nil {
+			c.Owner = unpairedOwner{s, u}
+		}
+	}
 	return err
 }
 
 // HasTimes implements channel.ClockUser.
-func (s *Set) HasTimes() bool { return len(s.record.Pairs) > 0 || len(s.ignore.record.Channels) > 0 }
+func (s *Set) HasTimes() bool {
+	return len(s.record.Pairs)+len(s.record.Unpaired) > 0 || len(s.ignore.record.Channels) > 0
+}
 
 // CorrectTimes implements channel.ClockUser.
 func (s *Set) CorrectTimes(clockLag time.Duration, now time.Time) {
@@ -127,6 +140,8 @@ func (s *Set) DiscardTimes(now time.Time) {
 	for _, r := range slices.Clone(s.record.Pairs) {
 		s.discardPair(r, now)
 	}
+	s.discardUnpaired(func(*unpairedChannel) bool { return true }, now)
+	s.record.UnpairedCount = 0
 	s.ignore.restart(len(s.ignore.record.Channels), now)
 }
 
@@ -186,6 +201,7 @@ func (s *Set) Step(relays []channel.Relay, now time.Time) {
 			s.saveRecord(now)
 		}
 	}
+	s.stepUnpaired(relays, now)
 	s.ignore.step(relays, now)
 	for _, r := range s.record.Pairs { // a repeated test shortens the wait, unless a batch has stated the earlier bound
 		if r.State >= pairSeeding && r.State < pairUsed && !r.HasControlRelease && r.IgnoreDuration < s.ignore.estimateDuration() {

@@ -1,6 +1,7 @@
 package pair
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,6 +38,9 @@ func (s *Set) TakeTurn(turn source.Turn, now time.Time) bool {
 	if frame == nil && s.ignore.needsChannel(now) { // the first must be older than the fills
 		s.QueueSeed(now)
 		return true
+	}
+	if frame == nil {
+		frame = cmp.Or(s.buildUnpairedSeeds(turn, now), s.buildUnpairedFill(turn.Demand.UnpairedCount))
 	}
 	if frame == nil {
 		frame = s.buildFill(turn.Demand.PairCount, now)
@@ -146,13 +150,13 @@ func (s *Set) buildFiller(turn source.Turn, now time.Time) *layout {
 }
 
 // needsSpareChannel reports whether a seed should give the pool a channel. An open batch does that
-// itself. From the first due seed until the last filled channel is used, only a pool without an ordinary channel gets one.
+// itself. While unpaired channels last, and from the first due seed until the last filled channel is used, only a pool without an ordinary channel gets one.
 func (s *Set) needsSpareChannel(now time.Time) bool {
 	at := s.Pool.ReadClock(now)
 	hasOpenBatch := slices.ContainsFunc(s.ListEntries(), func(entry *source.Entry) bool {
 		return entry.Kind == source.KindProbe && entry.Batch.Members == nil && entry.State <= source.Saving
 	})
-	isProving := len(s.listDuePairs(at+maxSeedDelay)) > 0 || slices.ContainsFunc(s.record.Pairs, func(r *pair) bool {
+	isProving := s.outlastLifetime(len(s.record.Unpaired)) || len(s.listDuePairs(at+maxSeedDelay)) > 0 || slices.ContainsFunc(s.record.Pairs, func(r *pair) bool {
 		return r.State == pairSeeding || r.State == pairSeeded && (r.HasControlBatch || at-r.SeededUntil < s.Pool.GetLifetime())
 	})
 	return s.countGossipLeft() > 0 && !hasOpenBatch && s.Pool.NeedsSeed(now) && (!isProving || !s.Pool.HasOrdinaryChannel())
@@ -167,7 +171,7 @@ func (s *Set) NeedsCredits(now time.Time) bool {
 		case entry.State <= source.Staging:
 			return s.Guard.CountOverlap(now.Add(timing.StagingTime))+len(entry.Keys) <= s.GetLimit() || s.Guard.PathReserve <= s.Guard.Spacing
 		}
-		return entry.State < source.Finished || now.Sub(entry.EnteredAt) < timing.StagingTime && len(s.listPairs(pairStarted)) > 0
+		return entry.State < source.Finished || now.Sub(entry.EnteredAt) < timing.StagingTime && (len(s.listPairs(pairStarted)) > 0 || s.queued != nil && s.queued.unpaired != 0)
 	})
 }
 
@@ -206,6 +210,7 @@ func (s *Set) RecordRelease(_ *source.Entry, now time.Time) {
 			p.AddDedicatedChannel(measurement.Slot{Channel: r.FilledChannel, ReleaseSequence: filledReleaseSequence}, filledOwner{s, r}, now)
 		}
 	}
+	s.recordUnpairedRelease(frame, now)
 	for _, id := range frame.spares {
 		s.addSpareChannel(id, now)
 	}

@@ -107,16 +107,34 @@ func countVariedPasses(trials []trial) (count int) {
 	return count
 }
 
+// Screening states which probes a pair has passed besides those on channel pairs.
+type Screening struct {
+	// IsComplete is true after ScreenedPassCount passes with varied origins.
+	IsComplete bool
+	// PrecedesFills is true after an exclusive pass before the fill of the first pair that has had a batch. A relay that has carried it has the fills.
+	PrecedesFills bool
+}
+
+// GetScreening returns that of an open pair.
+func (s *State) GetScreening(link *History) Screening { return s.classifyRun(&link.current) }
+
+func (s *State) classifyRun(passes *run) Screening {
+	precedesFills := func(pass trial) bool {
+		return pass.layer.batch.isExclusive() && pass.layer.batch.releasedAt.Before(s.firstFilledAt)
+	}
+	return Screening{IsComplete: countVariedPasses(passes.trials) >= ScreenedPassCount, PrecedesFills: slices.ContainsFunc(passes.trials, precedesFills)}
+}
+
 // ControlFailures iterates, in a fixed order, over the pairs that have passed on a control channel and were then
-// shown absent, with whether they had been screened.
-func (s *State) ControlFailures() iter.Seq2[measurement.Probe, bool] {
-	return func(yield func(measurement.Probe, bool) bool) {
+// shown absent, with their Screening until then.
+func (s *State) ControlFailures() iter.Seq2[measurement.Probe, Screening] {
+	return func(yield func(measurement.Probe, Screening) bool) {
 		for history := range s.Histories() {
 			for _, failed := range history.failedRuns {
 				hasPassed := slices.ContainsFunc(slices.Concat(failed.trials, s.stagedPasses[history]), func(pass trial) bool {
 					return pass.layer.batch.pairUse.IsControl && failed.hasStartedBy(pass.layer.batch) && pass.layer.batch.number < failed.refutedBy.number
 				})
-				if hasPassed && !yield(measurement.Probe{Source: history.A, Sink: history.B}, countVariedPasses(failed.trials) >= ScreenedPassCount) {
+				if hasPassed && !yield(measurement.Probe{Source: history.A, Sink: history.B}, s.classifyRun(&failed.run)) {
 					return
 				}
 			}
@@ -225,4 +243,27 @@ func (s *State) SumControlSeconds() (seconds float64) {
 		}
 	}
 	return seconds
+}
+
+// FilledOnlyPasses iterates, in a fixed order, over the candidates that a control probe has refuted and that
+// have since passed on a filled channel, with their Screening until then. A relay without the fills carries them.
+func (s *State) FilledOnlyPasses() iter.Seq2[measurement.Probe, Screening] {
+	isFilled := func(pass trial) bool { return pass.layer.batch.isFilled() }
+	return func(yield func(measurement.Probe, Screening) bool) {
+		for history := range s.Histories() {
+			for index, failed := range history.failedRuns {
+				later := slices.Clone(history.current.trials)
+				for _, other := range history.failedRuns[index+1:] {
+					later = append(later, other.trials...)
+				}
+				if history.excess != nil {
+					later = append(later, history.excess.trials...)
+				}
+				isFresh := failed.refutedBy.pairUse.IsControl && slices.ContainsFunc(later, isFilled)
+				if isFresh && !yield(measurement.Probe{Source: history.A, Sink: history.B}, s.classifyRun(&failed.run)) {
+					return
+				}
+			}
+		}
+	}
 }

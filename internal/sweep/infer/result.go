@@ -123,6 +123,9 @@ func (s *State) addBatch(result *measurement.Result) *batch {
 		releasedAt: record.ReleasedAt, checkedAt: record.CheckedAt, members: record.Members,
 	}
 	applied.pairUse, _ = record.GetPairUse()
+	if applied.pairUse.Pair != 0 && s.firstFilledAt.IsZero() {
+		s.firstFilledAt = record.Channel.Pair.FilledAt
+	}
 	applied.hasVariedOrigins = record.OriginRule == measurement.OriginsVaried
 	if applied.isExclusive() {
 		s.exclusiveBatchCount++

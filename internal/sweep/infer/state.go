@@ -27,6 +27,8 @@ type State struct {
 	// rediscovery is nil until StartRediscovery, and again once the instant changes. rediscoverySince is zero unless StartRediscoverySince made it.
 	rediscovery      *pairs.Table
 	rediscoverySince time.Time
+	// firstFilledAt is the Pair.FilledAt of the first batch on a pair, or zero.
+	firstFilledAt time.Time
 	// stagedPasses holds the passes on control channels that no echo has shown.
 	stagedPasses map[*History][]trial
 	// failedPairs holds the histories with a failed run. openPairCount counts the open ones.

@@ -11,10 +11,19 @@ import (
 // relay without the fill or an opening link carries the filled one. The pairs that pass on the control channel and then
 // fail count the first kind of path, and the census gives the chance of the second.
 
+// The pairs that a relay carries again and again have ends near it, and so near each other. Another
+// relay then carries them sharedRegionFactor times as often as random pairs, with the retries.
+const sharedRegionFactor = 4
+
 // Group holds pairs that have passed the same screening.
 type Group struct {
 	// Links holds those with both proofs, and Failures those that have passed on a control channel and were then shown absent.
 	Links, Failures []measurement.Probe
+	// FreshPaths holds those that a control probe has refuted, and that have passed on a filled channel. It is empty unless the screening was
+	// on unpaired channels, which leaves such pairs instead of Failures. RelayedDegree is then that of RelaySample.EstimateDegrees,
+	// times the number of the group's pairs that each of FreshPaths stands for.
+	FreshPaths    []measurement.Probe
+	RelayedDegree float64
 }
 
 // EstimateRisks returns, for each of group.Links, the chance that two paths have carried its probes.
@@ -28,7 +37,9 @@ func EstimateRisks(group Group, table *pairs.Table, passRates Weights, transits 
 		weights[index], buckets[index] = both.Clustered+both.Random, transits.getChangeBucket(link)
 		bucketWeights[buckets[index]] += weights[index]
 	}
-	expectedCount := EstimateSecondPaths(group.Failures, table, passRates)
+	meanDegree := 1 + 2*float64(table.GetCandidateCount())/float64(table.GetPeerCount())
+	controlRate := sharedRegionFactor * group.RelayedDegree / float64(table.GetPeerCount()) / (randomFactor * meanDegree * meanDegree)
+	expectedCount := EstimateSecondPaths(group.Failures, table, passRates) + EstimateSecondPaths(group.FreshPaths, table, Weights{controlRate, controlRate})
 	// A false link has the transits of two paths, so it is in a bucket with that bucket's share. A bucket without a link holds none.
 	unknownShare := bucketWeights[unknownChange] / floats.Sum(bucketWeights[:])
 	risks := make([]float64, len(group.Links))
@@ -42,7 +53,7 @@ func EstimateRisks(group Group, table *pairs.Table, passRates Weights, transits 
 	return risks
 }
 
-// EstimateSecondPaths returns the expected number of probes, whose pairs have no link, that pass on a filled channel.
+// EstimateSecondPaths returns the expected number of probes, whose pairs have no link, that pass at passRates.
 func EstimateSecondPaths(probes []measurement.Probe, table *pairs.Table, passRates Weights) float64 {
 	var sum Weights
 	randomFactor := getRandomFactor(table)
