@@ -10,7 +10,7 @@ path of every release.
   An in-memory log was rejected because memory would limit how far a member may lag.
 - **Transfers are ingested.** The receiver writes sorted tables beside the store and installs them with one
   `IngestAndExcise`. Writing through batches would not be atomic. Backups use the same stream.
-- **No incremental transfer.** It needs a modification index and tombstones. The 512 MiB log covers about ten full-size
+- **No incremental transfer** (since added by checksums: see `map-storage.md`). It needs a modification index and tombstones. The 512 MiB log covers about ten full-size
   sweeps; beyond that a member receives everything. At the rate below, a year extrapolates to 12 minutes.
 - **A full disk blocks.** Pebble treats a failed log write as fatal. A free-space threshold would race with other
   programs, so the file system wrapper retries `ENOSPC`, and the member behaves as a paused one. The tests inject the
