@@ -36,7 +36,9 @@ Up to 68% of a layer's samples were too high, and at most 0.5% too low. Two furt
   The experiment's filter of 2 ms missed that, and would also have dropped every link of a LAN. Now the prober announces each hash a second time, and the sample counts only if the node then waits its 0.5 s.
   That costs 0.4% of the samples, and the next 6 maps of that network covered every link.
 
-One link of 232 ms in 806 had no sample in any layer, probably because its request always shared a frame with the control hash. It gets the bounds of an unmeasured link.
+At first every request with the control hash was discarded. One link of 232 ms in 806 then had no sample in any layer. Under a lag of 200 ms, 510 of about 2,500 links had under 3 samples,
+and a map of 200 nodes put 49 links of 93 to 288 ms into `uncertain_links`, for a recall of 98.0%. The fetcher ignores a repeated hash only while it is on the wait list, and otherwise moves it
+to the end of its request. So the prober lists each hash before and after the control hash, and the order of the request tells the two cases apart.
 
 ## Wrong guesses in the tests
 

@@ -24,14 +24,14 @@ func TestRangesFollowFromTimesOfRequests(t *testing.T) {
 		elapsedMs int
 		hashes    []common.Hash
 	}{
-		{44, []common.Hash{{1}}},         // the node is busy with the neighbor
-		{140, []common.Hash{{2}}},        // it follows an idle time
-		{182, []common.Hash{{3}, {4}}},   // it has waited for the previous answer
-		{300, []common.Hash{{1}}},        // the node has now asked that neighbor
-		{540, []common.Hash{{5}, first}}, // no neighbor has announced the hash
-		{1640, []common.Hash{{6}}},       // the next ping has a lag of 60 ms
-		{5040, []common.Hash{{7}}},       // the request to the neighbor has timed out
-		{5600, []common.Hash{{2}, {3}, {4}, {5}, {6}, {7}, second}},
+		{44, []common.Hash{{1}}},              // the node is busy with the neighbor
+		{140, []common.Hash{{2}}},             // it follows an idle time
+		{182, []common.Hash{{3}, {4}}},        // it has waited for the previous answer
+		{300, []common.Hash{{1}}},             // the node has now asked that neighbor
+		{540, []common.Hash{{5}, first, {0}}}, // no neighbor has announced the hash before the control hash
+		{1640, []common.Hash{{6}}},            // the next ping has a lag of 60 ms
+		{5040, []common.Hash{{7}}},            // the request to the neighbor has timed out
+		{5600, []common.Hash{{0}, {2}, {3}, {4}, {5}, {6}, {7}, second}},
 	} {
 		trace.requests = append(trace.requests, fetchRequest{receivedAt: trace.answeredAt.Add(time.Duration(request.elapsedMs) * time.Millisecond)})
 		trace.requests[len(trace.requests)-1].GetPooledTransactionsRequest = request.hashes
@@ -41,7 +41,7 @@ func TestRangesFollowFromTimesOfRequests(t *testing.T) {
 	newRange := func(lowerMs, upperMs int) protocol.DelayRange {
 		return protocol.DelayRange{Lower: time.Duration(lowerMs) * time.Millisecond, Upper: time.Duration(upperMs) * time.Millisecond}
 	}
-	expected := map[common.Hash]protocol.DelayRange{{2}: newRange(50, 50), {3}: newRange(50, 71), {4}: newRange(50, 71), {6}: newRange(770, 800)}
+	expected := map[common.Hash]protocol.DelayRange{{0}: newRange(250, 250), {2}: newRange(50, 50), {3}: newRange(50, 71), {4}: newRange(50, 71), {6}: newRange(770, 800)}
 	require.Equal(t, expected, trace.computeRanges(roundTrip))
 }
 

@@ -24,10 +24,10 @@ var errMissingFetch = errors.New("the node has not requested the versions of its
 
 // fallbackTrace holds a node's requests since the prober's empty answer at answeredAt.
 //
-// With each answer the prober announces the hashes again, and adds a control hash. A hash that no other peer still offers
-// is then requested after fetchWait, together with that control hash. So the first request for a hash is a sample only if
-// it lacks the control hash, as otherwise no neighbor has announced it. The second request confirms the sample only if it has
-// its control hash, as otherwise the node has not yet asked the neighbor: it was busy with it, or has asked a hidden node.
+// With each answer the prober announces the hashes again, with a control hash. A node puts a hash that no other peer offers on
+// its wait list, like the control hash. So the first request for a hash is a sample only if it was not on that list, as
+// otherwise no neighbor has announced it. The second request confirms the sample only if it was, as otherwise the node
+// has not yet asked the neighbor: it was busy with it, or has asked a hidden node.
 type fallbackTrace struct {
 	answeredAt time.Time
 	requests   []fetchRequest
@@ -48,7 +48,8 @@ func (c *connection) traceFallback(ctx context.Context, requests <-chan fetchReq
 	answerRequest := func(request fetchRequest, repeated []common.Hash) error {
 		announcement := trace.buildAnnouncement(versions, repeated)
 		err := c.answerFetch(request)
-		if announcedCount += len(announcement.Hashes); len(announcement.Hashes) > 0 {
+		if len(announcement.Hashes) > 0 {
+			announcedCount += len(announcement.Hashes)/2 + 1
 			err = errors.Join(err, c.writePacket(codeAnnouncement, announcement))
 		}
 		ping, pingErr := c.startQuery()
@@ -74,7 +75,8 @@ func (c *connection) traceFallback(ctx context.Context, requests <-chan fetchReq
 	return trace, err
 }
 
-// buildAnnouncement selects those of versions that are in hashes and were announced less than twice, and records their control hash.
+// buildAnnouncement selects those of versions that are in hashes and were announced less than twice, and records their
+// control hash. It lists them both before and after that hash, for wasOnWaitList.
 func (t *fallbackTrace) buildAnnouncement(versions *announcementPacket, hashes []common.Hash) *announcementPacket {
 	selected := &announcementPacket{CellMask: versions.CellMask}
 	for index, hash := range versions.Hashes {
@@ -82,13 +84,24 @@ func (t *fallbackTrace) buildAnnouncement(versions *announcementPacket, hashes [
 			selected.Types, selected.Sizes, selected.Hashes = append(selected.Types, versions.Types[index]), append(selected.Sizes, versions.Sizes[index]), append(selected.Hashes, hash)
 		}
 	}
-	if repeated := selected.Hashes; len(repeated) > 0 {
-		control := selected.appendControlHash()
-		for _, hash := range repeated {
-			t.controls[hash] = append(t.controls[hash], control)
-		}
+	count := len(selected.Hashes)
+	if count == 0 {
+		return selected
 	}
+	control := selected.appendControlHash()
+	for _, hash := range selected.Hashes[:count] {
+		t.controls[hash] = append(t.controls[hash], control)
+	}
+	selected.Types, selected.Sizes = append(selected.Types, selected.Types[:count]...), append(selected.Sizes, selected.Sizes[:count]...)
+	selected.Hashes = append(selected.Hashes, selected.Hashes[:count]...)
 	return selected
+}
+
+// wasOnWaitList reports whether the request names hash, and then control. A node requests hashes in the order of their
+// latest announcement, but ignores the repetition of one that is on its wait list.
+func (r *fetchRequest) wasOnWaitList(hash, control common.Hash) bool {
+	index := slices.Index(r.GetPooledTransactionsRequest, hash)
+	return index >= 0 && index < slices.Index(r.GetPooledTransactionsRequest, control)
 }
 
 // computeRanges returns the one-way delay for each hash with a confirmed sample. roundTrip is that of the prober.
@@ -96,11 +109,11 @@ func (t *fallbackTrace) computeRanges(roundTrip time.Duration) map[common.Hash]p
 	ranges := map[common.Hash]protocol.DelayRange{}
 	for hash, controls := range t.controls {
 		first := slices.IndexFunc(t.requests, func(request fetchRequest) bool { return request.containsHash(hash) })
-		if first < 0 || t.requests[first].containsHash(controls[0]) || t.requests[first].receivedAt.Sub(t.answeredAt) > fetchTimeout {
+		if first < 0 || t.requests[first].wasOnWaitList(hash, controls[0]) || t.requests[first].receivedAt.Sub(t.answeredAt) > fetchTimeout {
 			continue // a request to the neighbor can have timed out
 		}
 		if slices.ContainsFunc(t.requests[first+1:], func(request fetchRequest) bool {
-			return request.containsHash(hash) && request.containsHash(controls[1])
+			return request.wasOnWaitList(hash, controls[1])
 		}) {
 			ranges[hash] = t.computeRange(first, roundTrip)
 		}
