@@ -68,7 +68,7 @@ func (c *Coordinator) listOptOutEntries(ctx context.Context) (entries []string, 
 	}
 	if len(list.FileErrors) > 0 {
 		name := slices.Min(slices.Collect(maps.Keys(list.FileErrors)))
-		return nil, fmt.Errorf("coordinator %s: %s", name, list.FileErrors[name])
+		return nil, leader.OptOutReadError{Cause: fmt.Errorf("coordinator %s: %s", name, list.FileErrors[name])}
 	}
 	for _, optOut := range list.Entries {
 		entries = append(entries, optOut.Entry)
@@ -86,6 +86,9 @@ func (c *Coordinator) openDirectory(writer *archive.Writer) leader.DirectoryRead
 			return nil, err
 		}
 		listing, err := read(ctx, entries)
+		if err != nil && len(entries) > 0 {
+			return nil, leader.OptOutReadError{Cause: err}
+		}
 		if listing == nil || len(entries) == 0 || reported != nil && slices.Equal(listing.UnmatchedOptOuts, *reported) {
 			return listing, err
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gossipmap/gossip"
+	"gossipmap/internal/leader"
 	"gossipmap/internal/status"
 	"gossipmap/internal/storage/archive"
 	"gossipmap/internal/storage/replica/replicatest"
@@ -27,7 +28,7 @@ type optOutMember struct {
 	file atomic.Pointer[optOutFile]
 }
 
-// startOptOutMember uses a directory that lists each opt-out entry as opted out, except "unlisted".
+// startOptOutMember uses a directory that lists each opt-out entry as opted out, except "unlisted". With "unreadable" it fails.
 func startOptOutMember(t *testing.T, member *replicatest.Member) *optOutMember {
 	m, config := &optOutMember{}, newConfig(t)
 	m.file.Store(&optOutFile{})
@@ -37,6 +38,9 @@ func startOptOutMember(t *testing.T, member *replicatest.Member) *optOutMember {
 	}
 	config.OpenDirectory = func() DirectoryReader {
 		return func(_ context.Context, entries []string) (*gossip.Directory, error) {
+			if slices.Contains(entries, "unreadable") {
+				return nil, errors.New("the directory is down")
+			}
 			listing := &gossip.Directory{}
 			for _, entry := range entries {
 				if entry == "unlisted" {
@@ -83,6 +87,7 @@ func TestOptOutOfAnyMemberHoldsUntilItIsRemoved(t *testing.T) {
 	members[first].awaitList(t, func(list status.OptOutList) bool { return len(list.FileErrors) == 1 })
 	_, err := readAsLeader()
 	require.EqualError(t, err, "coordinator "+follower.Config.Name+": line 1 is invalid")
+	require.ErrorAs(t, err, new(leader.OptOutReadError))
 
 	members[follower].file.Store(&optOutFile{})
 	members[first].awaitList(t, func(list status.OptOutList) bool { return len(list.FileErrors) == 0 })
@@ -96,6 +101,17 @@ func TestOptOutOfAnyMemberHoldsUntilItIsRemoved(t *testing.T) {
 	list, err := members[follower].archive.ListOptOuts(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []status.OptOut{{Entry: "a", ListedBy: []string{first.Config.Name}}, {Entry: "unlisted", Unmatched: true}}, list.Entries)
+}
+
+func TestFailedReadingReportsOptOuts(t *testing.T) {
+	t.Parallel()
+	cluster := replicatest.NewCluster(t, 1).Start()
+	member := startOptOutMember(t, cluster.Members[0])
+	member.file.Store(&optOutFile{entries: []string{"unreadable"}})
+	_, leadership := cluster.AwaitLeader()
+	_, err := member.openDirectory(member.archive.NewWriter(leadership))(t.Context())
+	require.EqualError(t, err, "the directory is down")
+	require.ErrorAs(t, err, new(leader.OptOutReadError))
 }
 
 func TestBackupKeepsOptOutList(t *testing.T) {

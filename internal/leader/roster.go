@@ -3,6 +3,7 @@ package leader
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -27,7 +28,7 @@ type directoryPoller struct {
 	history   directory.History
 	// lateOptOuts holds the part of omissions.OptOutCount that the roster already has, and that stays in the map.
 	lateOptOuts []measurement.PeerIndex
-	// hasOptOuts is true if the opt-out list had an entry at the latest reading.
+	// hasOptOuts is true if the opt-out list had an entry at the latest reading, even a failed one.
 	hasOptOuts bool
 	// historyMutex guards history.Addresses.
 	historyMutex sync.Mutex
@@ -101,6 +102,8 @@ func (r *sweepRun) pollDirectory(now time.Time) {
 		}
 		if listing != nil {
 			d.hasOptOuts = listing.IsOptedOut != nil
+		} else if errors.As(readError, new(OptOutReadError)) {
+			d.hasOptOuts = true
 		}
 		if listing != nil && (!listing.Omissions.Equal(d.omissions) || !slices.Equal(lateOptOuts, d.lateOptOuts)) {
 			d.omissions, d.lateOptOuts = listing.Omissions, lateOptOuts

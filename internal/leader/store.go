@@ -53,3 +53,9 @@ type Store interface {
 
 // DirectoryReader returns the directory, or nil if it is that of the previous call.
 type DirectoryReader func(ctx context.Context) (*gossip.Directory, error)
+
+// OptOutReadError is the error of a DirectoryReader while the opt-out list has an entry, or an invalid file can have one.
+type OptOutReadError struct{ Cause error }
+
+func (e OptOutReadError) Error() string { return e.Cause.Error() }
+func (e OptOutReadError) Unwrap() error { return e.Cause }
