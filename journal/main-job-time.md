@@ -16,86 +16,104 @@ Each new map met every map condition. The rejected link was a fault of the engin
 Seed 41004 shared its cores with tests for its first minutes, and its stage `prove` took 47 batches instead of 33.
 An earlier run of `observatory` was stopped after 4 minutes, when a simulation showed that its refresh would repeat no absence.
 
-## Seed 41003
+## With hidden peers
+
+The share of all links needs the [hidden peers](hidden-peers.md). Their recall and precision count the links between hidden and reachable peers. These are all the runs, and each shared the machine with tests.
+
+| State | Seed | Seconds | Times the limit | Instant recall | Share of all links | Hidden recall | Precision | Delay coverage | Batches after the instant | Messages a peer |
+|---|---|---|---|---|---|---|---|---|---|---|
+| First wiring, with the first planner | 51101 | 891.7 | 1.19 | 99.28% | 85.8% | 54.9% | 99.97% | 96.3% | 5 | 57,397 |
+| The new planner, before its model of precision, so nothing was withheld | 51102 | 897.7 | 1.20 | 99.37% | 95.9% | 94.3% | 99.20% | 98.8% | 13 | 56,855 |
+| With that model; the confirmation still had a deadline | 51103 | 891.9 | 1.19 | 99.43% | 95.4% | 92.5% | 99.93% | 99.1% | 14 | 58,008 |
+
+Each was `good`, and had no false link and no flood drop. The first missed the targets of 92% recall and 94% of all links, and the second that of 99.5% precision.
+
+## Seed 51103
 
 A batch is done at a prober when that prober has submitted its observation. The shares are of one core for each process. Sending is kernel time, and waiting is idle time or the run queue.
 
     Stage (seconds)  Start  End    In batches  Batches  Median  Slowest 1%  Mean tail  Half done  90% done  All done  Last prober, and why
-    calibrate        0.0    5.9    0%          -        -       -           -          -          -         -         -
-    flood-test       5.9    94.1   0%          -        -       -           -          -          -         -         -
-    fill             94.1   141.1  0%          -        -       -           -          -          -         -         -
-    discover         141.1  277.9  69%         46       4.91    6.49        0.19       281.41     281.48    281.77    p51 (last in 15); 357 ms after the median: waiting for its slowest peer, +513 ms
-    screen           277.9  358.9  100%        51       4.15    5.69        0.22       362.17     362.23    362.62    p51 (last in 13); 457 ms after the median: waiting for its slowest peer, +514 ms
-    wait             358.9  708.0  8%          13       5.67    6.45        0.26       387.04     387.43    387.62    p4 (last in 1); 581 ms after the median: waiting for its slowest peer, +454 ms
-    refresh          708.0  734.8  100%        14       4.25    5.49        0.25       735.10     735.60    735.70    p4 (last in 4); 598 ms after the median: waiting for its slowest peer, +454 ms
-    screen           734.8  751.6  100%        9        4.55    5.44        0.26       754.00     754.08    754.12    p3 (last in 3); 122 ms after the median: distance to the leader from oceania, +180 ms
-    control          751.6  801.5  73%         13       4.66    5.79        0.18       800.25     800.67    800.91    p4 (last in 6); 659 ms after the median: waiting for its slowest peer, +360 ms
-    prove            801.5  867.4  97%         33       4.47    5.84        0.21       865.38     865.72    866.03    p51 (last in 8); 645 ms after the median: waiting for its slowest peer, +513 ms
-    publish          867.4  871.2  0%          -        -       -           -          -          -         -         -
-    whole sweep      0.0    871.2  40%         179      4.66    6.45        0.21       865.38     865.72    866.03    p51 (last in 51); 645 ms after the median: waiting for its slowest peer, +513 ms
+    calibrate        0.0    6.7    0%          -        -       -           -          -          -         -         -
+    flood-test       6.7    94.6   0%          -        -       -           -          -          -         -         -
+    fill             94.6   142.9  0%          -        -       -           -          -          -         -         -
+    discover         142.9  276.4  71%         46       4.96    5.81        0.26       281.03     281.12    281.51    p51 (last in 17); 472 ms after the median: waiting for its slowest peer, +730 ms
+    screen           276.4  351.3  100%        43       4.97    6.79        0.25       354.90     355.02    355.19    p51 (last in 15); 292 ms after the median: waiting for its slowest peer, +734 ms
+    wait             351.3  714.8  100%        215      5.86    6.96        0.24       713.52     713.96    714.17    p51 (last in 80); 650 ms after the median: waiting for its slowest peer, +737 ms
+    refresh          714.8  740.0  100%        16       4.56    5.70        0.30       744.26     744.33    744.40    p4 (last in 7); 131 ms after the median: waiting for its slowest peer, +604 ms
+    screen           740.0  752.1  100%        7        4.39    5.25        0.30       755.27     755.72    755.92    p4 (last in 3); 647 ms after the median: waiting for its slowest peer, +603 ms
+    control          752.1  796.7  74%         13       4.52    5.35        0.28       795.49     795.65    796.08    p51 (last in 7); 588 ms after the median: waiting for its slowest peer, +740 ms
+    prove            796.7  859.9  100%        40       4.35    6.40        0.33       863.21     863.28    863.44    p51 (last in 18); 225 ms after the median: waiting for its slowest peer, +735 ms
+    finish           859.9  889.5  90%         13       5.87    6.64        0.26       886.32     886.45    886.60    p3 (last in 2); 287 ms after the median: distance to the leader from oceania, +180 ms
+    publish          889.5  891.9  0%          -        -       -           -          -          -         -         -
+    whole sweep      0.0    891.9  78%         393      5.50    6.96        0.26       886.32     886.45    886.60    p3 (last in 21); 287 ms after the median: distance to the leader from oceania, +180 ms
 
-    Stage                  Role             User    Kernel  Run queue  Disk  Idle   Busiest     MB to disk
-    calibrate, from 0 s    3 x coordinator  16.1%   7.0%    15.3%      0.1%  61.5%  c2, 51%     7.2
-                           60 x prober      0.7%    1.2%    5.0%       0.0%  93.1%  p20, 3%     0.1
-                           13 x emulator    3.3%    3.5%    6.8%       3.4%  82.9%  host10, 7%  0.0
-    flood-test, from 6 s   3 x coordinator  11.5%   6.7%    9.2%       0.8%  71.7%  c2, 37%     28.5
-                           60 x prober      0.5%    1.1%    1.3%       0.0%  97.1%  p37, 2%     0.0
-                           13 x emulator    7.1%    5.7%    6.8%       0.0%  80.4%  host9, 14%  0.0
-    fill, from 94 s        3 x coordinator  12.9%   8.2%    16.0%      0.7%  62.2%  c2, 41%     59.4
-                           60 x prober      0.6%    1.1%    1.9%       0.0%  96.4%  p3, 2%      0.0
-                           13 x emulator    9.4%    5.6%    11.0%      0.0%  74.0%  host4, 16%  0.0
-    discover, from 141 s   3 x coordinator  26.2%   8.8%    25.9%      1.2%  46.7%  c2, 77%     1361.4
-                           60 x prober      0.9%    1.6%    2.7%       0.0%  94.8%  p37, 3%     41.6
-                           13 x emulator    9.4%    7.3%    13.8%      0.0%  69.5%  host8, 18%  0.0
-    screen, from 278 s     3 x coordinator  42.4%   8.1%    28.2%      1.6%  46.0%  c2, 121%    2167.8
-                           60 x prober      1.1%    1.7%    2.9%       0.2%  94.2%  p37, 3%     51.9
-                           13 x emulator    9.3%    7.6%    12.8%      0.0%  70.3%  host8, 18%  0.0
-    wait, from 359 s       3 x coordinator  17.9%   8.8%    39.2%      1.6%  41.5%  c2, 54%     2418.5
-                           60 x prober      0.7%    1.3%    5.0%       0.0%  93.0%  p37, 2%     19.9
-                           13 x emulator    5.3%    6.8%    17.7%      0.0%  70.2%  host8, 13%  0.0
-    refresh, from 708 s    3 x coordinator  41.4%   11.6%   80.8%      0.0%  25.6%  c2, 123%    403.2
-                           60 x prober      1.4%    2.5%    9.2%       0.1%  86.8%  p37, 5%     10.9
-                           13 x emulator    10.6%   10.2%   34.8%      0.0%  44.3%  host8, 23%  0.0
-    screen, from 735 s     3 x coordinator  33.5%   10.5%   101.3%     0.0%  19.0%  c2, 97%     333.4
-                           60 x prober      1.4%    2.5%    11.7%      0.0%  84.4%  p37, 4%     6.6
-                           13 x emulator    9.7%    9.7%    43.6%      0.0%  37.0%  host3, 22%  0.0
-    control, from 752 s    3 x coordinator  43.6%   11.5%   80.2%      2.8%  26.2%  c2, 132%    704.1
-                           60 x prober      1.2%    2.2%    8.0%       0.3%  88.3%  p37, 4%     12.7
-                           13 x emulator    9.5%    9.7%    31.0%      0.0%  49.9%  host8, 21%  0.0
-    prove, from 802 s      3 x coordinator  51.9%   10.4%   123.9%     2.1%  16.6%  c2, 156%    982.6
-                           60 x prober      1.4%    2.6%    13.3%      0.2%  82.5%  p37, 5%     26.7
-                           13 x emulator    10.0%   10.2%   45.2%      0.0%  34.7%  host1, 22%  0.0
-    publish, from 867 s    3 x coordinator  204.9%  9.2%    90.7%      0.0%  39.6%  c2, 615%    76.9
-                           60 x prober      0.4%    0.8%    3.9%       0.0%  95.0%  p30, 2%     0.0
-                           13 x emulator    2.0%    4.1%    15.4%      0.0%  78.5%  host4, 8%   0.0
-    whole sweep, from 0 s  3 x coordinator  26.4%   8.9%    43.1%      1.4%  41.3%  c2, 79%     8543.1
-                           60 x prober      0.9%    1.6%    4.9%       0.1%  92.6%  p37, 3%     170.4
-                           13 x emulator    7.5%    7.3%    18.9%      0.0%  66.2%  host8, 16%  0.0
+    Stage                  Role             User    Kernel  Run queue  Disk  Idle   Busiest      MB to disk
+    calibrate, from 0 s    3 x coordinator  13.7%   6.2%    14.0%      0.0%  66.2%  c1, 40%      8.7
+                           60 x prober      0.6%    0.9%    3.1%       0.0%  95.4%  p34, 2%      0.1
+                           13 x emulator    3.2%    3.1%    5.4%       0.0%  88.4%  host11, 7%   0.0
+    flood-test, from 7 s   3 x coordinator  10.2%   5.8%    9.6%       0.4%  74.0%  c1, 31%      28.0
+                           60 x prober      0.5%    1.0%    1.5%       0.0%  97.1%  p27, 2%      0.0
+                           13 x emulator    5.8%    4.9%    7.3%       0.0%  82.0%  host9, 12%   0.0
+    fill, from 95 s        3 x coordinator  11.7%   6.0%    9.8%       1.4%  71.1%  c1, 35%      67.6
+                           60 x prober      0.5%    0.8%    1.2%       0.0%  97.4%  p13, 1%      0.0
+                           13 x emulator    7.5%    4.1%    7.9%       0.0%  80.5%  host11, 13%  0.0
+    discover, from 143 s   3 x coordinator  23.8%   6.8%    14.6%      2.5%  52.2%  c1, 59%      1388.8
+                           60 x prober      0.8%    1.3%    1.6%       0.0%  96.4%  p37, 2%      41.4
+                           13 x emulator    7.6%    5.6%    8.5%       0.0%  78.4%  host0, 14%   0.0
+    screen, from 276 s     3 x coordinator  48.4%   7.0%    41.2%      1.8%  28.3%  c1, 112%     1559.4
+                           60 x prober      1.1%    1.8%    2.9%       0.0%  94.2%  p37, 3%      46.8
+                           13 x emulator    9.8%    8.0%    13.5%      0.0%  68.7%  host2, 19%   0.0
+    wait, from 351 s       3 x coordinator  34.1%   7.6%    41.5%      2.4%  25.9%  c1, 71%      6206.8
+                           60 x prober      1.4%    1.9%    3.6%       0.1%  93.0%  p37, 4%      204.8
+                           13 x emulator    11.4%   9.5%    15.2%      0.0%  63.9%  host1, 23%   0.0
+    refresh, from 715 s    3 x coordinator  35.5%   9.0%    47.1%      1.3%  27.6%  c1, 87%      320.2
+                           60 x prober      1.1%    2.0%    3.6%       0.1%  93.2%  p37, 4%      10.2
+                           13 x emulator    8.8%    8.2%    17.7%      0.0%  65.2%  host0, 19%   0.0
+    screen, from 740 s     3 x coordinator  32.7%   8.7%    35.7%      0.0%  35.0%  c1, 76%      164.9
+                           60 x prober      1.1%    1.8%    3.1%       0.1%  93.8%  p37, 3%      6.2
+                           13 x emulator    8.9%    8.2%    15.0%      0.0%  68.0%  host2, 19%   0.0
+    control, from 752 s    3 x coordinator  36.6%   7.5%    31.3%      0.0%  39.1%  c1, 89%      513.2
+                           60 x prober      0.9%    1.6%    2.5%       0.0%  94.9%  p3, 3%       12.3
+                           13 x emulator    8.0%    6.9%    12.1%      0.0%  73.0%  host8, 16%   0.0
+    prove, from 797 s      3 x coordinator  40.7%   8.2%    38.8%      4.2%  32.1%  c1, 100%     952.7
+                           60 x prober      1.1%    2.0%    3.1%       0.2%  93.6%  p37, 4%      29.1
+                           13 x emulator    9.0%    8.3%    14.7%      0.0%  68.0%  host0, 19%   0.0
+    finish, from 860 s     3 x coordinator  42.5%   8.2%    35.6%      1.1%  40.4%  c1, 111%     422.4
+                           60 x prober      1.2%    1.8%    2.7%       0.0%  94.3%  p37, 3%      13.0
+                           13 x emulator    9.7%    8.4%    13.4%      0.0%  68.5%  host6, 20%   0.0
+    publish, from 890 s    3 x coordinator  131.3%  12.4%   84.4%      0.0%  20.3%  c1, 359%     135.4
+                           60 x prober      0.4%    0.7%    4.2%       0.0%  94.7%  p42, 2%      0.0
+                           13 x emulator    2.3%    3.0%    11.6%      0.0%  83.1%  host2, 6%    0.0
+    whole sweep, from 0 s  3 x coordinator  31.2%   7.3%    31.7%      2.0%  35.9%  c1, 72%      11768.0
+                           60 x prober      1.1%    1.6%    2.8%       0.1%  94.5%  p37, 3%      363.9
+                           13 x emulator    9.3%    7.7%    12.6%      0.0%  70.4%  host1, 18%   0.0
 
     Stage                  Messages a peer  MB, probers-peers  MB, among hosts  MB, probers-coordinators  MB, Raft
-    calibrate, from 0 s    26               8.0                5.8              10.5                      1.8
-    flood-test, from 6 s   2298             85.1               540.8            59.5                      5.0
-    fill, from 94 s        5290             154.4              794.6            29.2                      9.8
-    discover, from 141 s   9829             893.0              2144.1           182.2                     141.4
-    screen, from 278 s     5365             708.8              1487.8           160.0                     134.5
-    wait, from 359 s       2074             614.2              523.1            255.5                     99.9
-    refresh, from 708 s    1426             217.2              358.3            44.6                      31.1
-    screen, from 735 s     851              121.4              218.1            25.8                      12.6
-    control, from 752 s    1881             228.2              437.1            66.0                      38.6
-    prove, from 802 s      3419             486.1              855.2            106.3                     69.5
-    publish, from 867 s    0                0.1                0.0              0.8                       11.2
-    whole sweep, from 0 s  32457            3516.5             7364.8           940.4                     555.5
+    calibrate, from 0 s    102              9.9                21.7             10.8                      2.3
+    flood-test, from 7 s   2210             83.0               520.3            60.7                      5.3
+    fill, from 95 s        5321             154.9              810.4            32.3                      11.1
+    discover, from 143 s   9769             888.6              2109.3           182.0                     155.4
+    screen, from 276 s     4751             639.1              1355.5           152.5                     143.0
+    wait, from 351 s       26068            3332.6             7282.3           810.7                     600.7
+    refresh, from 715 s    1638             236.2              411.7            43.4                      34.4
+    screen, from 740 s     655              95.4               170.9            22.9                      12.3
+    control, from 752 s    1802             223.1              429.3            60.8                      40.7
+    prove, from 797 s      4024             539.7              1012.7           119.4                     84.4
+    finish, from 860 s     1667             213.5              426.5            49.9                      35.0
+    publish, from 890 s    2                1.3                0.0              0.8                       12.2
+    whole sweep, from 0 s  58008            6417.3             14550.7          1546.3                    1136.8
 
-## What stands between 871 s and the limit
+## What stands between 892 s and the limit
 
-The machines mostly wait: the probers are idle for 93% of the sweep, and the tail from 90% of the probers to the last is 0.2 s a batch. The critical path is a chain of timers.
+The machines mostly wait: the probers are idle for 95% of the sweep, and the tail from 90% of the probers to the last is 0.3 s a batch. The critical path is a chain of timers, and then the budget.
 
 | Seconds | What | Could it be shorter? |
 |---|---|---|
-| 94 | Calibration and the flood test, before the first fill | Fewer gap frames [miss more hidden limits](flood-test-time.md). A fill before them can close the links of a peer with a limit of 2. |
-| About 20 | The fills of the pairs that the first pass uses, one a window | Only with more than one pair in a frame |
-| 720 | Expiry, ignore duration, and the expiry of the seed | No |
-| About 37 | The last replays, the retries, their horizon, and publication | The limit allows 30 |
+| 95 | Calibration and the flood test, before the first fill | Fewer gap frames [miss more hidden limits](flood-test-time.md). A fill before them can close the links of a peer with a limit of 2. |
+| 734 | From the first fill to the first batch on a filled channel: expiry, ignore duration, and the expiry of the seed | By 14 s at most |
+| 31 | 13 replays, the census and four rounds of retries, back to back | Only with more layers in a pair |
+| 22 | 12 batches that confirm hidden links | The rediscovery takes all but two slots between the instant and the replays. The 20 s that are idle before the instant would need an [earlier instant](hidden-peers.md#in-the-sweep), which raises the risk of reopened links. |
+| 10 | The last result (5 s), the estimation of the delays (2.5 s) and publication | The estimation could overlap that result if the calibration of a joiner did not void it |
 
-Discovery and screening end at 359 s, so 350 s of the wait are free for the inference of hidden peers, which the share of all links needs.
-The coordinators wrote 8.5 GB for 556 MB of Raft traffic, and 2.4 GB of that during the wait. Each store had 503 MB afterwards.
+The margin to 900 s is 2 to 8 s, and without hidden peers the maps varied by 22 s. So a run with more retries can exceed it.
+Discovery of hidden peers uses 210 batches of the wait and no time, but nearly doubles the messages that a peer gets. The coordinators wrote 11.8 GB for 1.1 GB of Raft traffic.
