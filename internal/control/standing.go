@@ -17,8 +17,8 @@ type StandingGrant struct {
 	ID                GrantID
 	IssuedAt, StartBy time.Duration
 	Peers             []measurement.PeerIndex `cbor:",omitempty"`
-	// Allowance is that of a Write.
-	Allowance int
+	// Allowance and FrameSize are those of a Write.
+	Allowance, FrameSize int
 	// Fence is the message that a leader stages at Peers if it cannot reach the prober.
 	Fence gossip.Message
 	// Schedule starts at IssuedAt.

@@ -50,6 +50,11 @@ func (s *peerSlot) hasStandingFrame() bool {
 	return slices.ContainsFunc(s.frames, func(frame sentFrame) bool { return frame.isStanding })
 }
 
+// hasOpenFrame reports whether a frame was neither answered nor expired at the latest countCreditsInUse.
+func (s *peerSlot) hasOpenFrame() bool {
+	return slices.ContainsFunc(s.frames, func(frame sentFrame) bool { return frame.request != nil })
+}
+
 // returnCredits frees the credits of the unanswered frame of sent at freeAt.
 func (s *peerSlot) returnCredits(sent request, freeAt time.Duration) {
 	for index := range s.frames {

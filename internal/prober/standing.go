@@ -111,7 +111,10 @@ func (s *standingPeer) sendDueRequest(peer *peerConnection) {
 	p, g, slot := s.prober, s.grant, &s.prober.slots[s.slot]
 	now, freeCount, messages := p.Runtime.ReadClock(), 0, p.messageBuffer[:0]
 	if now < min(g.leaseEnd, g.IssuedAt+timing.StandingDuration) {
-		freeCount = g.Allowance - slot.countCreditsInUse(now)
+		freeCount = min(g.FrameSize, g.Allowance-slot.countCreditsInUse(now))
+	}
+	if slot.hasOpenFrame() { // the leader reserves only one stalled frame
+		freeCount = 0
 	}
 	period := measurement.GetPresencePeriod(p.scope.ClockOrigin.Add(now))
 	if freeCount > 0 && s.presencePeriod != period && slices.Contains(g.PresencePeers, peer.index) {

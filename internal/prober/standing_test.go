@@ -23,7 +23,8 @@ func startStandingGrant(t *testing.T, peers ...measurement.PeerIndex) *script {
 		schedule.Channels = append(schedule.Channels, control.ScheduledChannel{First: measurement.RenewalID{Channel: 5<<32 | channel}})
 	}
 	s.sendCommand(control.Command{Standing: &control.StandingGrant{
-		ID: 1, IssuedAt: s.now, StartBy: s.now + 10*time.Second, Peers: peers, Allowance: standingAllowance, Fence: gossip.Message{Channel: 9}, Schedule: schedule,
+		ID: 1, IssuedAt: s.now, StartBy: s.now + 10*time.Second, Peers: peers, Allowance: standingAllowance, FrameSize: 1,
+		Fence: gossip.Message{Channel: 9}, Schedule: schedule,
 	}})
 	return s
 }
@@ -96,7 +97,7 @@ func TestWriteWaitsForTheCreditsOfAStandingGrant(t *testing.T) {
 	require.Len(t, times, standingAllowance)
 	s.requests = nil
 	s.sendGrant(s.newGrant(control.Write{Layers: 1, FrameSize: 1, Allowance: 9}))
-	s.advanceTime(times[0] + gossip.FloodWindow - s.now)
+	s.advanceTime(times[len(times)-1] + gossip.FloodWindow - s.now)
 	require.Empty(t, s.requests)
 	s.advanceTime(timing.MaintenanceInterval)
 	require.Len(t, s.requests, 1)

@@ -44,6 +44,9 @@ func (i *Issuer) FenceStandingGrants(placement *fleet.Placement, shortestExpiry,
 			i.stageFence(g, placement, shortestExpiry, now)
 		} else if g.MayHaveRenewed {
 			g.endAt = now.Add(min(g.endAt.Sub(now), timing.StandingLease+timing.StalledWriteLifetime))
+			for index := range g.reservations {
+				g.reservations[index].LeaseEnd = g.getLeaseEnd()
+			}
 			i.saveStandingGrant(g, now)
 		} else {
 			g.end(now)

@@ -76,7 +76,7 @@ func (i *Issuer) IssueStandingGrants(terms StandingTerms, placement *fleet.Place
 		shards[sender] = append(shards[sender], measurement.PeerIndex(peer))
 	}
 	for _, holder := range i.Fleet.Probers {
-		if len(shards[holder]) > 0 && holder.IsActive() {
+		if len(shards[holder]) > 0 && holder.IsActive() && holder.EstimateReading(now)-holder.Heartbeat.Time < timing.Lease/2 { // each grant would need its own fence
 			i.issueStandingGrant(holder, shards[holder], &terms, now)
 		}
 	}
@@ -88,7 +88,7 @@ func (i *Issuer) issueStandingGrant(holder *fleet.Prober, peers []measurement.Pe
 	g := &Standing{ScheduleStart: terms.ScheduleStart, StandingRecord: StandingRecord{
 		Sweep: i.Sweep, Prober: holder.Name, Incarnation: holder.Incarnation, RemainingTime: timing.StandingLifetime,
 		StandingGrant: control.StandingGrant{
-			ID: *i.LastID, IssuedAt: issuedAt, StartBy: issuedAt + terms.StartWindow, Allowance: terms.Allowance,
+			ID: *i.LastID, IssuedAt: issuedAt, StartBy: issuedAt + terms.StartWindow, Allowance: terms.Allowance, FrameSize: (terms.Allowance + 2) / 3,
 			Fence: gossip.Message{Channel: uint64(terms.ClusterID)<<32 | fenceChannelFlag | uint64(uint32(*i.LastID)), Sequence: measurement.FirstRenewalSequence, Rank: 1},
 		},
 	}}
@@ -114,8 +114,11 @@ func (g *Standing) startTimers(savedBy time.Time) {
 	g.endAt, g.latestStart = savedBy.Add(g.RemainingTime), savedBy.Add(g.StartBy-g.IssuedAt+timing.MaxClockError)
 }
 
+// getLeaseEnd returns a time after which the holder sends no frame.
+func (g *Standing) getLeaseEnd() time.Time { return g.endAt.Add(-timing.StalledWriteLifetime) }
+
 func (g *Standing) newReservation() budget.Reservation {
-	return budget.Reservation{Holder: g.Incarnation, MessageCount: g.Allowance, FrameSize: g.Allowance, Allowance: g.Allowance, LeaseEnd: g.endAt, IsStanding: true}
+	return budget.Reservation{Holder: g.Incarnation, MessageCount: g.Allowance, FrameSize: g.FrameSize, Allowance: g.Allowance, LeaseEnd: g.getLeaseEnd(), IsStanding: true}
 }
 
 func (i *Issuer) saveStandingGrant(g *Standing, now time.Time) {
@@ -188,9 +191,13 @@ func (i *Issuer) addStalledStandingGrants(counts map[holding]int, now time.Time)
 		if !g.MayHaveRenewed || g.reservations == nil || i.findResponsiveHolder(g, now) != nil {
 			continue
 		}
+		count := g.Allowance
+		if now.After(g.getLeaseEnd()) {
+			count = g.FrameSize
+		}
 		for _, peer := range g.Peers {
-			if key := (holding{peer, g.Incarnation}); counts[key] < g.Allowance {
-				i.stalledCredits[peer], counts[key] = i.stalledCredits[peer]+g.Allowance-counts[key], g.Allowance
+			if key := (holding{peer, g.Incarnation}); counts[key] < count {
+				i.stalledCredits[peer], counts[key] = i.stalledCredits[peer]+count-counts[key], count
 			}
 		}
 	}

@@ -20,7 +20,7 @@ const holderIncarnation, otherIncarnation = 1, 2
 func restoreStandingGrant(t *testing.T, now time.Time) *Issuer {
 	i := &Issuer{Ledger: budget.Ledger{Limit: 10}, Fleet: fleet.NewFleet(2, now), Sweep: 1, Changes: state.Changes{}}
 	i.RestoreStandingGrant(StandingRecord{
-		StandingGrant: control.StandingGrant{ID: 7, IssuedAt: time.Hour, StartBy: time.Hour + 13*time.Second, Peers: []measurement.PeerIndex{0}, Allowance: 3},
+		StandingGrant: control.StandingGrant{ID: 7, IssuedAt: time.Hour, StartBy: time.Hour + 13*time.Second, Peers: []measurement.PeerIndex{0}, Allowance: 3, FrameSize: 1},
 		Sweep:         1, Prober: "p", Incarnation: holderIncarnation, RemainingTime: timing.StandingLifetime,
 	}, now, now)
 	require.Equal(t, 7, i.Ledger.GetAllowance(0, otherIncarnation, now))
@@ -31,13 +31,17 @@ func restoreStandingGrant(t *testing.T, now time.Time) *Issuer {
 func TestStandingGrantOfASilentProberKeepsItsCreditsUntilItsDeadline(t *testing.T) {
 	now := time.Unix(1000, 0)
 	i := restoreStandingGrant(t, now)
-	now = now.Add(timing.StandingLifetime - time.Second)
+	now = now.Add(timing.StandingDuration)
 	i.Update(now)
 	require.Equal(t, 7, i.GetCapacity(0))
 	require.False(t, i.Ledger.Reserve(0, &budget.Reservation{Holder: otherIncarnation, MessageCount: 8, FrameSize: 8, Allowance: 10, LeaseEnd: now}, now))
 	require.True(t, i.ListStandingGrants()[0].MayHaveRenewed)
 
-	now = now.Add(3 * time.Second)
+	now = now.Add(timing.StalledWriteLifetime)
+	i.Update(now)
+	require.Equal(t, 9, i.Ledger.GetAllowance(0, otherIncarnation, now))
+
+	now = now.Add(5 * time.Second)
 	i.Update(now)
 	require.Equal(t, 10, i.Ledger.GetAllowance(0, otherIncarnation, now))
 }

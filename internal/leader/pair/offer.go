@@ -72,7 +72,7 @@ func (s *Set) FindOffer(uses []measurement.PairUse, releaseAt, now time.Time) *O
 		if use.IsControl {
 			c, readyAt = s.Pool.FindChannel(r.ControlChannel), controlAt
 		}
-		if c == nil || readyAt > at || use.IsControl && s.countMissingGossip(r, now) > 0 {
+		if c == nil || readyAt > at || use.IsControl && (s.countMissingGossip(r, now) > 0 || s.lacksCredits(r)) {
 			continue
 		}
 		offer := &Offer{Use: &use, LayerCount: countLayers(r.BlockerCount), Choice: s.Pool.OfferChannel(c, releaseAt), BlockerCount: r.BlockerCount}
@@ -85,6 +85,11 @@ func (s *Set) FindOffer(uses []measurement.PairUse, releaseAt, now time.Time) *O
 		return offer
 	}
 	return nil
+}
+
+// lacksCredits reports whether stalled writes would leave a batch fewer layers than r has. They end within a minute, and r has only one batch.
+func (s *Set) lacksCredits(r *pair) bool {
+	return s.Pool.Issuer.GetCommonCapacity(s.Pool.Placement) < min(countLayers(r.BlockerCount), s.GetLimit())
 }
 
 // countMissingGossip returns the messages that must be queued before the first batch on the control channel of r.
