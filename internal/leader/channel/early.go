@@ -19,7 +19,7 @@ const (
 
 // recordLoss notes that peer lacked a channel before the shortest expiry. A joiner may never have had it.
 func (p *Pool) recordLoss(peer measurement.PeerIndex) {
-	if p.lossCounts == nil {
+	if p.record.ExemptPeers.Set(uint(peer)); p.lossCounts == nil {
 		p.lossCounts = map[measurement.PeerIndex]int{}
 	}
 	if p.lossCounts[peer]++; p.lossCounts[peer] == minLossCount && uint(peer) < p.record.InitialPeerCount && !slices.Contains(p.record.EarlyPeers, peer) {

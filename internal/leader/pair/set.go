@@ -35,6 +35,8 @@ const (
 	// minPostSeedCount messages follow a pair's seed before the first batch on its control channel. A relay whose
 	// full pool has evicted the fill, and so has accepted the seed, has then evicted the control channel too.
 	minPostSeedCount = 10
+	// reviewInterval is the time between two searches for unused pairs that many peers have lost.
+	reviewInterval = time.Second
 	// lostChannelWait is the PairStatus.ControlIn of a control channel that can have no further batch.
 	lostChannelWait = 24 * time.Hour
 )
@@ -90,6 +92,8 @@ type Set struct {
 	gossipCount int
 	// extraCount is the number of pairs by which the running fills exceed the demand.
 	extraCount int
+	// reviewedAt is when Step last looked for failed renewals.
+	reviewedAt time.Time
 	// queued is the layout of the latest frame that was queued.
 	queued *layout
 }
@@ -190,8 +194,12 @@ func (s *Set) Step(relays []channel.Relay, now time.Time) {
 		}
 	}
 	s.removeProbedControlChannels(now)
+	isReviewDue := now.Sub(s.reviewedAt) > reviewInterval
+	if isReviewDue {
+		s.reviewedAt = now
+	}
 	for _, r := range slices.Clone(s.record.Pairs) {
-		if !s.isUseful(r, now) {
+		if !s.isUseful(r, now) || isReviewDue && !r.HasControlBatch && (p.HasFailedRenewals(r.ControlChannel, now) || p.HasFailedRenewals(r.FilledChannel, now)) {
 			if r.State != pairUsed {
 				s.Logger.Warn("discarding an unused channel pair", "pair", r.getID(), "has_control_channel", p.FindChannel(r.ControlChannel) != nil)
 			}
