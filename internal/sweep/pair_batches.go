@@ -82,7 +82,7 @@ func addPairDemand(s *sequencer, channels *measurement.ChannelDemand) {
 	} else if s.stage != measurement.StageControl || !s.pairs.hasControlBatch && getControlDelay(s) > 0 {
 		return
 	}
-	if !s.pairs.isOfferDeclined && canUsePair(s) && needsControlBatch(s) {
+	if !s.pairs.isOfferDeclined && canUsePair(s) && needsControlBatch(s) || needsFurtherOffer(s) {
 		for _, status := range listControlPairs(s) {
 			channels.Uses = append(channels.Uses, measurement.PairUse{Pair: status.ID, IsControl: true})
 		}
@@ -142,8 +142,8 @@ func (p *pairProofs) readmitPeers(constraints *measurement.Constraints) (hasRead
 func (e *Engine) planControlBatch(slot batchSlot) measurement.Plan {
 	s, p, peerCount := e.sequencer, e.pairs, e.state.GetPeerCount()
 	unavailable, gapPeers := pairs.NewSet(peerCount, slot.Unavailable...), pairs.NewSet(peerCount, slot.GapPeers...)
-	if !slices.Equal(unavailable, p.unavailable) || !slices.Equal(gapPeers, p.gapPeers) {
-		p.unavailable, p.gapPeers, s.work = unavailable, gapPeers, nil
+	if p.vanished.recordOffer(e, &slot.Constraints) || !slices.Equal(unavailable, p.unavailable) || !slices.Equal(gapPeers, p.gapPeers) {
+		p.unavailable, p.gapPeers, p.isOfferDeclined, s.work = unavailable, gapPeers, false, nil
 		s.updateStage()
 	}
 	built := e.planner.buildRequest(e, slot, demand{requests: s.work.requests})

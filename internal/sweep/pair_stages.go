@@ -65,6 +65,7 @@ type pairProofs struct {
 	unavailable, gapPeers pairs.Set
 	// readmissionCounts holds the times that each peer has left unavailable without such an offer.
 	readmissionCounts map[measurement.PeerIndex]int
+	vanished          vanishedMembers
 	// isOfferDeclined is true if that offer got no plan, until the next event.
 	isOfferDeclined bool
 	// screeningStart and refreshStart are the numbers of results before the latest of those stages.
@@ -83,8 +84,9 @@ type pairProofs struct {
 	// openLayerCount counts the layers of the open batches. passLayerCount caches estimateLinkPassLayerCount until the next result, unless it is 0.
 	openLayerCount int
 	passLayerCount float64
-	// lastResultAt is the probing time at the latest result on a pair.
-	lastResultAt time.Duration
+	// lastResultAt is the probing time at the latest result on a pair, and lastReleasedAt the release of its batch.
+	lastResultAt   time.Duration
+	lastReleasedAt time.Time
 	// peerCount is the roster length at the start of the control stage, or 0 before. Later joiners get no role.
 	peerCount int
 }
@@ -101,7 +103,7 @@ func (p *pairProofs) addResult(result *measurement.Result, table *pairs.Table, p
 	}
 	use, isPaired := result.Batch.GetPairUse()
 	if isPaired {
-		p.lastResultAt = probingTime
+		p.lastResultAt, p.lastReleasedAt, p.vanished.waitingSince = probingTime, result.Batch.ReleasedAt, time.Time{}
 	}
 	if use.IsControl { // a new leader continues the pass
 		p.isRefreshed, p.hasControlBatch = true, true
@@ -249,6 +251,7 @@ func enterPairWait(s *sequencer) {
 	s.pairs.hasWaitedAgain = s.pairs.hasWaitedAgain || s.pairs.isRefreshed
 	s.pairs.isRefreshed, s.pairs.hasControlBatch, s.pairs.peerCount = false, false, 0
 	s.pairs.controlTimes = nil
+	s.pairs.vanished = vanishedMembers{}
 	s.pairs.ResetAttempts()
 	s.hiddenTask.enterWait(s.Engine)
 }
@@ -292,7 +295,8 @@ func enterControl(s *sequencer) {
 
 // isControlOver waits for the results, because a batch that the instant divides gives no first proof.
 func isControlOver(s *sequencer) bool {
-	return !s.pairs.HasBatchInFlight() && !needsAnotherWait(s) && (!needsControlBatch(s) || !canUsePair(s) || s.stall.isStalled())
+	return !s.pairs.HasBatchInFlight() && !needsAnotherWait(s) && (!needsControlBatch(s) || !canUsePair(s) || s.stall.isStalled()) &&
+		!awaitsVanishedMembers(s) && areInterruptedProofsOver(s)
 }
 
 // needsAnotherWait reports whether the pairs are used up or lost, and the map would lack too many links without new ones.
@@ -310,9 +314,11 @@ func needsAnotherWait(s *sequencer) bool {
 	return dueShare > maxLostShare && !s.pairs.hasWaitedAgain && (!s.hasInstant() || s.rejectionCount == 0) && hasSpareTime(s) && !s.densityTask.areRelaysDense()
 }
 
-// listControlDemand gives the windows without a usable pair to the first proofs of joiners.
+// listControlDemand gives the windows without a usable pair to the first proofs of joiners, and to those that an interruption has voided.
 func listControlDemand(s *sequencer) demand {
-	return demand{requests: s.work.requests, canIdle: true, isPaused: float64(s.work.joinerLinkCount) <= leftoverShare*float64(s.work.linkCount)}
+	repeated := listInterruptedProofs(s)
+	isPaused := len(repeated) == 0 && float64(s.work.joinerLinkCount) <= leftoverShare*float64(s.work.linkCount)
+	return demand{requests: append(slices.Clip(s.work.requests), repeated...), canIdle: true, isPaused: isPaused}
 }
 
 // enterPairProofs starts the rediscovery at once, unless it must follow stars to be their rechecks.
@@ -338,7 +344,7 @@ func updatePairRediscovery(s *sequencer) {
 // hasPairWork reports whether a batch on a pair is in flight or due.
 func hasPairWork(s *sequencer) bool {
 	return s.pairs.HasBatchInFlight() || len(s.pairs.ListDueReplays(s.work.neededPairs)) > 0 || needsCensus(s) ||
-		canUsePair(s) && needsControlBatch(s) && !s.pairs.isOfferDeclined
+		canUsePair(s) && needsControlBatch(s) && !s.pairs.isOfferDeclined || awaitsVanishedMembers(s)
 }
 
 // arePairProofsOver does not take the wait for a filled channel for a stall, nor the lack of pairs for progress to come.

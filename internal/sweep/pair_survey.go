@@ -115,6 +115,11 @@ func (s *linkSurvey) surveyControlPass(link *infer.History, hasFirstProof, isOpt
 		return false
 	case !s.canTakeRole(link.A) || !s.canTakeRole(link.B) || p.unavailable.Contains(link.A) || p.unavailable.Contains(link.B):
 		return false
+	case p.vanished.canCarry(probe):
+		if s.countUnfinished(probe); s.isAwaited(probe) && !isOptional {
+			s.voidedCount++
+		}
+		return false
 	}
 	proof := s.newControlProof(link)
 	proof.Strict, proof.HasFailed = proof.Strict || needsStrictProof, attemptCount > 0

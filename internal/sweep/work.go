@@ -71,6 +71,8 @@ type linkWork struct {
 	lateCount int
 	// joinerLinkCount counts the awaited links of joiners without a first proof, which no control channel can give them.
 	joinerLinkCount int
+	// voidedCount counts the awaited links whose control probe waits for the expiry of vanished members.
+	voidedCount int
 	// unprovedCount and notProvedTwiceCount count among all surveyed links.
 	unprovedCount, notProvedTwiceCount int
 	// isRequired is true if some of the work must not be left over.
@@ -95,6 +97,7 @@ func (w *linkWork) addWork(other *linkWork) {
 	w.unconfirmedCount += other.unconfirmedCount
 	w.lateCount += other.lateCount
 	w.joinerLinkCount += other.joinerLinkCount
+	w.voidedCount += other.voidedCount
 	w.unprovedCount += other.unprovedCount
 	w.notProvedTwiceCount += other.notProvedTwiceCount
 	w.isRequired = w.isRequired || other.isRequired

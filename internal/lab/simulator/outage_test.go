@@ -186,3 +186,52 @@ func TestSweepWaitsOutAStandingGrantOfAnEarlierSweep(t *testing.T) {
 	require.Equal(t, measurement.StageBackOff, f.getStage())
 	require.NotZero(t, f.countMessages(f.cluster.probers[0], 2*time.Minute))
 }
+
+// runChurnSweep returns a sweep of a network whose peers come and go, and whose links have many triangles.
+func runChurnSweep(t *testing.T, seed, peerCount, proberCount int, faults string) *Sweep {
+	t.Helper()
+	t.Parallel()
+	sweep := runScenario(t, Options{}, fmt.Sprint("seed=", seed), fmt.Sprint("mapper.probers=", proberCount), "mapper.reused_channels=true", "mapper.max_link_delay=1s",
+		fmt.Sprintf("network={peers: %d, links: %d, unreachable_fraction: 0.15, ignore_duration: 2m}", peerCount, 4*peerCount),
+		"network.churn={links_per_hour: 0.2, peers_per_hour: 0.2}", "faults=["+faults+"]").Sweeps[0]
+	require.NotNil(t, sweep.Snapshot, sweep.Reason)
+	require.Empty(t, sweep.Score.ListBrokenPromises())
+	return sweep
+}
+
+func TestFaultsNearTheInstantCostNoStableLink(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		seed, peerCount, proberCount int
+		fault                        string
+	}{
+		"a peer leaves before the control pass": {219, 50, 6, ""},
+		"two peers leave after the instant":     {157, 80, 12, ""},
+		"most probers are cut off":              {2, 50, 12, "{at_stage: refresh, at: 3s, action: partition, target: prober, count: 9}"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stable := runChurnSweep(t, test.seed, test.peerCount, test.proberCount, test.fault).Score.Recall.Stable
+			require.Equal(t, stable.Total, stable.Count)
+		})
+	}
+}
+
+func TestPeersThatAreRedialedBeforeTheInstantKeepTheirLinks(t *testing.T) {
+	t.Parallel()
+	f := newOutageFixture(t, "")
+	var firewalls []*firewall
+	for _, p := range f.cluster.probers {
+		firewalls = append(firewalls, installFirewall(p))
+		firewalls[len(firewalls)-1].isFiltered = isInFilteredThird
+	}
+	f.options.HandleEvent = func(event measurement.Event, _ *Sweep) {
+		if event.Result == nil || event.Result.Batch.Channel.Pair == nil {
+			return
+		}
+		for _, w := range firewalls {
+			w.setMode(firewallOpen)
+		}
+		firewalls = nil
+	}
+	require.Equal(t, 1, countWaits(f.requireCompleteMap(t)))
+}

@@ -14,8 +14,8 @@ type Offer struct {
 	Use        *measurement.PairUse
 	LayerCount int
 	Choice     *channel.Choice
-	// GapPeers is that of measurement.Constraints.
-	GapPeers []measurement.PeerIndex
+	// GapPeers and VanishedMembers are those of measurement.Constraints.
+	GapPeers, VanishedMembers []measurement.PeerIndex
 	// BlockerCount messages follow the release on the filled channel, however few layers the plan of its batch has.
 	BlockerCount int
 }
@@ -80,11 +80,22 @@ func (s *Set) FindOffer(uses []measurement.PairUse, releaseAt, now time.Time) *O
 			continue
 		}
 		if use.IsControl {
-			offer.GapPeers = s.Pool.ListGapPeers(offer.Choice, now)
+			offer.GapPeers, offer.VanishedMembers = s.Pool.ListGapPeers(offer.Choice, now), s.listVanishedMembers(r, offer.Choice, releaseAt)
 		}
 		return offer
 	}
 	return nil
+}
+
+// listVanishedMembers returns Offer.VanishedMembers for control, which is the control channel of r.
+func (s *Set) listVanishedMembers(r *pair, control *channel.Choice, releaseAt time.Time) []measurement.PeerIndex {
+	members := control.Members
+	if c := s.Pool.FindChannel(r.FilledChannel); c != nil {
+		if filled := s.Pool.OfferChannel(c, releaseAt); filled != nil {
+			members = members.Union(filled.Members)
+		}
+	}
+	return channel.ListIndexes(members.Difference(&s.Pool.Placement.Available))
 }
 
 // lacksCredits reports whether stalled writes would leave a batch fewer layers than r has. They end within a minute, and r has only one batch.
