@@ -117,10 +117,12 @@ const (
 	UpdateFailed
 	// UpdateSeedEchoed: the peers echoed a frame that starts with the release of a batch without layers.
 	UpdateSeedEchoed
+	// UpdateFrameSplit: the peers echoed the start of a frame after its release, which a peer with a gap had relayed alone.
+	UpdateFrameSplit
 )
 
 // Update reports events of one kind in one batch, or 0, between FirstAt and At. The times of
-// UpdateReleased and UpdateHit exclude most of the way from the peer to the prober.
+// UpdateReleased, UpdateFrameSplit and UpdateHit exclude most of the way from the peer to the prober.
 type Update struct {
 	_     struct{} `cbor:",toarray"`
 	Kind  UpdateKind

@@ -40,7 +40,7 @@ type Release struct {
 	Hits []Hit
 	// LastHitAt is the latest time in Hits.
 	LastHitAt time.Time
-	// With deferred layers, no prober's marker reaches a peer after LastMarkerAt, and no burst starts before QuietUntil.
+	// With deferred layers, no prober's marker reaches a peer after LastMarkerAt. No burst starts before QuietUntil.
 	LastMarkerAt, QuietUntil time.Time
 	// IsTiming is true if all layers are deferred.
 	IsTiming bool
