@@ -1,6 +1,6 @@
 # budget-60: a joiner makes two fills share a second (fixed)
 
-**Found by** seeded simulations of [outages](standing-grant.md), in a run without faults: 1 of about 400 sweeps of 50 or 80 peers with 20% peer churn an hour.
+**Found by** seeded simulations of [outages](standing-grant.md), in a run without faults: 1 of 255 seeds with 50 or 80 peers and 20% peer churn an hour.
 
 **Symptom.** 15 messages in one second on one link, and 5 drops, during the fills.
 

@@ -14,3 +14,5 @@
 
 **Tests** (`internal/sweep`). `TestPeerThatMissesTheFirstBaselineKeepsItsLinks`, whose case had 147 of 150 links before,
 and `TestLinksOfAPeerThatMissesAllBaselinesCountTowardTheGrade`. The tester's case was not rerun.
+
+**With channel pairs** there is no baseline, but a peer that is offline in the wait [loses the control channels](standing-grant.md#peers-that-return).
