@@ -58,10 +58,10 @@ func needsControlBatch(s *sequencer) bool {
 	return float64(due.count) > share*float64(s.work.linkCount)
 }
 
-// canUsePair reports whether an unused pair is worth waiting for.
+// canUsePair reports whether an unused pair is worth waiting for. It is if another wait would end at once.
 func canUsePair(s *sequencer) bool {
 	unused := s.pairs.ListUnusedPairs()
-	return s.pairs.GetSupply() == nil || len(unused) > 0 && unused[0].FilledIn < maxPairDelay
+	return s.pairs.GetSupply() == nil || len(unused) > 0 && (unused[0].FilledIn < maxPairDelay || !s.hasInstant() && getRefreshDelay(s) <= 0)
 }
 
 // addPairDemand adds the pairs that the next batch can use, and the size of the supply.
