@@ -17,6 +17,8 @@ const (
 	maxControlAttemptCount = 6
 	// After promptAttemptCount attempts, a voided pass is repeated only every voidedRetryDelay. A vanished peer stays a member for an expiry.
 	promptAttemptCount, voidedRetryDelay = 2, 20 * time.Second
+	// Among dense relays, denseAttemptCount replaces maxControlAttemptCount, and denseEarlyAttemptCount of them precede the instant.
+	denseAttemptCount, denseEarlyAttemptCount = 12, 2
 	// maxReplayCount limits the replays of a link whose transits differ. Each gives two paths another chance to agree.
 	maxReplayCount = 3
 	// gapProofWeight lets the links of a joiner start first, because it must be the sink of each.
@@ -107,8 +109,14 @@ func (s *linkSurvey) surveyControlPass(link *infer.History, hasFirstProof, isOpt
 		}
 	}
 	attemptCount, hasGapSource, hasGapSink := p.CountAttempts(probe), p.gapPeers.Contains(link.A), p.gapPeers.Contains(link.B)
+	attemptLimit := maxControlAttemptCount
+	if s.densityTask.areRelaysDense() { // other markers overtake a slow link in most full layers, so its retries follow the pass
+		if attemptLimit = denseAttemptCount; !s.hasInstant() && hasFirstProof && !hasGapSource && !hasGapSink {
+			attemptLimit = denseEarlyAttemptCount
+		}
+	}
 	switch {
-	case attemptCount >= maxControlAttemptCount, hasGapSource && hasGapSink, (hasGapSource || hasGapSink) && !hasFirstProof:
+	case attemptCount >= attemptLimit, hasGapSource && hasGapSink, (hasGapSource || hasGapSink) && !hasFirstProof:
 		return false
 	case s.missing.Contains(link.A) || s.missing.Contains(link.B), attemptCount >= promptAttemptCount && hasFirstProof && !needsStrictProof && s.hasRecentVoidedPass(link):
 		s.countUnfinished(probe)
