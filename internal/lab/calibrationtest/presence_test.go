@@ -10,6 +10,7 @@ import (
 	"gossipmap/gossip"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/sweep/calibrate"
+	"gossipmap/internal/timing"
 )
 
 func TestDeadEntriesWithTheLowestIDsDoNotHideAnotherCluster(t *testing.T) {
@@ -31,4 +32,16 @@ func TestDeadEntriesWithTheLowestIDsDoNotHideAnotherCluster(t *testing.T) {
 			require.True(t, h.latest.Ready)
 		})
 	}
+}
+
+func TestRestoredClusterWaitsOutTheStandingGrants(t *testing.T) {
+	t.Parallel()
+	h := newHost(t)
+	h.dialEntries(0)
+	h.config.Sweep.Settings.ReusedChannels, h.config.IsRestored, h.config.PredecessorStoppedAt = true, true, h.network.GetWallTime()
+	h.startSweep()
+	require.NoError(t, h.runFor(timing.StandingLifetime+timing.CreditReturn))
+	require.Zero(t, h.network.GetCounters().InjectedMessageCount)
+	require.NoError(t, h.runFor(2*time.Minute))
+	require.True(t, h.latest.Ready)
 }

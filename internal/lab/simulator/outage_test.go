@@ -3,6 +3,7 @@ package simulator
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -234,4 +235,17 @@ func TestPeersThatAreRedialedBeforeTheInstantKeepTheirLinks(t *testing.T) {
 		firewalls = nil
 	}
 	require.Equal(t, 1, countWaits(f.requireCompleteMap(t)))
+}
+
+func TestAnotherClusterWaitsWhileProbersRenewWithoutALeader(t *testing.T) {
+	t.Parallel()
+	f := startWait(t)
+	f.cluster.failLeader(time.Hour)
+	f.network.AdvanceTime(2 * time.Minute)
+	f.cluster = StartCluster(f.network, f.cluster.config, f.config.Network.AssignRegions(2), rand.New(rand.NewPCG(2, 2)), f.cluster.logger)
+	f.network.AdvanceTime(startupTime)
+	_, err := f.requestSweep()
+	require.NoError(t, err)
+	require.Zero(t, f.countMessages(f.cluster.probers[0], 2*time.Minute))
+	require.Equal(t, measurement.StageBackOff, f.getStage())
 }
