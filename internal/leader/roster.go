@@ -158,10 +158,12 @@ func (r *sweepRun) checkRosterChange(change measurement.RosterChange, readError 
 
 func (r *sweepRun) saveRosterChange(change measurement.RosterChange, now time.Time) {
 	r.executor.SetUnlistedPeers(change.Left)
-	r.executor.GetPlacement().DialAliases(r.roster.Listed, r.directory.lateOptOuts, now)
+	placement := r.executor.GetPlacement()
+	placement.OptedOut = r.directory.lateOptOuts
+	placement.DialAliases(r.roster.Listed, now)
 	// A peer that is still connected still relays, also on exclusive channels, so it keeps its roles.
 	unlistedCount := len(change.Left)
-	change.Left = slices.DeleteFunc(change.Left, func(peer measurement.PeerIndex) bool { return !r.executor.GetPlacement().IsLost(peer, now) })
+	change.Left = slices.DeleteFunc(change.Left, func(peer measurement.PeerIndex) bool { return !placement.IsLost(peer, now) })
 	if len(change.Left) == unlistedCount {
 		r.directory.unapplied = nil
 	}

@@ -11,9 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gossipmap/gossip"
 	"gossipmap/internal/lab/scenario"
 	"gossipmap/internal/measurement"
 	"gossipmap/internal/timing"
+	"gossipmap/protocol"
 )
 
 // outageWait is one wait under the rules of newOutageFixture.
@@ -248,4 +250,28 @@ func TestAnotherClusterWaitsWhileProbersRenewWithoutALeader(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, f.countMessages(f.cluster.probers[0], 2*time.Minute))
 	require.Equal(t, measurement.StageBackOff, f.getStage())
+}
+
+func TestStandingGrantOmitsAPeerThatHasOptedOut(t *testing.T) {
+	t.Parallel()
+	f := startWait(t)
+	f.cluster.EditDirectory = func(directory gossip.Directory) gossip.Directory {
+		directory.OptedOut, directory.Peers = directory.Peers[:1], directory.Peers[1:]
+		return directory
+	}
+	f.cluster.BlockPeerID("none") // the directory then counts as changed
+	f.network.AdvanceTime(10 * time.Second)
+	f.cluster.failLeader(time.Hour)
+	f.network.AdvanceTime(timing.Lease)
+	receivers := map[string]bool{}
+	for _, p := range f.cluster.probers {
+		p.resetsConnection = func(peerID string, request protocol.Request) bool {
+			receivers[peerID] = receivers[peerID] || len(request.Messages) > 0
+			return false
+		}
+	}
+	f.network.AdvanceTime(time.Minute)
+	for index, entry := range f.network.GetDirectory().Peers {
+		require.Equal(t, index > 0, receivers[entry.ID], index)
+	}
 }

@@ -39,7 +39,7 @@ type proberProcess struct {
 	// client is nil unless the cluster has a PeerModel.
 	client ModelClient
 	// resetsConnection, if not nil, selects the requests that reset their connection instead of arriving.
-	resetsConnection func(protocol.Request) bool
+	resetsConnection func(peerID string, request protocol.Request) bool
 }
 
 func (c *Cluster) startProber(name string, region scenario.Region) *proberProcess {
@@ -132,7 +132,7 @@ func (c *peerConnection) handleClose(err error) {
 }
 
 func (c *peerConnection) Send(request protocol.Request) error {
-	if slices.Contains(c.cluster.blockedIDs, c.peerID) || c.resetsConnection != nil && c.resetsConnection(request) {
+	if slices.Contains(c.cluster.blockedIDs, c.peerID) || c.resetsConnection != nil && c.resetsConnection(c.peerID, request) {
 		c.scheduleEvent(0, func() { c.handleClose(virtual.ErrConnectionReset) })
 		return c.Close()
 	}

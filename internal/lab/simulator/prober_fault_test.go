@@ -260,7 +260,7 @@ func TestOtherProbersServeThePeersWhoseConnectionsResetOnLargeRequests(t *testin
 			f := newClusterFixture(t, "mapper.probers=4")
 			f.network.ScheduleAfter(fault.startAt, func() {
 				for _, p := range f.cluster.probers[:fault.proberCount] {
-					p.resetsConnection = func(request protocol.Request) bool {
+					p.resetsConnection = func(_ string, request protocol.Request) bool {
 						return len(request.Messages)+len(request.Query) > fault.maxRequestSize
 					}
 				}

@@ -85,6 +85,9 @@ func (p *Pool) IssueStandingGrants(listPresencePeers func() []measurement.PeerIn
 	// One further credit is for the presence messages, and for the renewals that are overdue at the start. The witness keeps one.
 	terms.Allowance = min(p.Issuer.Ledger.Limit-1, 2+int(time.Duration(len(p.channels))*standingCreditTime/period))
 	terms.Peers, terms.PresencePeers = p.ListRelaying(), listPresencePeers()
+	for _, peer := range p.Placement.OptedOut {
+		terms.Peers.Clear(uint(peer))
+	}
 	p.Issuer.IssueStandingGrants(terms, p.Placement, now)
 	p.standing.issuedAt, p.standing.schedule = now, savedSchedule{terms.Schedule, terms.ScheduleStart}
 	p.Issuer.Changes[state.ScheduleKey] = p.standing.schedule

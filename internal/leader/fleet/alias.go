@@ -28,13 +28,13 @@ func (p *Placement) AddAlias(alias, peer measurement.PeerIndex) {
 	p.excluded, p.Roster.Listed[alias], p.hasRosterChanged = append(p.excluded, alias), false, true
 }
 
-// DialAliases makes the probers of each unavailable peer dial its ids in turn, as far as isListed holds them. It omits the peers in optedOut.
-func (p *Placement) DialAliases(isListed []bool, optedOut []measurement.PeerIndex, now time.Time) {
+// DialAliases makes the probers of each unavailable peer dial its ids in turn, as far as isListed holds them. It omits those in p.OptedOut.
+func (p *Placement) DialAliases(isListed []bool, now time.Time) {
 	for peer, a := range p.aliased {
 		if p.IsAvailable(peer) || !p.Roster.Listed[peer] || !p.IsStable(now) {
 			a.dialedAt = now
 		}
-		if now.Sub(a.dialedAt) < aliasDialTime || slices.ContainsFunc(a.ids, func(id measurement.PeerIndex) bool { return slices.Contains(optedOut, id) }) {
+		if now.Sub(a.dialedAt) < aliasDialTime || slices.ContainsFunc(a.ids, func(id measurement.PeerIndex) bool { return slices.Contains(p.OptedOut, id) }) {
 			continue
 		}
 		next := (a.dialedIndex + 1) % len(a.ids)

@@ -28,6 +28,8 @@ type Placement struct {
 	Roster measurement.Roster
 	// Available holds the peers that a prober can reach.
 	Available bitset.BitSet
+	// OptedOut holds the peers that have opted out during the sweep. The owner keeps it current.
+	OptedOut []measurement.PeerIndex
 
 	fleet                         *Fleet
 	sweep                         measurement.SweepID
