@@ -2,6 +2,9 @@ package hidden
 
 import "slices"
 
+// After the instant, a link of the core may pass within lateFactor times the tolerance. Its partners have already excluded a coincidence.
+const lateFactor = 3
+
 // confirmation holds the outcomes of a link after the instant.
 type confirmation struct {
 	// firstPass and secondPass are an independent pair of passes around the instant, or 0.
@@ -39,12 +42,20 @@ func (w *workspace) confirmStar(tested *star) {
 				t.citePass(l, a.probe)
 			case result == outcomeFailure && level == supportVerified:
 				l.isRefuted = true
+			case result == outcomeNone && l.isCore && !l.isRefuted && w.isLatePass(l, a):
+				t.citePass(l, a.probe)
 			}
 		}
 	}
 	if len(activations) > 0 {
 		w.markCore(tested.links)
 	}
+}
+
+// isLatePass reports whether the marker of a reached the peer of l within lateFactor times the tolerance.
+func (w *workspace) isLatePass(l *link, a *activation) bool {
+	wide := window{lateFactor * w.window.tolerance, never}
+	return a.classifyCell(&w.table.rows[l.peer][a.batch], l.delay, wide) == outcomePass && a.getSupport(outcomeNone, 0) >= supportLikely
 }
 
 // citePass pairs second with the latest pass before the instant that is independent of it, unless l has a pair.

@@ -36,7 +36,7 @@ func (t *table) addPath(ends pathEnds) uint16 {
 
 // updatePath adds a hit to the path in the list of a.
 func (t *table) updatePath(a, b peerIndex, transit float32) *path {
-	index := slices.IndexFunc(t.paths[a], func(p path) bool { return p.peer == b && getDistance(p.transit, transit) <= t.noise.window.timeout })
+	index := slices.IndexFunc(t.paths[a], func(p path) bool { return p.peer == b && getDistance(p.transit, transit) <= 2*t.noise.window.tolerance })
 	if index < 0 {
 		index, t.paths[a] = len(t.paths[a]), append(t.paths[a], path{peer: b})
 	}

@@ -12,7 +12,7 @@ const (
 	// targetPrecision is the least estimate of it. The difference covers the error of the estimate.
 	targetPrecision = 0.994
 	// maxRisk is the highest probability of being false that a published link may have.
-	maxRisk = 0.03
+	maxRisk = 0.05
 	// priorLinkCount confirmed links and an intermittent one are added to those of the sweep, which can be few.
 	priorLinkCount = 200
 	// delayScale, in ms, is the difference between delays that is still small.

@@ -141,5 +141,5 @@ func (w *workspace) countCrossPaths(links []link, other *star, omitted int) (cou
 
 // hasLink reports whether s has a link to peer with about the given delay.
 func (w *workspace) hasLink(s *star, peer peerIndex, delay float32) bool {
-	return slices.ContainsFunc(w.stars.peerLinks[peer], func(l *link) bool { return l.star == s && getDistance(l.delay, delay) <= w.window.timeout })
+	return slices.ContainsFunc(w.stars.peerLinks[peer], func(l *link) bool { return l.star == s && getDistance(l.delay, delay) <= 2*w.window.tolerance })
 }
