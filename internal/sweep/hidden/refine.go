@@ -88,7 +88,7 @@ func (w *workspace) addCandidates(own *star, links []link, activations []activat
 		}
 	}
 	keptCount := len(links)
-	candidates := slices.DeleteFunc(w.listCandidates(links), func(c candidate) bool {
+	candidates := slices.DeleteFunc(w.selectCandidates(links), func(c candidate) bool {
 		var outcomes tally
 		w.testPeer(c.peer, c.delay, activations, &outcomes)
 		return !outcomes.isPlausible(c.voteCount)

@@ -37,7 +37,7 @@ func (s *starSet) seedStars(paths []pathEnds, maxStepCount int) {
 func (w *workspace) growSeed(added *star, seed []link) []link {
 	if len(seed) < minSeedLinkCount {
 		w.castVotes(seed)
-		for _, c := range w.listCandidates(seed) {
+		for _, c := range w.selectCandidates(seed) {
 			seed = append(seed, link{peer: c.peer, delay: c.delay})
 		}
 	}

@@ -30,7 +30,8 @@ func (w *workspace) examineStar(s *star) starSuspicion {
 	w.castVotes(s.links)
 	// The neighbors of a second hidden peer are links of the star, or candidates that have failed.
 	delays := map[peerIndex]float32{}
-	for _, c := range w.listCandidates(s.links) {
+	candidates, _ := w.listCandidates(s.links)
+	for _, c := range candidates {
 		delays[c.peer] = c.delay
 	}
 	for index := range s.links {

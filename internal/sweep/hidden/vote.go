@@ -1,7 +1,13 @@
 package hidden
 
-// maxVoteCenterCount limits the quadratic search among a peer's votes.
-const maxVoteCenterCount = 8
+import "slices"
+
+const (
+	// maxVoteCenterCount limits the quadratic search among a peer's votes.
+	maxVoteCenterCount = 8
+	// Two votes are enough while at most maxCoincidenceShare peers for each link of a star have them by chance.
+	maxCoincidenceShare = 0.35
+)
 
 // vote is the delay that a path from the peer of one link implies for a link to its other end.
 type vote struct {
@@ -38,18 +44,32 @@ func (w *workspace) castVotes(links []link) {
 	w.stepCount += 2 * len(w.votes)
 }
 
-// listCandidates returns the peers outside links for which at least two of the votes agree.
-func (w *workspace) listCandidates(links []link) (candidates []candidate) {
+// listCandidates returns the peers outside links for which at least two of the votes agree. coincidenceCount
+// estimates how many do so by chance: it counts the peers with two votes whose difference is in a control interval of the same width.
+func (w *workspace) listCandidates(links []link) (candidates []candidate, coincidenceCount int) {
 	defer w.numberLinks(links)()
 	for _, peer := range w.votedPeers {
-		if w.votes[w.voteHeads[peer]].next == 0 || w.linkNumbers[peer] != 0 {
+		head := &w.votes[w.voteHeads[peer]]
+		if head.next == 0 || w.linkNumbers[peer] != 0 {
 			continue
 		}
 		if elected := w.countVotes(peer); elected.voteCount >= minPartnerCount {
 			candidates = append(candidates, elected)
 		}
+		if previous := &w.votes[head.next]; previous.link != head.link && getDistance(getDistance(head.delay, previous.delay), 1.5*w.window.tolerance) <= w.window.tolerance/2 {
+			coincidenceCount++
+		}
 	}
-	return candidates
+	return candidates, coincidenceCount
+}
+
+// selectCandidates is listCandidates, but requires a third vote if too many peers have two by chance.
+func (w *workspace) selectCandidates(links []link) []candidate {
+	candidates, coincidenceCount := w.listCandidates(links)
+	if len(links) <= minLinkCount || float64(coincidenceCount) <= maxCoincidenceShare*float64(len(links)) {
+		return candidates
+	}
+	return slices.DeleteFunc(candidates, func(c candidate) bool { return c.voteCount == minPartnerCount })
 }
 
 // countVotes returns the delay of peer on which most links agree.
