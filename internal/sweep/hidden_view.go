@@ -17,7 +17,6 @@ type knownGraph struct {
 	delays    map[[2]measurement.PeerIndex]float32
 }
 
-func (*knownGraph) IsRelayDetected() bool                      { return true } // otherwise the task has no worker
 func (g *knownGraph) IsListed(peer measurement.PeerIndex) bool { return g.isListed[peer] }
 
 func (g *knownGraph) GetNeighbors(peer measurement.PeerIndex) []measurement.PeerIndex {

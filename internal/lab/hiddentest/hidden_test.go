@@ -120,11 +120,9 @@ func TestReplayGivesSameMap(t *testing.T) {
 	assert.Equal(t, s.mapper.NeedsBatches(), replayed.NeedsBatches())
 }
 
-func TestCostsNothingWithoutRelay(t *testing.T) {
+func TestEndsEarlyWithoutRelay(t *testing.T) {
 	t.Parallel()
 	s := startSweep(t, loadSmallNetwork(t, "network.unreachable_fraction=0", "network.churn={links_per_hour: 0, peers_per_hour: 0}"), lagModel{})
-	assert.Zero(t, s.runBatches(discoveryBatchCount))
-	s.graph.hasRelay = true // a false alarm
 	assert.InDelta(t, 10, s.runBatches(discoveryBatchCount), 2)
 	s.commitInstant()
 	assert.Zero(t, s.runBatches(discoveryBatchCount))

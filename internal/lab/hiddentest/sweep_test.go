@@ -27,7 +27,6 @@ const (
 
 // knownGraph is the hidden.View of a sweep that mapped the observable peers at its start. It misses all later changes of links.
 type knownGraph struct {
-	hasRelay  bool
 	ids       []string
 	indexes   map[string]measurement.PeerIndex
 	isListed  []bool
@@ -38,7 +37,6 @@ type knownGraph struct {
 	observable []measurement.PeerIndex
 }
 
-func (g *knownGraph) IsRelayDetected() bool                    { return g.hasRelay }
 func (g *knownGraph) IsListed(peer measurement.PeerIndex) bool { return g.isListed[peer] }
 func (g *knownGraph) GetNeighbors(peer measurement.PeerIndex) []measurement.PeerIndex {
 	return g.neighbors[peer]
@@ -91,7 +89,6 @@ func (s *sweep) readDirectory() {
 func (s *sweep) mapKnownLinks(history *truth.Truth) {
 	g, isObservable := s.graph, map[string]bool{}
 	for _, peer := range history.Peers {
-		g.hasRelay = g.hasRelay || peer.Kind == truth.KindUnreachable
 		if peer.Kind == truth.KindNormal {
 			index := g.indexes[peer.ID]
 			isObservable[peer.ID], g.observable, g.rules[index].ReplaceBumpPercent = true, append(g.observable, index), peer.Rules.ReplaceBumpPercent

@@ -21,8 +21,6 @@ type peerIndex = measurement.PeerIndex
 // View is what the sweep knows of the reachable peers. The results of its methods must depend only
 // on the saved events so far.
 type View interface {
-	// IsRelayDetected reports whether any hidden peer has shown itself.
-	IsRelayDetected() bool
 	// IsListed reports whether the directory still lists peer.
 	IsListed(peer measurement.PeerIndex) bool
 	// GetNeighbors returns the reachable peers that are linked to peer. The Mapper neither modifies nor retains them.
@@ -81,7 +79,7 @@ func (m *Mapper) NeedsBatches() bool {
 	case m.table.getBatchCount() == MaxBatchCount:
 		return false
 	case m.instant.IsZero():
-		return m.view.IsRelayDetected() && m.table.getBatchCount() < MaxBatchCount-maxConfirmationBatchCount && !m.progress.isDiscoveryFinished()
+		return m.table.getBatchCount() < MaxBatchCount-maxConfirmationBatchCount && !m.progress.isDiscoveryFinished()
 	default:
 		return !m.progress.isConfirmationFinished()
 	}
