@@ -3,6 +3,7 @@
 A default map of `living` has about 72% of the network's links, because every link of an unreachable peer is missing. The wait for channel pairs
 leaves about 250 open batches. The targets for links between hidden and reachable peers were 92% recall at 99.5% precision on `living` with real
 processes, 35% at 99.5% on `nat-majority`, and 30% at 99% on `hidden-majority`. [The manual](../docs/hidden-peers.md) has the method.
+Its first version met only the first target. [The second](#the-second-version) replaced its planner, its inference and its estimate of precision.
 
 Unless a row says "real", a figure is simulated by `internal/lab/hiddentest`: the lab's peers in virtual time, with asymmetric prober connections, drifting clocks,
 an `Observation.EpochTime` that is wrong by 30 ms, and known delays that are wrong by 1.5 ms. Its probers are simplified, and its batches do not overlap.
@@ -14,7 +15,9 @@ Its figures, not reproduced here: on `living`, 95% recall after 250 batches, and
 reachable one, 40% after 250 batches before confirmation, and 53% at 99.9% after 450. On `hidden-majority`, 55% at 97.9%. It had no lag, and it injected each origin's release
 at a time of its own, which the executor cannot do. Here a peer is an origin or not.
 
-## Lag needs deferred markers
+## The first version
+
+### Lag needs deferred markers
 
 On real processes (a quarter of `living` on 3 cores, like the whole on 12), the emulator wrote echoes late by 59 ms at the median, 156 ms at p90 and 238 ms at p99.
 Markers over known links, in the wave, were off by -46 to +146 ms (p10 to p90). Queues of 14,000 packets a second give a tolerance of the same order in the simulator.
@@ -33,7 +36,7 @@ sinks, and verifies less. That is why markers stay in the wave where it does not
 
 `Observation.EpochTime` can be wrong by 100 ms, so it cannot align the clocks. The origins' echoes do.
 
-## Options and their own gains
+### Options and their own gains
 
 | Option | Network | Before | After |
 |---|---|---|---|
@@ -62,12 +65,12 @@ On `nat-majority` the first version had 12% precision. A hidden peer that copies
 A controller that lowered the sources to keep the share of hit sinks constant made this worse: chains kept that share high, so it went to the first row. Fixed shares replaced it.
 Targeted sinks must count toward the limit of sinks. Where they did not, 28% of the hits were direct, and a run did not end in 330 s.
 
-## Precision
+### Its estimate of precision
 
 The probes after the instant refute few false links, because most are paths through two hidden peers that pass again. On `living` the commonest
 is a peer whose decoy a hidden peer always copies: it gets the markers of all hidden neighbors of that peer. So the share of failures alone is no estimate.
 
-The weights in `precision.go` are a logistic regression, by iteratively reweighted least squares, on the confirmed links of eight maps of seeds 1 to 5. It used a quarter of the links of the first, and those of a third of `living` twice.
+The weights were a logistic regression, by iteratively reweighted least squares, on the confirmed links of eight maps of seeds 1 to 5. It used a quarter of the links of the first, and those of a third of `living` twice.
 
 | Training map | All confirmed links | Estimated 99.5% |
 |---|---|---|
@@ -84,10 +87,10 @@ The estimate is too high where hidden peers are linked to each other, and too lo
 for an estimate of 99%, but `hidden-majority` had 98.0% to 98.6%. Four figures of the whole sweep did not separate the two cases, and eight maps cannot fit more. So the limit is 99.5% with
 the cautious weights. A direct test for links between hidden peers would let `nat-majority` publish about three times as much.
 
-## Results
+### Its results
 
-[The manual](../docs/hidden-peers.md#results) has the full-size simulations. `living` meets its target there. `hidden-majority` (25.4%) and `nat-majority` (4.2%) miss theirs, because most confirmed
-links are withheld. Full-size `mainnet` and `rotating`, and runs of an hour, were not measured. The longest call, probably `SetInstant`, took 2.2 to 2.7 s on `living`, 9 s on `hidden-majority`
+At full size, after 250 batches of 6 layers, `living` had 96.1% at 99.67%, `hidden-majority` 25.4% at 99.32%, and `nat-majority` 4.2% at 100%. The last two withheld 34,204 and 40,876 confirmed
+links, and took 444 and 526 ms of CPU for each batch. The longest call, probably `SetInstant`, took 2.2 to 2.7 s on `living`, 9 s on `hidden-majority`
 and 19 s on `nat-majority`, on one core. It uses up to eight.
 
 One real run used a temporary wiring behind a finished sweep: 3,750 peers of `living`, seed 7, with the whole lab on 3 cores. The executor ran 220 deferred batches of 5 or 6 layers, about 1.9 s apart, and 41 more after
@@ -100,6 +103,90 @@ the instant, without a flood drop. The machine was saturated: echoes lagged by 2
 
 That misses the target of 92%. The marker window was fixed at 1 s, which was a wrong guess: the timing batches of a sweep take 0.37 to 0.7 s for each layer. It now grows with the tolerance,
 up to 2.5 s. That change has not run on real processes, and the simulations above precede it. If lag still reaches the markers, use fewer sources.
+
+## The second version
+
+The prototype differed in three ways: it explained a hit by an earlier sink, it seeded only from a marker's first holders, and it knew each burst's time. Release times for each origin turned out not to be needed.
+The first version counted the sources of a chain as different partners, although all their markers came over one sink.
+
+Options were compared in a scratch simulator, which is not committed: two shortest-path searches for each batch on the lab's networks, with churn, jitter and a constant error for each peer, but no queues or clocks.
+It is about 30 times faster than `hiddentest`. Each figure is one seed, and counts confirmed links before any is withheld, after 250 batches, unless stated. "Reduced" networks have 40% to 50% of the peers.
+
+| Option | Network | Before | After |
+|---|---|---|---|
+| Paths, entries as partners, three partners, and no ownership of single hits (together) | `nat-majority` | 32.3% at 94.6% (`hiddentest`) | 42.3% at 99.12% |
+| Paths from the first three holders instead of the first | The same | 32.0% at 99.58% | 42.8% at 99.27% |
+| Sinks avoid known paths | The same | 41.5% at 99.30% | 42.8% at 99.27% |
+| A pass beside a sink at the branch point gives no partner | The same | 42.5% at 99.12% | 43.0% at 99.30% |
+| A lead of 0.4 tolerances predicts the copied burst, instead of 2 | The same | 42.2% at 98.96% | 43.0% at 99.30% |
+| Deferred markers instead of those in the wave | The same | 42.8% at 99.27% | 50.8% at 99.54% |
+| | `hidden-majority` | 55.5% at 95.3% | 62.8% at 96.6% |
+| | `living` | 97.1% at 99.57% | 97.2% at 99.58% |
+| 35% sources and 62% sinks instead of 45% and 48% | `nat-majority` | 50.8% at 99.54% | 57.9% at 99.61% |
+| Turns instead of non-adjacent sinks, the longest gap, guards, and the core (together) | The same | 57.9% at 99.61% | 71.6% at 99.56% |
+| The same, links confirmed in a batch at first | | about 1,700 (after 150 batches) | 3,600 |
+| An activation needs a decoy that the star may have copied | `nat-majority`, reduced | 47.3% at 98.78% | 53.3% at 99.58% |
+| Partners offset failures | `mainnet`, reduced | 40.2% at 96.75% | 46.7% at 99.13% |
+| Three paths merge two stars, instead of two | `nat-majority`, reduced | 53.3% at 99.58% | 60.3% at 99.54% |
+| A third vote where a control interval shows coincidences (limit 0.5 for each link; 0.35 was chosen) | `nat-majority`, 4,000 peers, 200 batches | 9.6% at 95.0% | 20.7% at 97.5% |
+| | Reduced, 150 batches | 30.5% at 99.50% | 33.6% at 99.56% |
+| Lagged hits form paths of their own, and a link of the core may pass late after the instant (together) | `living`, real, replayed | 94.8% at 99.20% | 95.0% at 99.24% |
+
+Guards are the nearer neighbors of a star. As sinks of the same turn they give it a decoy that a far source's marker replaces.
+
+What makes a failure count came from the failure rates of true links on a reduced `mainnet`. With one other pass, they failed 0.7% of the predicted activations, 4% of the other plausible ones from a source,
+18% of those from a sink, and 62% to 92% of the implausible ones. Each of plausibility, prediction and a further pass gains about as much, so they are added.
+
+### What failed
+
+| Option | Result |
+|---|---|
+| A level for each layer of a source in the wave | 42.8% at 99.27% against 41.1% at 99.47%. It went with the markers in the wave. |
+| Stars with two links in common may share paths, so that fragments merge | 30% at 94.8% against 43% at 99.3%. Behind NAT, many hidden peers have two neighbors in common with another. |
+| No targeted probes in discovery | 51.5% at 97.8% against 50.8% at 99.54%, and 20 more batches of confirmation |
+| Four layers instead of six | 41.0% against 50.8% |
+| Sinks as origins, so that a second hidden peer copies something else | 60.4% at 92.4% against 70.1% at 94.4% (`hidden-majority`, reduced). It then copies the sink's own decoy, and the marker still passes. |
+| Four trials for every link before the instant | 30% fewer links through a second peer, but those that remain always pass. The control probes miss them: 98.8% for an estimate of 99.4%. |
+| Hubs get their turns first, or are seldom sources | 43.8% and 40.2% against 42.9% (`mainnet`, reduced) |
+| Hits that a known neighbor echoed later count as evidence | 1 to 2 points more confirmed links, but on `mainnet` no more published ones. It needs a second kind of hit. |
+| Only links of a core explain a path; seeds need five links | 6.5% and 8.0% against 9.6% (4,000 peers) |
+| Links of a core are confirmed first | 50.0% against 50.5% after 15 batches |
+| Confirmation ends after two batches without gain | With a minority client, two batches of its few peers ended it: 23% against 42% on 600 peers |
+
+### Precision
+
+With three partners in the core, coincidences are rare. The errors left are 4.7% links through a second hidden peer on `hidden-majority` and 0.6% on `living`, and 0.1% to 0.5% fragments everywhere.
+
+No probe of one link can tell whether a second hidden peer is on it, because the times are the same. Only that peer's other neighbors can. On a reduced `hidden-majority`, a shorter path to one of them flags 67% of those links
+and 21% of the true ones, and two that branch at one point 24% and 1%. At full size, a star that shares over 30% of the passes flags 32% and 0.5%. So these tests rank links, but do not give their rate. Tried for that:
+
+| Rate from | Result |
+|---|---|
+| A mixture fitted to the links' passes and failures | 0.9% for a true 5.0%. The false links that survive almost always pass. |
+| Latent classes of six indicators | 16% for a true 0.7% behind NAT: it finds other classes, such as small stars |
+| The share on which two direct tests agree | Zero behind NAT, but 0.18% after 150 batches and 0.66% after 250, for nearly the same true rate. Left out of the fit, the first map had 98.2% for an estimate of 99.4%. |
+| The share that fails after the instant | It seemed to be a steady 75% of the true rate. That was a coincidence: `hidden-majority` has five times the peer churn of `living` too, and closed links fail as well. |
+| **The share that fails, and then passes a control probe** | 1.4% to 1.6% on `hidden-majority` after 100 to 250 batches, with churn or without, for a true 3.5% to 4.8%. 0.2% to 0.4% on `living` and `mainnet` for 0.5% to 0.8%, and 0.1% behind NAT for none. |
+
+The weights are two logistic regressions, one for each cause, on 16 maps of seeds 1 to 7 in the scratch simulator, with 5 layers. With each map left out of the fit in turn, and no link above 3%:
+
+| Reduced network | Batches | Confirmed | Published | Precision | Estimate |
+|---|---|---|---|---|---|
+| `hidden-majority` | 100, 150, 250 | 42%, 58%, 70% | 23%, 31%, 34% | 99.35%, 99.42%, 99.55% | 99.40% |
+| The same, 1,500 peers of degree 16 | 150 | 35% | 10% | 99.65% | 99.40% |
+| `nat-majority` | 200 | 51% | 37% | 99.91% | 99.40% |
+| `mainnet` | 200 | 43% | 38% | 99.51% | 99.40% |
+| `rotating` | 150 | 47% | 46% | 99.46% | 99.64% |
+| `living` | 100, 190 | 93%, 98% | 92%, 98% | 99.64%, 99.82% | 99.67%, 99.81% |
+| `living`, 600 peers, six seeds | up to 250 | 94% to 97% | 90% to 95% | 99.11% to 99.78% | 99.50% to 99.79% |
+
+That fit still had the share of agreeing tests, with a weight of 0. A limit of 5% instead of 3% for one link later gave about 0.3 points of recall on a real map of `living`.
+Small maps have too few control probes, so their estimate is too high by about 0.2 points. The weights must be fitted again if the planner changes how often a link is probed.
+
+### Time
+
+Activations come from one scan of a star's rows, and candidates from its peers' paths instead of from every hit of every activation. Reading those rows is about half of the time that remains.
+The refinement at the instant is one round. Evidence ends after 500 batches, and a star's refinements become rarer up to then, so the work for a batch does not grow with the sweep.
 
 ## In the sweep
 
