@@ -2,7 +2,7 @@
 // It performs no I/O and reads no clock. Its conclusions depend only on the sequence of results
 // and instants, and on the View at each of them. docs/hidden-peers.md describes the method.
 //
-// A hidden peer copies the burst that reaches it first. If that holds a marker, the marker reaches
+// A hidden peer copies the burst that reaches it first. If that holds a decoy, a marker of its layer reaches
 // every sink that is linked to the hidden peer. A recurring set of such sinks, whose transit times
 // are sums of one delay for each end, is a star.
 //

@@ -73,9 +73,6 @@ func (p *planner) planDiscovery(d *draft, order []peerIndex) {
 func (p *planner) planConfirmation(d *draft, order []peerIndex) {
 	d.addRandomSources(order, referenceCount)
 	d.addReferences(order)
-	p.countAttempts(d.addTargets(func(l *link) bool {
-		return l.needsConfirmation() && p.isDue(l) && l.attempts.count < promptAttemptCount
-	}, len(order), len(order)), resultLatency)
 	isTarget := func(l *link) bool {
 		return (l.needsConfirmation() || l.needsRetest()) && l.attempts.count < maxAttemptCount
 	}
