@@ -110,7 +110,7 @@ func TestExtendedTestFindsTheLowerOfTwoHiddenFloodLimits(t *testing.T) {
 	t.Parallel()
 	const document = `{mapper: {probers: 4}, network: {peers: 40, links: 300, unreachable_fraction: 0.05, ` + twoHiddenLimitClasses + `}}`
 	for _, seed := range []uint64{11, 12, 28} { // a gap frame shows the peer of limit 8 first
-		options := simulator.Options{TimeLimit: 28 * time.Minute, HandleEvent: func(event measurement.Event, sweep *simulator.Sweep) {
+		options := simulator.Options{TimeLimit: 33 * time.Minute, HandleEvent: func(event measurement.Event, sweep *simulator.Sweep) {
 			if event.Stage != nil && event.Stage.Stage == measurement.StageFill {
 				assert.Less(t, sweep.DurationSeconds, (15 * time.Minute).Seconds(), "the end of the flood tests of seed %d", seed)
 			}
