@@ -102,6 +102,12 @@ func TestOutageOfAllProbersCostsItsLengthAndOneWait(t *testing.T) {
 	}
 }
 
+func TestProberThatFailsWithoutALeaderCostsAWaitAndNoLink(t *testing.T) {
+	t.Parallel()
+	f := newOutageFixture(t, "{at_stage: wait, action: kill, target: all_coordinators, duration: 90s}, {at_stage: wait, at: 5s, action: kill, target: prober}")
+	requireCost(t, f.requireCompleteMap(t), 90*time.Second+outageWait)
+}
+
 // startWait returns a fixture whose sweep has just started its wait.
 func startWait(t *testing.T) *clusterFixture {
 	t.Helper()
