@@ -181,7 +181,9 @@ The weights are two logistic regressions, one for each cause, on 16 maps of seed
 | `living`, 600 peers, six seeds | up to 250 | 94% to 97% | 90% to 95% | 99.11% to 99.78% | 99.50% to 99.79% |
 
 That fit still had the share of agreeing tests, with a weight of 0. A limit of 5% instead of 3% for one link later gave about 0.3 points of recall on a real map of `living`.
-Small maps have too few control probes, so their estimate is too high by about 0.2 points. The weights must be fitted again if the planner changes how often a link is probed.
+Small maps have few control probes: of 24 new seeds with 600 peers, one had 98.86%, and together they had 99.59% for an estimate of 99.65%. So one standard deviation is added to the count.
+Another 24 then had 90.8% to 96.4% recall, at least 99.19% precision, and together 99.72% for an estimate of 99.56%. A confirmation that ended after 8 batches had 99.33% for 99.40% (`hidden-majority`, reduced).
+The weights must be fitted again if the planner changes how often a link is probed.
 
 ### Time
 

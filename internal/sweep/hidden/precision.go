@@ -103,6 +103,7 @@ func (s *starSet) measureRates() sweepRates {
 	}
 	intermittentCount := countRefuted(func(*link) bool { return true }) *
 		countRefuted(func(l *link) bool { return l.isIntermittent }) / countRefuted(func(l *link) bool { return l.isRetested })
+	intermittentCount += math.Sqrt(intermittentCount) // a standard deviation, which matters on a small map
 	return sweepRates{intermittentCount / float64(s.countLinks((*link).isConfirmed)+priorLinkCount), float64(smallness.getValue())}
 }
 
