@@ -185,6 +185,12 @@ func (p *Pool) recordStandingPeriod(active []*grant.Standing, now time.Time) {
 	}
 }
 
+// followsStandingPeriod reports whether the renewal before one that starts at startedAt can have been left to a prober without a leader, which may have failed.
+func (p *Pool) followsStandingPeriod(startedAt Time) bool {
+	periods := p.standing.periods.Renewals
+	return len(periods) > 0 && startedAt < periods[len(periods)-1].EndedAt+p.GetLifetime()
+}
+
 // listRenewals returns the renewals of c, and those under standing grants since its latest batch.
 func (c *Channel) listRenewals() []*renewalRecord {
 	renewals := slices.Clip(c.Renewals)

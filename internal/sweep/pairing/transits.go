@@ -37,8 +37,6 @@ type linkTransits struct {
 	change               float32
 	isSlower, isMismatch bool
 	replayCount          uint8
-	// firstChange is that of the first replay. A retry follows the instant, so it also agrees if a link has opened beside an old relay since.
-	firstChange float32
 }
 
 // AddResult takes a valid result.
@@ -59,9 +57,7 @@ func (t *Transits) AddResult(result *measurement.Result) {
 			link.pair, link.control = use.Pair, transit
 		case link != nil && link.pair == use.Pair:
 			link.change, link.isSlower, link.replayCount = max(transit-link.control, link.control-transit), transit > link.control, link.replayCount+1
-			if replayed = append(replayed, link); link.replayCount == 1 {
-				link.firstChange = link.change
-			}
+			replayed = append(replayed, link)
 		}
 	}
 	t.markMismatches(replayed)
@@ -101,7 +97,7 @@ func (t *Transits) IsReplaySlower(link measurement.Probe) bool {
 
 func (t *Transits) getChangeBucket(link measurement.Probe) int {
 	if known := t.links[link.Normalize()]; known != nil && known.replayCount > 0 {
-		return min(bits.Len(uint(max(known.change, known.firstChange)/2)), len(changeShares)-1)
+		return min(bits.Len(uint(known.change/2)), len(changeShares)-1)
 	}
 	return unknownChange
 }
