@@ -54,6 +54,8 @@ type peerState struct {
 	// probers recorded the whole batch and received an answer.
 	echolessCount int
 	hasEchoed     bool
+	// canShowAbsence follows from calibration, whose read would be a cache miss.
+	canShowAbsence bool
 	// wasExempt is true if some batch did not require the peer to be accounted for
 	// although it was listed.
 	wasExempt     bool
@@ -93,9 +95,7 @@ func (p *Peers) IsPeer(peer measurement.PeerIndex) bool {
 func (p *peerState) isAlias() bool { return p.calibration != nil && p.calibration.AliasOf != nil }
 
 // CanShowAbsence reports whether a marker is known to replace the decoy of peer.
-func (p *Peers) CanShowAbsence(peer measurement.PeerIndex) bool {
-	return p.peers[peer].calibration.GetUsableBump() > 0
-}
+func (p *Peers) CanShowAbsence(peer measurement.PeerIndex) bool { return p.peers[peer].canShowAbsence }
 
 // GetCondition returns the current condition of peer.
 func (p *Peers) GetCondition(peer measurement.PeerIndex) Condition {

@@ -76,7 +76,7 @@ func (t *Tracker) ApplyRosterChange(change *measurement.RosterChange) {
 // ApplyCalibration adds the results of tests.
 func (t *Tracker) ApplyCalibration(calibration *measurement.Calibration) {
 	for _, tested := range calibration.Peers {
-		t.peers[tested.Peer].calibration = &tested
+		t.peers[tested.Peer].calibration, t.peers[tested.Peer].canShowAbsence = &tested, tested.GetUsableBump() > 0
 		t.recordAnswer(tested.Peer, calibration.At)
 	}
 }
