@@ -48,8 +48,9 @@ type Cluster struct {
 type leaderProcess struct {
 	process
 	core *leader.Leader
-	// progress is that after the latest event.
-	progress measurement.Progress
+	sweepSize
+	// isRestarted is true if the process was no follower before it led. lostFollowers makes its successor such a process.
+	isRestarted, lostFollowers bool
 }
 
 // StartCluster starts a leader with a resolved config, and a prober in each of regions.
@@ -86,6 +87,9 @@ func (c *Cluster) BlockPeerID(id string) { c.blockedIDs = append(c.blockedIDs, i
 func (c *Cluster) startLeader() {
 	c.term++
 	l := &leaderProcess{process: process{network: c.network}}
+	if c.leader != nil {
+		l.sweepSize, l.isRestarted = c.leader.sweepSize, c.leader.lostFollowers
+	}
 	l.core = leader.New(c.config, leader.Runtime{
 		Term: c.term, Store: c.Store, OpenDirectory: c.openDirectory, StartJob: l.startJob, NewEngine: leader.NewSweepEngine,
 		ListWallTimes: func(now time.Time) []time.Time { return []time.Time{now.Add(c.WallClockOffset)} },
@@ -94,7 +98,7 @@ func (c *Cluster) startLeader() {
 				c.HandleEvent(event)
 			}
 		},
-		HandleOutcome: func(measurement.Sweep) {}, Random: c.random, Logger: c.logger,
+		HandleOutcome: func(measurement.Sweep) { l.sweepSize = sweepSize{} }, Random: c.random, Logger: c.logger,
 	}, c.network.GetWallTime())
 	l.repeatEvent(timing.LeaderTick, func() { l.core.Step(c.network.GetWallTime()) })
 	c.leader = l

@@ -41,6 +41,7 @@ func (c *Cluster) ApplyFault(fault scenario.Fault) {
 	case scenario.TargetLeader:
 		c.failLeader(electionTime)
 	case scenario.TargetAllCoordinators, scenario.TargetEverything:
+		c.leader.lostFollowers = c.leader.lostFollowers || fault.Action == scenario.ActionKill
 		c.failLeader(fault.Duration + electionTime)
 	}
 }

@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"gossipmap/internal/leader"
+	"gossipmap/internal/measurement"
 )
 
 func TestFaultsCostOnlyTime(t *testing.T) {
@@ -25,4 +28,13 @@ func TestFaultsCostOnlyTime(t *testing.T) {
 			require.NotEqual(t, runScenario(t, Options{}, network).Sweeps[0].DurationSeconds, sweep.DurationSeconds, "no fault was applied")
 		})
 	}
+}
+
+func TestOnlyARestartedLeaderPaysForTheReplay(t *testing.T) {
+	t.Parallel()
+	size := sweepSize{progress: measurement.Progress{PeerCount: 12_750, CandidateLinks: 95_000}, resultCount: 65}
+	follower, restarted := leaderProcess{sweepSize: size}, leaderProcess{sweepSize: size, isRestarted: true}
+	// journal/leader-takeover.md has the measured loads of this size.
+	require.InDelta(t, 0.1, follower.getJobDuration(leader.JobLoad).Seconds(), 0.09)
+	require.InDelta(t, 2.57, restarted.getJobDuration(leader.JobLoad).Seconds(), 0.25)
 }
