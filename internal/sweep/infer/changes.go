@@ -70,7 +70,6 @@ func (s *State) invalidateDependents(peers pairs.Set) {
 
 func (r *run) discardAbsences() {
 	for index := range r.trials {
-		tested := &r.trials[index]
-		tested.recheck, tested.absentHolderCount, tested.areHoldersAbsent = nil, 0, false
+		r.trials[index].recheck, r.trials[index].absentHolderCount = nil, 0
 	}
 }
