@@ -18,6 +18,7 @@ func (c *Coordinator) followUntilElected(ctx context.Context, replay *leader.Rep
 		if currentID := c.node.GetIncarnationID(); currentID != incarnationID {
 			incarnationID = currentID
 			replay.Reset()
+			c.metrics.followedEvents.Set(0)
 		}
 	}
 	followContext, stopFollowing := context.WithCancel(ctx)
