@@ -25,7 +25,8 @@ var (
 		leader.JobLoad:   {base: saveTime, perPeer: 6 * time.Microsecond},
 		leader.JobSurvey: {base: saveTime, perLink: 4 * time.Microsecond, perMillionPairs: 2 * time.Millisecond},
 		leader.JobPlan:   {base: 50 * time.Millisecond, perPeer: 3 * time.Microsecond, perLink: 1500 * time.Nanosecond},
-		leader.JobInfer:  {base: 20 * time.Millisecond, perPeer: 3 * time.Microsecond, perLink: 700 * time.Nanosecond, perMillionUndecided: 100 * time.Microsecond},
+		leader.JobInfer: {base: 20 * time.Millisecond, perPeer: 3 * time.Microsecond, perLink: 700 * time.Nanosecond,
+			perMillionPairs: 350 * time.Microsecond, perMillionUndecided: 100 * time.Microsecond},
 		// It includes the fit of the delays, which really ends the last inference.
 		leader.JobBuild: {base: 50 * time.Millisecond, perPeer: 10 * time.Microsecond, perLink: 40 * time.Microsecond, perMillionPairs: 5 * time.Millisecond},
 	}
