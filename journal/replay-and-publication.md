@@ -64,4 +64,4 @@ is therefore independent of the core count.
 - Reflective CBOR decoding uses 0.8 s of CPU time. It overlaps `Apply`, so it matters only on busy cores.
 - The least-squares fit (0.6 s) is serial, because partial sums would change its rounding.
 - Replay time still grows with the batch count. A follower that applied events as they were committed
-  would need no replay, at the cost of one engine's memory on each coordinator. It was not built.
+  would need no replay, at the cost of one engine's memory on each coordinator. It was [built later](leader-takeover.md).

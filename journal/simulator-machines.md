@@ -38,7 +38,7 @@ Simulated seconds are for seed 7101 at 61efa0d. The real time is the median of [
 The default rate stays at 40,000, which was chosen before these runs. A rate of 80,000 fits the times as well, but not the layers:
 553 for `living`, against 424 at 40,000 and 423-465 in real runs. At c78f45d the largest error at 40,000 was +16%.
 
-The job times stay too. At 15,000 peers planning took 0.10-0.25 s (model 0.27 s), and building a snapshot 0.6-1.6 s (model 2.8 s).
+The job times stayed too, until they were [fitted again](leader-cpu.md#the-simulators-costs). At 15,000 peers planning took 0.10-0.25 s (model 0.27 s), and building a snapshot 0.6-1.6 s (model 2.8 s).
 The latter adds about 2% to a map time. Inference was not timed separately.
 
 ## Limits
