@@ -182,3 +182,17 @@ func TestScheduleContinuesAfterClusterTimeStepsBack(t *testing.T) {
 		s.disconnectProbers()
 	}
 }
+
+func TestNewSweepReportsNoStageBeforeCalibration(t *testing.T) {
+	s := newScript(t)
+	s.connectProbers(0, "p0", "p1")
+	s.requestSweep()
+	for range 200 {
+		s.advanceTime(timing.LeaderTick)
+		if running := s.GetCluster(s.now).Sweep; running != nil && running.Progress != nil {
+			require.Equal(t, measurement.StageCalibrate, running.Progress.Stage)
+			return
+		}
+	}
+	require.Fail(t, "the sweep has reported no progress")
+}

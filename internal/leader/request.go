@@ -144,7 +144,10 @@ func (l *Leader) GetCluster(now time.Time) status.Cluster {
 	}
 	slices.SortFunc(cluster.Probers, func(a, b status.Prober) int { return cmp.Compare(a.Name, b.Name) })
 	if r := l.run; r != nil && r.record.Outcome == measurement.OutcomeRunning {
-		cluster.Sweep = &status.Sweep{Sweep: r.record, Progress: r.view.progress}
+		cluster.Sweep = &status.Sweep{Sweep: r.record}
+		if len(r.roster.Peers) > 0 { // without a roster, the engine's stage is not valid
+			cluster.Sweep.Progress = r.view.progress
+		}
 		if r.executor != nil {
 			cluster.Budget = r.executor.GetBudget(now)
 		}
