@@ -134,6 +134,9 @@ func TestSweepWaitsForSilentProbersUntilItsWindowEnds(t *testing.T) {
 		}
 		s.advanceTime(3 * timing.CapacityTimeout)
 		require.Equal(t, measurement.OutcomeRunning, s.getLatestSweep().Outcome)
+		if !changesLeader {
+			require.Equal(t, "enough probers", s.GetCluster(s.now).Sweep.Progress.WaitingFor)
+		}
 		s.advanceTime(timing.CapacityTimeout + time.Second)
 		require.Equal(t, measurement.RefusalTooFewProbers, s.getLatestSweep().ReasonCode)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"gossipmap/internal/leader/channel"
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/timing"
 )
 
 // usualProofTime is the time from the first batch on a filled channel to the publication, on a network without hubs.
@@ -51,6 +52,9 @@ func (r *sweepRun) describeProgress(now time.Time) *measurement.Progress {
 	}
 	if r.rounds != nil {
 		r.describeRoundProgress(&progress, clusterTime)
+	}
+	if r.outageTime > timing.StartTimeout {
+		progress.WaitingFor, progress.WaitingUntil = "enough probers", time.Time{}
 	}
 	return &progress
 }

@@ -135,10 +135,11 @@ func TestEachCheckerDetectsItsPlantedBug(t *testing.T) {
 }
 
 func TestSweepWithoutProbersIsRefusedAndBreaksNoPromise(t *testing.T) {
-	report, err := runCluster(t, parseSmallScenario(t, `[{at: 2s, action: kill, target: prober, count: 6}]`), cluster.Launch{})
+	launch := cluster.Launch{CoordinatorFlags: []string{"--max-window=70s"}} // the sweep waits for its probers until then
+	report, err := runCluster(t, parseSmallScenario(t, `[{at: 2s, action: kill, target: prober, count: 6}]`), launch)
 	require.NoError(t, err)
 	require.Equal(t, measurement.OutcomeRefused, report.Sweeps[0].Outcome)
-	require.Contains(t, report.Sweeps[0].Reason, "prober")
+	require.Contains(t, report.Sweeps[0].Reason, "too few probers")
 	require.False(t, report.MapConditionsMet)
 }
 
