@@ -137,6 +137,13 @@ Guards are the nearer neighbors of a star. As sinks of the same turn they give i
 What makes a failure count came from the failure rates of true links on a reduced `mainnet`. With one other pass, they failed 0.7% of the predicted activations, 4% of the other plausible ones from a source,
 18% of those from a sink, and 62% to 92% of the implausible ones. Each of plausibility, prediction and a further pass gains about as much, so they are added.
 
+### A star of all peers
+
+Under the real leader, `nat-majority` found a third as many links for each batch as in the scratch simulator, and took 8 s for each. A profile showed a star with thousands of links. The first guesses were a wide tolerance and
+unmapped links, and neither reproduced it. Nor did a limit on a star's growth in one round, with more votes for larger stars, prevent it. A forced timeout of 700 ms did reproduce it: where most sinks are hit by some marker within the timeout, hardly any
+failure counts. The timeout follows the slowest 1% of the references, and was 150 ms on real processes. Now only the due marker may be that late.
+On a reduced `nat-majority` with that timeout, 150 batches gave 15.7% instead of 4.4%, as much as without it, and the largest star had 97 links instead of 2,365. A real map of `living`, replayed, went from 94.2% at 99.86% to 93.9% at 99.88%.
+
 ### What failed
 
 | Option | Result |

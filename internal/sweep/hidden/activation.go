@@ -59,7 +59,9 @@ func (a *activation) classifyCell(c *cell, delay float32, w window) outcome {
 	switch lateness := c.hitAt - a.relayedAt - delay; {
 	case c.kind < kindSink || !a.canReplace(c.slot):
 		return outcomeNone
-	case lateness > w.timeout:
+	case lateness > w.timeout || c.probe != a.probe && lateness > 2*w.tolerance:
+		// Lag delays the echo of the due marker, but seldom lets another overtake it. Where most sinks are
+		// hit, a long timeout alone would hide most failures, and a star would grow until it has all peers.
 		return outcomeFailure
 	case c.kind == kindHit && c.probe == a.probe && lateness <= w.tolerance && lateness >= -w.tolerance:
 		return outcomePass

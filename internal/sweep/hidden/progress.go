@@ -11,7 +11,7 @@ const (
 	// Confirmation ends once lastBatchCount batches have added at most minLastGain of the links. If the unconfirmed
 	// ones exceed maxRestShare of them, it waits for three times as many, because a batch can be limited to a few peers.
 	lastBatchCount            = 2
-	minLastGain               = 0.003
+	minLastGain               = 0.002
 	maxRestShare              = 0.03
 	maxConfirmationBatchCount = 100
 )
