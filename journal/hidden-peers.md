@@ -197,6 +197,15 @@ The weights must be fitted again if the planner changes how often a link is prob
 Activations come from one scan of a star's rows, and candidates from its peers' paths instead of from every hit of every activation. Reading those rows is about half of the time that remains.
 The refinement at the instant is one round. Evidence ends after 500 batches, and a star's refinements become rarer up to then, so the work for a batch does not grow with the sweep.
 
+On `nat-majority` in the scratch simulator, 292 batches took about 65 s of CPU with the instant, and rating the links 7 s, most of it on up to eight cores. On `hidden-majority`, on two shared cores,
+a result took 103 ms, a plan 25 ms, the instant 1.3 s and the map 2.8 s.
+
+### Results
+
+[The manual](../docs/hidden-peers.md#results) has the full-size simulations. With time for 2,400 batches, discovery on `hidden-majority` ended by itself after 509 and 536, and the maps had 59.1% at 99.54% and 56.8% at 99.54%
+(scratch simulator, seeds 11 and 5505). Under the real leader, in virtual time, a default sweep of `hidden-majority` with 8,000 peers had 27.0% at 99.67% (seed 5506). Its cores had about 58% of the links, but the confirmation ended after about half of them.
+These three runs precede the fix of the long timeout.
+
 ## In the sweep
 
 Figures in this section are from `living` on real processes, on 12 cores, unless stated. [The time table](main-job-time.md) has the runs.
