@@ -12,8 +12,13 @@ A sweep without probers was refused after 60 s. Figures are simulated, on `livin
 | 60 s just after the instant | 6001 | 854 s | | 984 s | |
 | The same | 6031 | 886 s | | | 991 s |
 | 120 s that delay the seeds | 6031 | 886 s | | | 1,080 s |
+| 60 s during the fills | 6051 | 876 s | | | 948 s |
+| 120 s, from 50 s after the instant | 6051 | 876 s | | | 1,002 s |
 
 All 60 probers were away for 90 s in two runs of seed 6002, which takes 855 s without a fault: 1,308 s if that was inside the wait, and 1,749 s if it followed the instant.
+On small networks, outages of 200 s that delayed the seeds cost 404 to 433 s, which is up to 33 s above twice their length. A vanished member stays for as much longer on a late filled channel, and one such sweep waited 150 s more for that.
+
+On real processes and 12 cores, `outages` with seed 60101 took 950.3 s, and met every map condition with an instant recall of 99.3%. That run had the first grant, the pool's clock and the younger channels, and none of the other changes below.
 
 ## A dead prober looks like one that is cut off
 
@@ -52,7 +57,11 @@ At first 10 of 60 maps lacked stable links, and then 8 of 60. After the changes 
 | Both probers of a peer moved, which looks like an outage of the peer: 10 links | Its first proofs are repeated before the instant. Telling a move from an outage would need a new field in the evidence. |
 | Peers had lost the control channels while probers stalled, and their links were never requested: 84 links, or a refusal | Such pairs are replaced, which costs a wait. |
 
-45 further sweeps, with four faults each, non-expiring relays and outages of peers, broke no promise. One run without faults found [budget-60](bug-budget-60.md).
+One run without faults found [budget-60](bug-budget-60.md).
+
+Further sweeps had four faults each, non-expiring relays and outages of peers. Of 180, 4 were refused, and 7 lost 15 to 90 stable links. In those inspected, a prober had failed while there was no leader.
+Its peers' losses were taken for a short expiry, so their pairs were not replaced. After that fix, 90 new seeds were all published, without a false link or a drop, and 4 lacked one stable link.
+A second standing grant for each witness would avoid that wait, and double the reserved credits. It was not built.
 
 ## Peers that return
 
