@@ -20,8 +20,9 @@ type connectionID struct {
 }
 
 // interruption is a period in which a peer has lost its connections to probers that kept their others. Its links have probably closed too.
+// So is one in which it has missed batches after its probers have failed, because no prober can then show its outage.
 type interruption struct {
-	// from and until are the releases of the batches around it. until is zero while it lasts.
+	// from and until are the releases of the batches around it, but from is that of the first missed one after such a failure. until is zero while it lasts.
 	from, until time.Time
 }
 
@@ -72,8 +73,12 @@ func (t *Tracker) ApplyConnections(result *measurement.Result) {
 func (h *connectionHistory) addBatch(current []connectionID, steadyProbers map[uint64]bool, releasedAt time.Time) {
 	hasPersisted := slices.ContainsFunc(current, func(id connectionID) bool { return slices.Contains(h.known, id) })
 	isOpen := len(h.interruptions) > 0 && h.interruptions[len(h.interruptions)-1].until.IsZero()
-	if !isOpen && !hasPersisted && slices.ContainsFunc(h.known[h.replacedCount:], func(id connectionID) bool { return steadyProbers[id.incarnation] }) {
-		h.interruptions, isOpen = append(h.interruptions, interruption{from: h.seenAt}), true
+	isWitnessed := !hasPersisted && slices.ContainsFunc(h.known[h.replacedCount:], func(id connectionID) bool { return steadyProbers[id.incarnation] })
+	if !isOpen && (isWitnessed || len(current) == 0 && len(h.known) > 0) {
+		h.interruptions, isOpen = append(h.interruptions, interruption{from: releasedAt}), true
+	}
+	if isWitnessed {
+		h.interruptions[len(h.interruptions)-1].from = h.seenAt
 	}
 	switch last := len(h.interruptions) - 1; {
 	case len(current) == 0:
