@@ -10,6 +10,7 @@ import (
 	"gonum.org/v1/gonum/floats"
 
 	"gossipmap/internal/measurement"
+	"gossipmap/internal/platform/knownbug"
 	"gossipmap/internal/sweep/pairs"
 )
 
@@ -89,6 +90,24 @@ func TestRiskFollowsTheFailuresAndTheChangedTransit(t *testing.T) {
 
 	group.Failures = []measurement.Probe{{Source: 0, Sink: 2}}
 	assert.Greater(t, floats.Sum(EstimateRisks(group, table, Weights{0.01, 0.01}, &transits)), 2*floats.Sum(distant), "with a common neighbor")
+}
+
+// openLinkBesideRelay returns the transits of a ring whose first link replaces a path that is 40 ms slower, between its control probe and the replay.
+func openLinkBesideRelay() *Transits {
+	var transits Transits
+	replayRing(&transits, 10, 1, -40*time.Millisecond)
+	replayRing(&transits, 20, 0, 0)
+	return &transits
+}
+
+func TestFasterReplayBearsTheRiskAfterItsRetryAgrees(t *testing.T) {
+	group := Group{Links: listRingLinks(), Failures: []measurement.Probe{{Source: 0, Sink: 20}}}
+	risks := EstimateRisks(group, newRingTable(), Weights{0.01, 0.01}, openLinkBesideRelay())
+	assert.Greater(t, risks[0], 10*risks[1])
+}
+
+func TestKnownBugRetryClearsALinkThatOpenedBesideAKeeper(t *testing.T) {
+	knownbug.RequireSymptom(t, "map-90", !openLinkBesideRelay().IsMismatch(listRingLinks()[0]), "a retry after the instant has cleared the mismatch")
 }
 
 func TestCensusCrossesNoKnownLink(t *testing.T) {

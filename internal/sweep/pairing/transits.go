@@ -37,6 +37,9 @@ type linkTransits struct {
 	change               float32
 	isSlower, isMismatch bool
 	replayCount          uint8
+	// firstDecrease is the change of the first replay, if that was faster. A retry follows the
+	// instant, so it agrees with itself even if a link has opened beside an old relay since.
+	firstDecrease float32
 }
 
 // AddResult takes a valid result.
@@ -57,7 +60,9 @@ func (t *Transits) AddResult(result *measurement.Result) {
 			link.pair, link.control = use.Pair, transit
 		case link != nil && link.pair == use.Pair:
 			link.change, link.isSlower, link.replayCount = max(transit-link.control, link.control-transit), transit > link.control, link.replayCount+1
-			replayed = append(replayed, link)
+			if replayed = append(replayed, link); link.replayCount == 1 && !link.isSlower {
+				link.firstDecrease = link.change
+			}
 		}
 	}
 	t.markMismatches(replayed)
@@ -97,7 +102,7 @@ func (t *Transits) IsReplaySlower(link measurement.Probe) bool {
 
 func (t *Transits) getChangeBucket(link measurement.Probe) int {
 	if known := t.links[link.Normalize()]; known != nil && known.replayCount > 0 {
-		return min(bits.Len(uint(known.change/2)), len(changeShares)-1)
+		return min(bits.Len(uint(max(known.change, known.firstDecrease)/2)), len(changeShares)-1)
 	}
 	return unknownChange
 }
