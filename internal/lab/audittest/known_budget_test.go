@@ -79,3 +79,11 @@ func TestKnownBugRepeatedFrameDropsBeyondTheExemption(t *testing.T) {
 	knownbug.RequireSymptom(t, "budget-22", result.Sweeps[0].ReasonCode == calibrate.RefusalFloodLimit && hasNonExemptDrops(result),
 		"the sweep ended with %q, and %+v", result.Sweeps[0].ReasonCode, result.Network)
 }
+
+func TestKnownBugPeerThatJoinsDuringAFillCausesDrops(t *testing.T) {
+	t.Parallel()
+	const document = `{mapper: {probers: 4, max_link_delay: 1s}, network: {peers: 30, links: 90, delay: {slow_link_fraction: 0},
+		churn: {links_per_hour: 0, outages_per_hour: 100, outage_mean: 2s}}}`
+	result, isFound := findSymptom(t, document, simulator.Options{TimeLimit: 100 * time.Second, MapperFlags: []string{"--reused-channels=true"}}, hasNonExemptDrops)
+	knownbug.RequireSymptom(t, "budget-90", isFound, "seed %d has %+v", result.Seed, result.Network)
+}

@@ -11,12 +11,12 @@ import (
 
 const maxSeedCount = 60
 
-// simulateSeed runs the scenario in document without the wait for reused channels.
+// simulateSeed runs the scenario in document without the wait for reused channels, unless options.MapperFlags asks for it.
 func simulateSeed(t *testing.T, document string, seed uint64, options simulator.Options) *simulator.Result {
 	t.Helper()
 	config, err := scenario.Parse([]byte(document), "")
 	require.NoError(t, err)
-	config.Seed, options.MapperFlags = seed, []string{"--reused-channels=false"}
+	config.Seed, options.MapperFlags = seed, append([]string{"--reused-channels=false"}, options.MapperFlags...)
 	result, err := simulator.Run(t.Context(), config, options)
 	require.NoError(t, err)
 	return result
