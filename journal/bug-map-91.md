@@ -7,8 +7,9 @@
 **Cause.** An interruption needed a witness: a prober that had lost this peer's connection and kept its others. Both of the peer's probers had been killed 45 s earlier, and no batch had seen
 the connections of their substitutes. The peer missed the last four batches before the instant, and that counted as a fault of probers.
 
-**Fix.** A peer that misses a batch, and whose connections do not persist, is interrupted from that batch on, with or without a witness.
+**Fix.** A peer that misses the batches of over 4 s, and whose connections do not persist, is interrupted from the first of them on, with or without a witness.
+Counting every missed batch was tried first. It refused a test's sweep in which three probers die at the start of the control stage, with 32 of 81 links.
 
-**What remains.** An outage that starts after the last batch before the instant, or lies between two batches, shows nothing if both of the peer's probers have failed since it was last seen.
+**What remains.** A shorter absence shows nothing if both of the peer's probers have failed since it was last seen.
 
 **Test.** `TestMissedBatchesAreAnInterruptionWithoutAWitness` (sweep/carrier).

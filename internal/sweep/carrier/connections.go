@@ -12,6 +12,8 @@ const (
 	maxConnectionCount = 4
 	// minProberLossCount is the fewest lost connections that can show a fault of their prober.
 	minProberLossCount = 4
+	// A peer whose probers have failed misses the batches of at most maxRedialTime, unless it is offline.
+	maxRedialTime = 4 * time.Second
 )
 
 type connectionID struct {
@@ -20,7 +22,7 @@ type connectionID struct {
 }
 
 // interruption is a period in which a peer has lost its connections to probers that kept their others. Its links have probably closed too.
-// So is one in which it has missed batches after its probers have failed, because no prober can then show its outage.
+// So is one in which it has missed batches for over maxRedialTime after its probers have failed, because no prober can then show its outage.
 type interruption struct {
 	// from and until are the releases of the batches around it, but from is that of the first missed one after such a failure. until is zero while it lasts.
 	from, until time.Time
@@ -29,8 +31,10 @@ type interruption struct {
 // connectionHistory follows the connections of one peer.
 type connectionHistory struct {
 	// known holds the latest connections, and seenAt the release of the latest batch with one.
-	known         []connectionID
-	seenAt        time.Time
+	known  []connectionID
+	seenAt time.Time
+	// missedAt is the release of the first batch since then, or zero.
+	missedAt      time.Time
 	interruptions []interruption
 	// replacedCount elements at the start of known precede the latest batch with two connections. Their loss shows nothing.
 	replacedCount int
@@ -74,8 +78,13 @@ func (h *connectionHistory) addBatch(current []connectionID, steadyProbers map[u
 	hasPersisted := slices.ContainsFunc(current, func(id connectionID) bool { return slices.Contains(h.known, id) })
 	isOpen := len(h.interruptions) > 0 && h.interruptions[len(h.interruptions)-1].until.IsZero()
 	isWitnessed := !hasPersisted && slices.ContainsFunc(h.known[h.replacedCount:], func(id connectionID) bool { return steadyProbers[id.incarnation] })
-	if !isOpen && (isWitnessed || len(current) == 0 && len(h.known) > 0) {
-		h.interruptions, isOpen = append(h.interruptions, interruption{from: releasedAt}), true
+	if len(current) > 0 || len(h.known) == 0 {
+		h.missedAt = time.Time{}
+	} else if h.missedAt.IsZero() {
+		h.missedAt = releasedAt
+	}
+	if !isOpen && (isWitnessed || !h.missedAt.IsZero() && releasedAt.Sub(h.missedAt) > maxRedialTime) {
+		h.interruptions, isOpen = append(h.interruptions, interruption{from: h.missedAt}), true
 	}
 	if isWitnessed {
 		h.interruptions[len(h.interruptions)-1].from = h.seenAt

@@ -43,18 +43,18 @@ func TestOnlyAConnectionThatBreaksAloneIsAnInterruption(t *testing.T) {
 	}
 }
 
-// Prober 1 dies with the connection of peer 0, and prober 2 reaches that peer only after missedCount batches.
+// Prober 1 dies with the connection of peer 0, and prober 2 reaches that peer only after missedCount batches, which are 3 s apart.
 func TestMissedBatchesAreAnInterruptionWithoutAWitness(t *testing.T) {
 	start := time.Unix(0, 0)
-	for missedCount := range 3 {
+	for missedCount, expectedCount := range []int{0, 0, 0, 1, 1} {
 		var history connectionHistory
 		history.addBatch([]connectionID{{1, 1}}, map[uint64]bool{1: true}, start)
 		for index := range missedCount {
-			history.addBatch(nil, map[uint64]bool{2: true}, start.Add(time.Duration(40+index)*time.Second))
+			history.addBatch(nil, map[uint64]bool{2: true}, start.Add(time.Duration(40+3*index)*time.Second))
 		}
 		history.addBatch([]connectionID{{2, 1}}, map[uint64]bool{2: true}, start.Add(time.Minute))
 		expected := []interruption{{from: start.Add(40 * time.Second), until: start.Add(time.Minute)}}
-		assert.ElementsMatch(t, expected[:min(1, missedCount)], history.interruptions, "%d missed batches", missedCount)
+		assert.ElementsMatch(t, expected[:expectedCount], history.interruptions, "%d missed batches", missedCount)
 	}
 }
 
