@@ -80,6 +80,9 @@ func TestKnownBugShortExpiryAtALowFloodLimitGivesNoCompleteMap(t *testing.T) {
 		require.Empty(t, sweep.Score.ListBrokenPromises())
 		require.Equal(t, snapshot.GradeDegraded, sweep.Snapshot.Quality.Grade)
 	}
+	if sweep.ReasonCode == measurement.RefusalEvidence {
+		require.Positive(t, sweep.Progress.ProvedTwice, "the pairs must have proved some links")
+	}
 	isRefused := sweep.ReasonCode == measurement.RefusalWindow || sweep.ReasonCode == measurement.RefusalEvidence
 	knownbug.RequireSymptom(t, "sweep-36", isRefused || isIncomplete, "the sweep is %s without all stable links", sweep.Outcome)
 }
