@@ -57,7 +57,7 @@ func (r *sweepRun) saveRoundEvents(now time.Time) {
 
 // planRound starts the engine's next round. An engine without one has entered its next stage.
 func (r *sweepRun) planRound(now time.Time) {
-	if r.rounds.isStarting {
+	if r.rounds.isStarting || r.checkProberCount(r.peerCount, now) != nil { // void rounds would refuse the sweep for the peers' rules
 		return
 	}
 	constraints := r.rounds.GetConstraints(now)

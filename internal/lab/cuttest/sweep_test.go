@@ -97,6 +97,7 @@ func TestSweepSurvivesFaultAtAnyMoment(t *testing.T) {
 		"leader and prober killed": {{Action: scenario.ActionKill, Target: scenario.TargetLeader}, {Action: scenario.ActionKill, Target: scenario.TargetProber, Count: 1}},
 		"prober killed":            {{Action: scenario.ActionKill, Target: scenario.TargetProber, Count: 1}},
 		"prober paused":            {{Action: scenario.ActionPause, Target: scenario.TargetProber, Count: 1, Duration: 8 * time.Second}},
+		"one prober left":          {{Action: scenario.ActionKill, Target: scenario.TargetProber, Count: 3, Duration: 100 * time.Second}},
 		"probers restarted":        {{Action: scenario.ActionKill, Target: scenario.TargetProber, Count: 4, Duration: 30 * time.Second}},
 		"everything restarted":     {{Action: scenario.ActionKill, Target: scenario.TargetEverything, Duration: 20 * time.Second}},
 	} {
