@@ -57,3 +57,27 @@ These promises stand, and a [known issue](../docs/known-issues.md) breaks each. 
 | An outage alone refuses no sweep. | One that outlasts the channel expiry can require a further round, and so refuse a sweep whose `--max-window` has no time for it. | map-16, 29, 35 |
 | No map is published before the canary test has passed. | Default sweeps have no canaries. They use reused channels, the stronger defense. | map-2 |
 | A go-ethereum sweep can run without `--rpc-url`. | It is refused. | geth-9 |
+
+# New promises since 07b5534
+
+A model-run tester listed these from the manual. [The check](promise-check.md) has its runs.
+
+| Promise | Page | Result |
+|---|---|---|
+| After the retention period a map keeps what verification reads. It verifies, and every cited observation resolves, in reduced form. | storage | Held |
+| Maps and backups of `8c0d70b` and `07b5534` open whole, and members can be upgraded one at a time. | storage | Held. A member that is not upgraded yet cannot serve the evidence of a new map. |
+| An incremental backup restores with its chain. | storage | Held |
+| The budget holds while probers renew without a leader. A standing grant ends at a fence, with its sweep, or after 11 minutes. | budget | Held |
+| After a restore, a sweep sends nothing until the original cluster's grants have ended. | storage | Held |
+| A sweep waits for silent probers while `--max-window` has room. | architecture | Was broken for cut layers |
+| A follower's engine equals a cold replay. | architecture | Not tested independently |
+| No hidden peer is published if the opt-out list had an entry during the sweep, unless `--hidden-peers` is `on`. | hidden-peers | Was broken while the directory was down |
+| Inferred links are apart from proved ones, and have pseudonyms in a data set. | hidden-peers, data-sets | Held |
+| Inferred links have a precision of 99%. | hidden-peers | 98% over many small or dense maps |
+| A peer that may have been offline at the instant has no link. | hidden-relays | Was broken by map-91, of which a part remains |
+| A link whose transits on its two channels differ is undecided. | hidden-relays | Broken by map-90 |
+| False links stay within `expected_false_links`. | method | Held in 564 sweeps, and broken by map-91 in aimed ones |
+| No drop occurs where peers have the configured limit. | budget | Broken by budget-90 |
+| Cut layers give no false absence, and keep the budget through faults. | cut-layers | Held in the simulator |
+
+One promise is weaker: an acknowledged observation of a published sweep was kept whole forever, and is now reduced after `--retention`.
