@@ -25,8 +25,10 @@ The share of all links needs the [hidden peers](hidden-peers.md). Their recall a
 | First wiring, with the first planner | 51101 | 891.7 | 1.19 | 99.28% | 85.8% | 54.9% | 99.97% | 96.3% | 5 | 57,397 |
 | The new planner, before its model of precision, so nothing was withheld | 51102 | 897.7 | 1.20 | 99.37% | 95.9% | 94.3% | 99.20% | 98.8% | 13 | 56,855 |
 | With that model; the confirmation still had a deadline | 51103 | 891.9 | 1.19 | 99.43% | 95.4% | 92.5% | 99.93% | 99.1% | 14 | 58,008 |
+| 230ad77 | 51104 | 896.2 | 1.19 | 99.28% | 95.6% | 93.9% | 99.82% | 99.2% | 13 | 56,404 |
 
 Each was `good`, and had no false link and no flood drop. The first missed the targets of 92% recall and 94% of all links, and the second that of 99.5% precision.
+Seed 51104 lost 11 s: `finish` saw a voided proof only after the confirmation, and returned to `prove` for it. Checking that during the confirmation would overlap the two, and was not tried.
 
 ## Seed 51103
 
