@@ -20,7 +20,7 @@ func (e *Executor) fitPairShape(request *PlanRequest, chainLength int, hasShape 
 	depth := max(1, e.guard.CountCopierDepth(len(request.bumps), startAt))
 	roleCount := max(1, (e.rules.budget-1-request.blockerCount)/chainLength/(1+depth))
 	if !hasShape && request.PairUse != nil && !request.PairUse.IsControl { // the guard holds the release until it fits
-		request.Shape, request.SinkRoleLimits = measurement.Shape{LayerCount: request.Supply.LayerCount, SinkRoleLimit: roleCount}, nil
+		request.Shape, request.SinkRoleLimits = measurement.Shape{LayerCount: request.layerCount, SinkRoleLimit: roleCount}, nil
 		hasShape = true
 	}
 	request.SinkRoleCap = min(roleCount, cmp.Or(request.SinkRoleCap, roleCount))
