@@ -18,10 +18,10 @@ Every map below met the map conditions.
 | `low-budget` | 1,241, 1,955, 1,020 | 319 | 1,229 | 1,022 | Not run | 99.7% |
 | `clustered` | 1,402, 1,016, 1,016 | 201 | 1,052 | 1,000 | Not run | 99.7% |
 | `hidden-majority` | 992, not finished, 863 | 156 | 984 | 856 | Not run | 97.8%, `degraded` |
-| `hubs` | 1,296, not finished, 1,263 | 349 | 1,274 | 1,145 | Not finished | 99.5% |
+| `hubs` | 1,296, not finished, 1,263 | 349 | 1,274 | 1,145 | 1,224 | 99.5% |
 | `supernodes` | 1,289, over 2,200, **1,328** | 355 | 1,283 | **1,492** | **1,514** | 99.3% |
 | `living`, 3,000 peers, 180% link churn | 900, 966, **951** | | 900 | **916** | **951** | 95.1% |
-| `mainnet` | 1,520, not run, **stopped at 1,565** | 537 | 1,555 | **A second wait, stopped** | Not finished | |
+| `mainnet` | 1,520, not run, **stopped at 1,565** | 537 | 1,555 | **A second wait, stopped** | **A second wait from 1,497 s, stopped** | |
 
 Full `living` took 868 s with 99.4% instant recall on seed 42010, before the fixes for faults.
 Thirty maps of `two-link-relays` from seed 45000 (build B) had no false link against 0.11 expected, and all had 99.9% of the stable links.
@@ -50,6 +50,7 @@ A hit that is a new link still counts for the share of the failed pairs that clo
 |---|---|
 | Counting the growth of the degrees twice, to fill earlier | The instant of `supernodes` stayed at 1,022 s, and `goerli` took 17 s more |
 | Less margin above 96 pairs | Up to 40 s less on `goerli` and `long-tail`, but `mainnet` ran out of its 113 pairs |
+| Five layers and one sink role for the pairs of a long pass, on seed 44010 and 1611510 | `supernodes` 1,308 s instead of 1,335 s, and `goerli` 1,072 s instead of 1,076 s. `mainnet`, without hidden peers, used all 136 pairs, and had 93.7% of the instant's links and 97.0% of the stable ones after 1,805 s. Not kept. |
 | Skipping a refresh that is already overdue | No measured sweep reached the rule, so it was removed. It would have saved 86 s on `mainnet`, seed 42010. |
 
 ## Faults that the new timing exposed
@@ -74,3 +75,8 @@ A needless bracket had kept the faults of the tests away from the instant. Witho
 | 180% churn | The instant is at about 815 s. New links spoil 15% of the replays, and the retries and the rediscovery take 100 s. |
 
 The likely next step for hubs is an instant before the seeds, with the bracket inside the wait. Each filled channel could then follow its control channel at once.
+
+## The sweep without reused channels
+
+Real processes on an otherwise idle machine of 32 cores, `living`, seed 42040, alternating. Release 8c0d70b took 153.1, 150.6 and 152.7 s, and cdf51e4 162.1, 149.5 and 149.1 s.
+The first two runs waited 550 and 860 s for the host's CPUs, and the others under 35 s. Every map met the map conditions.
