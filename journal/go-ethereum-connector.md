@@ -19,6 +19,10 @@ Making all messages too large to be pushed would not help, because one delayed a
 All messages now have the lowest price, so no order of replacements lets a block include one. That removed the two waits of 10 s, the release of staged batches, the fee history, and geth-22.
 The highest nonce goes first, so the batches that an earlier release has left are replaced before their gap closes. The first fee cap is a share of the balance, which had to cover those batches' prices.
 
+A restored cluster has no record of the last round, and first settled only the nonces that its node showed as pending. A delayed node shows only the class, so the origins kept the other two.
+If the next sweep drew that account, its versions were relayed at once, all 6 nodes failed calibration, and the sweep was refused: 1 of 4 runs of `TestRestoredClusterRepeatsNoNonce`.
+The next settlement was wrongly expected to heal that. An unrecorded pending transaction now stands for a whole layer.
+
 ## Samples
 
 Real nodes of mean degree 30, three layers, on 3 cores of a machine with a load average of 130.

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -98,6 +99,9 @@ func (w *Wallet) runClaim(ctx context.Context) (number uint32, activity clusterA
 		activity, err = w.pollActivity(ctx)
 	}
 	if activity.isQuiet() {
+		used := maps.Clone(*w.usedNonces.Load())
+		used[accounts[0].Number] = nonceRange{accounts[0].Nonce, accounts[0].Nonce + 1}
+		w.usedNonces.Store(&used)
 		activity, err = w.sendClaim(ctx, node, transaction)
 	}
 	return accounts[0].Number, activity, err

@@ -10,6 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/rpc"
+
+	"gossipmap/gossip"
 )
 
 // callsPerRequest is below go-ethereum's default limit of 1,000.
@@ -89,7 +91,11 @@ func (w *Wallet) readState(ctx context.Context, node *session, numbers []uint32)
 		}
 	}
 	for index, account := range node.accounts {
-		node.accounts[index].endNonce = max(uint64(account.pendingNonce), w.usedNonces.Load().getEndNonce(account.number, uint64(account.nonce)))
+		endNonce := w.usedNonces.Load().getEndNonce(account.number, uint64(account.nonce))
+		if uint64(account.pendingNonce) > max(endNonce, uint64(account.nonce)) { // a node can show only the class of an unrecorded layer
+			endNonce = uint64(max(account.pendingNonce, account.nonce+gossip.CutSequenceCount))
+		}
+		node.accounts[index].endNonce = endNonce
 	}
 	return nil
 }

@@ -80,7 +80,7 @@ func TestSettlementReplacesEarlierOneWithLowFeeCap(t *testing.T) {
 		f.wallet.config.SettlementTip = minerTip
 		require.NoError(t, addTransactions(f.node, types.Transactions{f.signTransfer(f.wallet.keyring, 1, 0, minerTip, minerTip)}))
 		require.NoError(t, f.finishSweep(t))
-		f.requireSettled(t, chain.GasPerKey)
+		f.requireSettled(t, gasPerLayer)
 	})
 }
 
@@ -121,15 +121,20 @@ func TestSettlementRaisesFeeCapInFullPool(t *testing.T) {
 	})
 }
 
-// A restored cluster has no record of the round.
+// A restored cluster has no record of the round. A delayed node shows only the class, while origins hold all three nonces.
 func TestPreparationSettlesUnrecordedRound(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		f := newFixture(t)
-		f.startSweep(t)
-		f.restartWallet(t, protocol.Preparation{}, nil)
-		f.prepareSweep(t)
-		f.requireSettled(t, roundGas)
-	})
+	t.Parallel()
+	for name, kinds := range map[string][]gossip.CutKind{"origin": originKinds, "delayed": {gossip.CutVersion, gossip.CutDelayedClass}} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				f := newFixture(t)
+				f.runRound(t, f.prepareSweep(t), kinds...)
+				f.restartWallet(t, protocol.Preparation{}, nil)
+				f.prepareSweep(t)
+				f.requireSettled(t, roundGas)
+			})
+		})
+	}
 }
 
 // The sweep with parameters of version 1 has left a released batch on account 2, and a staged one on account 3. Their

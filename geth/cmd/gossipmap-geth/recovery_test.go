@@ -30,10 +30,10 @@ func (d *deployment) downloadBackup(t *testing.T) []byte {
 	return backup.Bytes()
 }
 
-// The backup precedes the sweep of the original cluster, which stops with an unsettled round.
+// The backup precedes the sweep of the original cluster, which stops with an unsettled round. Both must use the same accounts.
 func TestRestoredClusterRepeatsNoNonce(t *testing.T) {
 	d := newTinyDeployment(t)
-	d.startCluster(t, testSecret)
+	d.startCluster(t, testSecret, "--accounts=3")
 	backup := d.downloadBackup(t)
 	d.startSweep()
 	d.waitForRelease(t)
@@ -41,7 +41,7 @@ func TestRestoredClusterRepeatsNoNonce(t *testing.T) {
 
 	d.stateDirectory = t.TempDir()
 	require.NoError(t, archive.Restore(filepath.Join(d.stateDirectory, "c0"), bytes.NewReader(backup)))
-	d.startCluster(t, testSecret)
+	d.startCluster(t, testSecret, "--accounts=3")
 	d.checkCompleteMap(t, d.runSweep(t))
 }
 
