@@ -197,14 +197,13 @@ The weights must be fitted again if the planner changes how often a link is prob
 Activations come from one scan of a star's rows, and candidates from its peers' paths instead of from every hit of every activation. Reading those rows is about half of the time that remains.
 The refinement at the instant is one round. Evidence ends after 500 batches, and a star's refinements become rarer up to then, so the work for a batch does not grow with the sweep.
 
-On `nat-majority` in the scratch simulator, 292 batches took about 65 s of CPU with the instant, and rating the links 7 s, most of it on up to eight cores. On `hidden-majority`, on two shared cores,
-a result took 103 ms, a plan 25 ms, the instant 1.3 s and the map 2.8 s.
+On `nat-majority` in the scratch simulator, the 292 results and the instant, which a new leader replays, took about 48 s of CPU. The plans took 7 s, and the map 7 s. Only seeds, plans and the table are serial.
 
 ### Results
 
 [The manual](../docs/hidden-peers.md#results) has the full-size simulations. With time for 2,400 batches, discovery on `hidden-majority` ended by itself after 509 and 536, and the maps had 59.1% at 99.54% and 56.8% at 99.54%
-(scratch simulator, seeds 11 and 5505). Under the real leader, in virtual time, a default sweep of `hidden-majority` with 8,000 peers had 27.0% at 99.67% (seed 5506). Its cores had about 58% of the links, but the confirmation ended after about half of them.
-These three runs precede the fix of the long timeout.
+(scratch simulator, seeds 11 and 5505). Under the real leader, in virtual time, a default sweep of `hidden-majority` with 8,000 peers had 27.0% at 99.67% (seed 5506). It had confirmed about 50% of the links, and withheld the rest.
+These three runs precede the fix of the long timeout. No whole sweep of either network was completed at full size. `living` had 95.4% and 95.7% with five layers (seeds 5504 and 5509), against the first version's 96.1% with six. With lag it had 95.3% at 99.83% (seed 5503), against 94.4% at 99.67%.
 
 ## In the sweep
 
