@@ -19,6 +19,7 @@ All 60 probers were away for 90 s in two runs of seed 6002, which takes 855 s wi
 On small networks, outages of 200 s that delayed the seeds cost 404 to 433 s, which is up to 33 s above twice their length. A vanished member stays for as much longer on a late filled channel, and one such sweep waited 150 s more for that.
 
 On real processes and 12 cores, `outages` with seed 60101 took 950.3 s, and met every map condition with an instant recall of 99.3%. That run had the first grant, the pool's clock and the younger channels, and none of the other changes below.
+With all of them, the same faults on 1,500 peers and 24 probers took 928.2 s on 3 cores (seed 60102), and met every condition too.
 
 ## A dead prober looks like one that is cut off
 
@@ -59,7 +60,7 @@ At first 10 of 60 maps lacked stable links, and then 8 of 60. After the changes 
 
 One run without faults found [budget-60](bug-budget-60.md).
 
-Further sweeps had four faults each, non-expiring relays and outages of peers. Of 180, 4 were refused, and 7 lost 15 to 90 stable links. In those inspected, a prober had failed while there was no leader.
+Further sweeps had four faults each, non-expiring relays and outages of peers. Of 180, 4 were refused, and 6 lost 15 to 90 stable links. In those inspected, a prober had failed while there was no leader.
 Its peers' losses were taken for a short expiry, so their pairs were not replaced. After that fix, 90 new seeds were all published, without a false link or a drop, and 4 lacked one stable link.
 A second standing grant for each witness would avoid that wait, and double the reserved credits. It was not built.
 
