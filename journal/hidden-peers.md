@@ -229,6 +229,9 @@ So only five batches ran. In the second run the estimation overlapped the last r
 
 **Rejected: an instant before the control pass.** It would give the confirmation about 15 idle seconds. The first proofs would then be those of the screening, 400 s old, and the risk of reopened links about 20 times higher (reasoning).
 
+**Rejected: 40 late batches where hidden peers are many.** On `hidden-majority` with 6,000 peers (simulated, seed 51207) they took 39 s more, and recall fell from 20.8% to 18.5%, at 99.7% precision.
+Probably the estimate of the precision withholds more as failures accumulate. That was not traced.
+
 **Left as it is.** The budget learns from the late hits of these batches. On 200 peers, chains of hidden peers raised the lateness from 412 to 547 ms, which halved the layers of the later proofs and cost 15 s (simulated).
 The paths are real, so that reserve stays. Over 24 seeds of two small networks, the recall of proved links was the same with hidden peers and without.
 

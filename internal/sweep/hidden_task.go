@@ -25,7 +25,7 @@ const (
 	// A prolonged wait has at most maxGossipPause without a batch, within which any pair is seeded.
 	maxGossipPause = 15 * time.Minute
 	// After the batches on channel pairs, each batch of the confirmation delays the map by about 0.2%. It gets maxLateBatchCount, and one
-	// for every timePerLateBatch of getMinDiscoveryTime. It then continues while a batch adds minProductiveGain of the map's links.
+	// for every timePerLateBatch of Settings.HiddenPeerTime. It then continues while a batch adds minProductiveGain of the map's links.
 	maxLateBatchCount = 10
 	timePerLateBatch  = 10 * time.Second
 	minProductiveGain = 0.01
@@ -129,7 +129,7 @@ func (t *hiddenTask) needsBatch(e *Engine) bool {
 	case measurement.StageWait:
 		return !e.state.HasInstant() && canDiscoveryGossip(s) && (getRefreshDelay(s) > minHiddenIdleTime || t.getTimeLeft(e) > 0)
 	case measurement.StageProve, measurement.StageFinish:
-		return t.batchCount > 0 && (t.lateSlotCount < maxLateBatchCount+int(t.getMinDiscoveryTime(e)/timePerLateBatch) || t.isConfirmationProductive(e))
+		return t.batchCount > 0 && (t.lateSlotCount < maxLateBatchCount+int(e.record.Settings.HiddenPeerTime/timePerLateBatch) || t.isConfirmationProductive(e))
 	default:
 		return false
 	}
@@ -188,19 +188,15 @@ func limitLayers(constraints measurement.Constraints, layerCount int) measuremen
 	return constraints
 }
 
-func (t *hiddenTask) getMinDiscoveryTime(e *Engine) time.Duration {
-	if t.relayCount >= max(minMajorityCount, float64(e.state.GetRoster().CountListed())/majorityInverse) {
-		return max(e.record.Settings.HiddenPeerTime, majorityDiscoveryTime)
-	}
-	return e.record.Settings.HiddenPeerTime
-}
-
 // getTimeLeft returns the time for which discovery keeps the sweep in its wait, whatever the pairs need.
 func (t *hiddenTask) getTimeLeft(e *Engine) time.Duration {
 	if e.state.HasInstant() || !t.hasWork(e) {
 		return 0
 	}
-	minTime := t.getMinDiscoveryTime(e)
+	minTime := e.record.Settings.HiddenPeerTime
+	if t.relayCount >= max(minMajorityCount, float64(e.state.GetRoster().CountListed())/majorityInverse) {
+		minTime = max(minTime, majorityDiscoveryTime)
+	}
 	return min(minTime-t.probingTime, t.waitStartedAt.Add(minTime+maxGossipPause).Sub(getSlotTime(e)))
 }
 
