@@ -16,6 +16,8 @@ const (
 	minRelayedDegree = 6
 	// For each unit of the mean degree, such a sweep fills this many unpaired channels for the stages before and after its second wait.
 	earlyCountPerDegree, lateCountPerDegree = 6, 5
+	// The supply of pairs grows by one part in retryPairInverse, because markers through relays overtake many control probes.
+	retryPairInverse = 3
 	// fillPeriod is the time between two fills, with a margin.
 	fillPeriod = 1700 * time.Millisecond
 )
@@ -74,6 +76,7 @@ func (t *densityTask) addDemand(s *sequencer, channels *measurement.ChannelDeman
 	if t.areLateFillsDue || s.stage != measurement.StageDiscover {
 		channels.UnpairedCount += lateCount
 	}
+	channels.PairCount += channels.PairCount / retryPairInverse
 	switch s.stage {
 	case measurement.StageDiscover:
 		channels.PairCount = 0
@@ -99,4 +102,9 @@ func isDenseScreeningOver(s *sequencer) bool {
 		return supply == nil || supply.UnpairedCount < passCount || s.state.GetBatchCount()-s.pairs.screeningStart > passCount
 	}
 	return s.state.GetBatchCount()-s.pairs.screeningStart > passCount || supply != nil && supply.UnpairedIn > gossip.ChannelExpiry
+}
+
+// areUnpairedChannelsUsedUp reports whether only ordinary channels are left for a rediscovery. It would add candidates for hours.
+func areUnpairedChannelsUsedUp(s *sequencer) bool {
+	return s.densityTask.areRelaysDense() && s.rediscovery != nil && s.pairs.GetSupply() != nil && s.pairs.GetSupply().UnpairedCount == 0
 }

@@ -204,7 +204,7 @@ func needsOpenBatches(s *sequencer) bool {
 
 // hasDiscoveryPlateau reports whether the last undecided pairs resist. Non-expiring relays carry most probes of some pairs.
 func hasDiscoveryPlateau(s *sequencer) bool {
-	return s.work.isInTail() && (s.pairs.trend.isFlat(flatShare) || s.pairs.trend.isFlat(relayedFlatShare) && needsScreening(s))
+	return areUnpairedChannelsUsedUp(s) || s.work.isInTail() && (s.pairs.trend.isFlat(flatShare) || s.pairs.trend.isFlat(relayedFlatShare) && needsScreening(s))
 }
 
 func enterScreening(s *sequencer) {

@@ -40,7 +40,7 @@ func (s *Set) TakeTurn(turn source.Turn, now time.Time) bool {
 		return true
 	}
 	if frame == nil {
-		frame = cmp.Or(s.buildUnpairedSeeds(turn, now), s.buildUnpairedFill(turn.Demand.UnpairedCount))
+		frame = cmp.Or(s.buildUnpairedSeeds(turn, now), s.buildUnpairedFill(turn.Demand))
 	}
 	if frame == nil {
 		frame = s.buildFill(turn.Demand.PairCount, now)

@@ -31,11 +31,11 @@ type unpairedChannel struct {
 // countUnpairedLayers leaves room for the release, one sink role, and the roles of earlier batches or the renewals.
 func countUnpairedLayers(budget int) int { return max(1, min(budget-1-budget/3, pacing.MaxLayerCount)) }
 
-// buildUnpairedFill returns the next fill until the sweep has had count of them, or nil. No fill delays the batch of an older channel, or evicts it.
-func (s *Set) buildUnpairedFill(count int) *layout {
+// buildUnpairedFill returns the next fill until the sweep has had the demanded number, or nil. No fill delays the batch of an older channel, or evicts it.
+func (s *Set) buildUnpairedFill(demand measurement.ChannelDemand) *layout {
 	unpaired := s.record.Unpaired
-	isOldestDue := len(unpaired) > 0 && (unpaired[0].IsSeeded || s.gossipCount-unpaired[0].GossipCount > maxGossipCount)
-	if s.record.UnpairedCount >= count || len(s.listPairs(pairStarted)) > 0 || isOldestDue {
+	isOldestDue := len(unpaired) > 0 && (unpaired[0].IsSeeded && demand.UnpairedIn <= 0 || s.gossipCount-unpaired[0].GossipCount > maxGossipCount)
+	if s.record.UnpairedCount >= demand.UnpairedCount || len(s.listPairs(pairStarted)) > 0 || isOldestDue {
 		return nil
 	}
 	frame := &layout{kind: source.KindFill, unpaired: s.AllocateChannel()}
