@@ -67,6 +67,12 @@ func TestLongOutageCostsAtMostOneFurtherWait(t *testing.T) {
 	requireExactRing(t, simulateRingWithEvictingKeeper(t, outageEnd+800*time.Second, "faults=[{at: 500s, action: kill, target: all_coordinators, duration: 600s}]"))
 }
 
+// The standing grant ends after 11 minutes, so the control channels expire and the pairs are filled again.
+func TestSweepRecoversFromAnOutageThatOutlastsTheStandingGrant(t *testing.T) {
+	const outageEnd = 1100 * time.Second
+	requireExactRing(t, simulateRingWithEvictingKeeper(t, outageEnd+20*time.Minute, "faults=[{at: 300s, action: kill, target: all_coordinators, duration: 800s}]"))
+}
+
 // The fixed test requires the map conditions.
 func TestKnownBugShortExpiryAtALowFloodLimitGivesNoCompleteMap(t *testing.T) {
 	t.Parallel()

@@ -27,6 +27,6 @@ func TestDenseRelaysAreBlockedBeforeDiscovery(t *testing.T) {
 	t.Logf("%.0f s, instant recall %v", sweep.DurationSeconds, sweep.Score.Recall.Instant)
 	assert.Empty(t, sweep.Score.ListBrokenPromises())
 	assert.Greater(t, sweep.Score.Recall.Stable.GetFraction(), 0.995)
-	assert.Greater(t, sweep.Score.Recall.Instant.GetFraction(), 0.92) // peers that have been offline lose their links (map-30)
+	assert.Greater(t, sweep.Score.Recall.Instant.GetFraction(), 0.94) // peers that have been offline lose their links (map-30)
 	assert.Less(t, sweep.DurationSeconds, 1300.0)
 }

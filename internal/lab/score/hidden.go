@@ -12,7 +12,7 @@ import (
 )
 
 // minExactSampleCount inferred links show their precision. Among 50, one false link is 2%.
-const minExactSampleCount = 1000
+const minExactSampleCount = 200
 
 // HiddenAccuracy compares the map's hidden peers with the unreachable peers at the instant.
 type HiddenAccuracy struct {
